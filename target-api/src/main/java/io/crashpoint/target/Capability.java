@@ -1,0 +1,11 @@
+package io.crashpoint.target;
+
+/** An optional feature of a library. A campaign uses only the features that its target declares. */
+public enum Capability {
+  LINEARIZABLE_READS,
+  LEADERSHIP_TRANSFER,
+  /** A node that returns with an empty disk rejoins without breaking a promise. */
+  LOST_DISK_RECOVERY,
+  /** The library stops, or recovers correctly, when a storage call fails. */
+  IO_ERROR_HANDLING
+}

@@ -1,0 +1,52 @@
+package io.crashpoint.target;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A command of the key-value state machine.
+ *
+ * @param id makes the command's bytes unique
+ * @param expectedValue the value that {@link Operation#COMPARE_AND_SET} requires; empty for an
+ *     absent key
+ */
+public record Command(
+    long id, Operation operation, String key, byte[] expectedValue, byte[] value) {
+  /** What a command does to its key. */
+  public enum Operation {
+    PUT,
+    DELETE,
+    COMPARE_AND_SET
+  }
+
+  private static final List<Operation> OPERATIONS = List.of(Operation.values());
+
+  public byte[] encode() {
+    byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
+    int size =
+        Long.BYTES + 1 + 3 * Integer.BYTES + keyBytes.length + expectedValue.length + value.length;
+    ByteBuffer buffer = ByteBuffer.allocate(size).putLong(id).put((byte) operation.ordinal());
+    Fields.putBytes(buffer, keyBytes);
+    Fields.putBytes(buffer, expectedValue);
+    Fields.putBytes(buffer, value);
+    return buffer.array();
+  }
+
+  /** Returns the command that {@code bytes} encode, or null if they encode none. */
+  public static @Nullable Command decode(byte[] bytes) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    try {
+      return new Command(
+          buffer.getLong(),
+          OPERATIONS.get(buffer.get()),
+          Fields.getString(buffer),
+          Fields.getBytes(buffer),
+          Fields.getBytes(buffer));
+    } catch (BufferUnderflowException | IndexOutOfBoundsException exception) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.crashpoint.target;
+
+import io.crashpoint.trace.Digests;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.StateDigest;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine that the harness gives every library. It reports each apply, snapshot and
+ * restore as a fact, and never throws on wrong input: the model judges it.
+ */
+public final class KeyValueStateMachine {
+  private static final byte[] ABSENT = new byte[0];
+
+  private final long snapshotBytes;
+  private final Consumer<Event> recorder;
+  private Map<String, byte[]> values = new LinkedHashMap<>();
+  private StateDigest digest = StateDigest.EMPTY;
+
+  /** Creates an empty state machine whose snapshots are padded to {@code snapshotBytes}. */
+  public KeyValueStateMachine(long snapshotBytes, Consumer<Event> recorder) {
+    this.snapshotBytes = snapshotBytes;
+    this.recorder = recorder;
+  }
+
+  /**
+   * Applies the command in the entry at {@code index}; returns false if it was a compare-and-set
+   * that did not match.
+   */
+  public synchronized boolean applyCommand(long index, byte[] commandBytes) {
+    long commandHash = Digests.hashCommand(commandBytes);
+    digest =
+        new StateDigest(index, Digests.extendState(digest.digest(), commandHash), digest.intact());
+    recorder.accept(new Event.Applied(index, commandHash, digest.digest()));
+    Command command = Command.decode(commandBytes);
+    if (command == null) {
+      return false;
+    }
+    if (command.operation() == Command.Operation.COMPARE_AND_SET
+        && !Arrays.equals(values.getOrDefault(command.key(), ABSENT), command.expectedValue())) {
+      return false;
+    }
+    if (command.operation() == Command.Operation.DELETE) {
+      values.remove(command.key());
+    } else {
+      values.put(command.key(), command.value());
+    }
+    return true;
+  }
+
+  public synchronized byte @Nullable [] getValue(String key) {
+    return values.get(key);
+  }
+
+  public synchronized StateDigest getDigest() {
+    return digest;
+  }
+
+  /** Captures the present state. Later commands do not change what the source returns. */
+  public synchronized SnapshotSource captureSnapshot() {
+    recorder.accept(new Event.SnapshotCaptured(digest));
+    return new SnapshotSource(new SnapshotContent(digest, values).encode(snapshotBytes));
+  }
+
+  /** Starts a restore. The state changes only in {@link SnapshotSink#finishRestore}. */
+  public SnapshotSink beginRestore() {
+    return new SnapshotSink(this);
+  }
+
+  synchronized void replaceState(SnapshotContent content, long byteCount) {
+    values = content.values();
+    digest = content.digest();
+    recorder.accept(new Event.SnapshotRestored(digest, byteCount));
+  }
+}

@@ -1,0 +1,25 @@
+package io.crashpoint.target;
+
+import java.util.Objects;
+import java.util.SortedMap;
+
+/**
+ * The settings that a scenario gives every library.
+ *
+ * @param snapshotChunkBytes the largest part of a snapshot in one message
+ * @param snapshotIntervalEntries the number of entries after which a node takes a snapshot unasked;
+ *     0 for never
+ * @param library a value for every key of {@link Target#getSettingChoices}
+ */
+public record NodeSettings(
+    long electionTimeoutMillis,
+    long heartbeatIntervalMillis,
+    int snapshotChunkBytes,
+    int snapshotIntervalEntries,
+    SortedMap<String, String> library) {
+  /** Returns the value of the library setting {@code name}. */
+  public String getLibrarySetting(String name) {
+    return Objects.requireNonNull(
+        library.get(name), () -> "library setting '" + name + "' is not declared");
+  }
+}

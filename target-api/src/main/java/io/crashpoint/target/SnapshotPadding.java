@@ -1,0 +1,74 @@
+package io.crashpoint.target;
+
+import io.crashpoint.trace.Digests;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
+import java.util.SplittableRandom;
+
+/**
+ * The incompressible bytes that stand for the bulk of a real state. Every 8 bytes depend on the
+ * state digest and on their offset, so a snapshot that mixes two states, or holds a block at a
+ * wrong offset, differs from the expected bytes.
+ */
+final class SnapshotPadding {
+  /** Small enough that the tables and the block stay in the first-level cache. */
+  private static final int BLOCK_BYTES = 4096;
+
+  private static final int BLOCK_WORDS = BLOCK_BYTES / Long.BYTES;
+  private static final long[] FIRST_TABLE = new SplittableRandom(1).longs(BLOCK_WORDS).toArray();
+  private static final long[] SECOND_TABLE = new SplittableRandom(2).longs(BLOCK_WORDS).toArray();
+
+  private final long stateDigest;
+  private final long[] words = new long[BLOCK_WORDS];
+  private final ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+  private final LongBuffer blockWords = block.asLongBuffer();
+  private long offset;
+
+  SnapshotPadding(long stateDigest) {
+    this.stateDigest = stateDigest;
+  }
+
+  /** Puts the next {@code byteCount} bytes of padding into {@code destination}. */
+  void copyTo(ByteBuffer destination, int byteCount) {
+    for (int remaining = byteCount; remaining > 0; ) {
+      int start = prepareBlock();
+      int length = Math.min(remaining, BLOCK_BYTES - start);
+      destination.put(block.array(), start, length);
+      offset += length;
+      remaining -= length;
+    }
+  }
+
+  /** Consumes {@code source} and returns whether it equals the next bytes of padding. */
+  boolean consumeAndCompare(ByteBuffer source) {
+    boolean equal = true;
+    while (source.hasRemaining()) {
+      int start = prepareBlock();
+      int length = Math.min(source.remaining(), BLOCK_BYTES - start);
+      equal &= block.slice(start, length).mismatch(source.slice(source.position(), length)) < 0;
+      source.position(source.position() + length);
+      offset += length;
+    }
+    return equal;
+  }
+
+  /**
+   * Generates the block that starts at the current offset, if one does, and returns the offset
+   * within the block.
+   */
+  private int prepareBlock() {
+    int start = (int) (offset % BLOCK_BYTES);
+    if (start == 0) {
+      long firstKey = Digests.combine(stateDigest, offset);
+      long secondKey = Digests.combine(firstKey, offset);
+      long[] output = words;
+      // Additions and exclusive-or on equal indexes: the JIT compiler vectorizes this loop.
+      for (int index = 0; index < BLOCK_WORDS; index++) {
+        output[index] = (FIRST_TABLE[index] + firstKey) ^ (SECOND_TABLE[index] + secondKey);
+      }
+      blockWords.put(0, output);
+    }
+    return start;
+  }
+}

@@ -1,0 +1,37 @@
+package io.crashpoint.target;
+
+import java.nio.ByteBuffer;
+
+/** Streams the bytes of one captured state. */
+public final class SnapshotSource {
+  private final byte[] header;
+  private final long totalBytes;
+  private final SnapshotPadding padding;
+  private long offset;
+
+  SnapshotSource(byte[] header) {
+    this.header = header;
+    ByteBuffer fields = ByteBuffer.wrap(header);
+    totalBytes = fields.getLong(SnapshotContent.TOTAL_SIZE_OFFSET);
+    padding = new SnapshotPadding(fields.getLong(SnapshotContent.DIGEST_OFFSET));
+  }
+
+  public long getTotalBytes() {
+    return totalBytes;
+  }
+
+  /** Fills {@code destination} as far as bytes remain; returns their count, or -1 at the end. */
+  public int readBytes(ByteBuffer destination) {
+    if (offset == totalBytes) {
+      return -1;
+    }
+    int byteCount = (int) Math.min(destination.remaining(), totalBytes - offset);
+    int headerByteCount = (int) Math.max(0, Math.min(byteCount, header.length - offset));
+    if (headerByteCount > 0) {
+      destination.put(header, (int) offset, headerByteCount);
+    }
+    padding.copyTo(destination, byteCount - headerByteCount);
+    offset += byteCount;
+    return byteCount;
+  }
+}

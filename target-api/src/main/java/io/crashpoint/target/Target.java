@@ -1,0 +1,56 @@
+package io.crashpoint.target;
+
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.ProtocolProfile;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+
+/**
+ * The adapter of one library, found by {@link java.util.ServiceLoader}. One instance serves many
+ * runs, so it keeps no state of a run.
+ */
+public interface Target {
+  ProtocolProfile getProtocolProfile();
+
+  /** Returns what the library supports beyond writes, restarts and snapshots. */
+  Set<Capability> getCapabilities();
+
+  /**
+   * Returns the disk models under which the library claims to be correct: process, linux, portable
+   * or torn.
+   */
+  List<String> getDiskModels();
+
+  /**
+   * Returns each library setting with the values that a campaign chooses from. The first value is
+   * the default.
+   */
+  SortedMap<String, List<String>> getSettingChoices();
+
+  /**
+   * Returns the role of the file or directory at {@code path}, relative to the data directory.
+   * Files of one role are interchangeable to the explorer, so a role holds no index, term or random
+   * name.
+   */
+  default String getFileRole(String path) {
+    return path.replaceAll("[0-9]+", "N");
+  }
+
+  /**
+   * Prepares the empty data directory of a node that has never run. No fault is injected, and all
+   * that it writes becomes durable.
+   *
+   * @param initialConfiguration the cluster's first membership; a node outside it is a spare
+   */
+  void formatNode(NodeEnvironment environment, Configuration initialConfiguration)
+      throws IOException;
+
+  /**
+   * Starts a node from its data directory alone. Recovery may continue on executors; it ends with
+   * {@link NodeObserver#reportRecovered}. A node is never closed: after a crash its tasks are
+   * dropped, and its writes and sends are refused.
+   */
+  TargetNode startNode(NodeEnvironment environment) throws IOException;
+}

@@ -1,0 +1,45 @@
+package io.crashpoint.target;
+
+/**
+ * One incarnation of a node. Any method may be called at any time, during recovery too; the library
+ * decides what to refuse. Each call is made as a task of {@link
+ * NodeEnvironment#getProtocolExecutor}.
+ */
+public interface TargetNode {
+  /**
+   * Hands over a payload that {@code sender} gave to {@link NodeEnvironment#sendMessage}. It may be
+   * late or a duplicate.
+   */
+  void receiveMessage(int sender, Object payload);
+
+  /**
+   * Proposes {@code command}; {@code callback} succeeds, with the entry's index, when the library
+   * reports it saved.
+   */
+  void proposeCommand(byte[] command, OperationCallback callback);
+
+  /**
+   * Starts a linearizable read; {@code callback} succeeds, with any index, when the state machine
+   * may be read.
+   */
+  void requestRead(OperationCallback callback);
+
+  /**
+   * Asks a leader to make progress towards the {@link io.crashpoint.trace.NodeSet} {@code voters}.
+   * The request may be refused, or take only one single-server step: it is repeated until the
+   * voters match.
+   */
+  void changeVoters(long voters);
+
+  /**
+   * Asks for a snapshot of the applied state, followed by log compaction. The request may be
+   * ignored.
+   */
+  void requestSnapshot();
+
+  /** Asks a leader to hand over to {@code successor}. The request may be ignored. */
+  void transferLeadership(int successor);
+
+  /** Releases native resources after a crash. It must not touch the data directory. */
+  default void releaseResources() {}
+}

@@ -1,0 +1,106 @@
+package io.crashpoint.target;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.zip.Deflater;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class KeyValueStateMachineTest {
+  private static final int SNAPSHOT_BYTES = 100_003;
+
+  private static KeyValueStateMachine createStateMachine(int commandCount) {
+    var stateMachine = new KeyValueStateMachine(SNAPSHOT_BYTES, event -> {});
+    for (int index = 1; index <= commandCount; index++) {
+      stateMachine.applyCommand(
+          index,
+          new Command(
+                  index,
+                  Command.Operation.PUT,
+                  "key" + index,
+                  new byte[0],
+                  new byte[] {(byte) index})
+              .encode());
+    }
+    return stateMachine;
+  }
+
+  private static byte[] readSnapshot(KeyValueStateMachine stateMachine) {
+    SnapshotSource source = stateMachine.captureSnapshot();
+    var output = new ByteArrayOutputStream();
+    ByteBuffer buffer = ByteBuffer.allocate(777);
+    while (source.readBytes(buffer.clear()) >= 0) {
+      output.write(buffer.array(), 0, buffer.position());
+    }
+    return output.toByteArray();
+  }
+
+  private static KeyValueStateMachine restoreSnapshot(byte[] bytes, int chunkBytes) {
+    KeyValueStateMachine stateMachine = createStateMachine(0);
+    SnapshotSink sink = stateMachine.beginRestore();
+    for (int offset = 0; offset < bytes.length; offset += chunkBytes) {
+      sink.writeBytes(ByteBuffer.wrap(bytes, offset, Math.min(chunkBytes, bytes.length - offset)));
+    }
+    sink.finishRestore();
+    return stateMachine;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,1", "3,7", "3,4096", "50,200000"})
+  void restoresTheCapturedState(int commandCount, int chunkBytes) {
+    KeyValueStateMachine original = createStateMachine(commandCount);
+    byte[] bytes = readSnapshot(original);
+    KeyValueStateMachine restored = restoreSnapshot(bytes, chunkBytes);
+    assertThat(bytes).hasSize(SNAPSHOT_BYTES);
+    assertThat(restored.getDigest()).isEqualTo(original.getDigest());
+    assertThat(restored.getValue("key2")).isEqualTo(original.getValue("key2"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 12, 30, 50, 4096, 50_000, SNAPSHOT_BYTES - 1})
+  void detectsAChangedOrMissingByte(int offset) {
+    byte[] bytes = readSnapshot(createStateMachine(3));
+    assertThat(restoreSnapshot(Arrays.copyOf(bytes, offset), 1000).getDigest().intact()).isFalse();
+    bytes[offset] ^= 1;
+    assertThat(restoreSnapshot(bytes, 1000).getDigest().intact()).isFalse();
+  }
+
+  @Test
+  void detectsAMixOfTwoStates() {
+    byte[] bytes = readSnapshot(createStateMachine(3));
+    System.arraycopy(readSnapshot(createStateMachine(4)), 70_000, bytes, 70_000, 16);
+    assertThat(restoreSnapshot(bytes, 1000).getDigest().intact()).isFalse();
+  }
+
+  @Test
+  void writesIncompressibleSnapshots() {
+    var deflater = new Deflater(Deflater.BEST_COMPRESSION);
+    deflater.setInput(readSnapshot(createStateMachine(1)));
+    deflater.finish();
+    assertThat(deflater.deflate(new byte[2 * SNAPSHOT_BYTES]))
+        .isGreaterThan(SNAPSHOT_BYTES * 99 / 100);
+  }
+
+  @Test
+  void comparesBeforeSetting() {
+    KeyValueStateMachine stateMachine = createStateMachine(1);
+    byte[] value = {9};
+    assertThat(
+            stateMachine.applyCommand(
+                2,
+                new Command(2, Command.Operation.COMPARE_AND_SET, "key1", value, value).encode()))
+        .isFalse();
+    assertThat(
+            stateMachine.applyCommand(
+                3,
+                new Command(3, Command.Operation.COMPARE_AND_SET, "key1", new byte[] {1}, value)
+                    .encode()))
+        .isTrue();
+    assertThat(stateMachine.getValue("key1")).isEqualTo(value);
+  }
+}

@@ -1,0 +1,136 @@
+package io.crashpoint.trace;
+
+/**
+ * One thing that happened on one node. A fact is observed by the harness. A {@link Claim} is
+ * reported by the library and is never evidence for itself.
+ */
+public sealed interface Event {
+  /** Fact: the first event of an incarnation. Recovery begins. */
+  record Started(DiskOrigin diskOrigin) implements Event {}
+
+  /** Where the disk of a new incarnation comes from. */
+  enum DiskOrigin {
+    /** The node's own disk, as the previous incarnation or formatting left it. */
+    RETAINED,
+    /** An empty disk or an older copy. */
+    REPLACED,
+    /** The recorder cannot tell. */
+    UNKNOWN
+  }
+
+  /** Fact: the incarnation was killed, or lost power. */
+  record Crashed(boolean powerLoss) implements Event {}
+
+  /**
+   * Fact: the incarnation stopped by itself, threw or exceeded its loop budget.
+   *
+   * @param faultInjected whether it met an injected I/O error or corruption, which makes stopping
+   *     legal
+   */
+  record Failed(FailureKind kind, String reason, boolean faultInjected) implements Event {}
+
+  /** How an incarnation failed. */
+  enum FailureKind {
+    STOPPED,
+    THREW,
+    HUNG,
+    /**
+     * With no fault active, the node did not catch up, or the cluster did not commit, within the
+     * bound.
+     */
+    STALLED
+  }
+
+  /** Fact: a storage call began. */
+  record StorageCalled(String call, String path, long offset, long length, boolean failed)
+      implements Event {}
+
+  /** Fact: a timer of the library fired. */
+  record TimerFired() implements Event {}
+
+  /** Fact: a message left the node. {@code messageId} is unique in the trace. */
+  record MessageSent(long messageId, int receiver, Message message) implements Event {}
+
+  /** Fact: a message was handed to the library. A duplicate repeats the id. */
+  record MessageReceived(long messageId, int sender, Message message) implements Event {}
+
+  /**
+   * Fact: a client called this node. {@code commandHash} is 0 for a read; {@code callId} is unique
+   * in the trace.
+   */
+  record ClientCalled(long callId, long commandHash) implements Event {}
+
+  /** Fact: a client was told that its command is saved at {@code index}. */
+  record WriteAcknowledged(long callId, long commandHash, long index) implements Event {}
+
+  /** Fact: a linearizable read was answered from {@code state}. */
+  record ReadAnswered(long callId, StateDigest state) implements Event {}
+
+  /** Fact: a client call was refused or its outcome is unknown. */
+  record ClientFailed(long callId) implements Event {}
+
+  /** Fact: the state machine applied a command; {@code stateDigest} is its digest afterwards. */
+  record Applied(long index, long commandHash, long stateDigest) implements Event {}
+
+  /** Fact: the state machine handed out {@code state} for a snapshot. */
+  record SnapshotCaptured(StateDigest state) implements Event {}
+
+  /**
+   * Fact: the state machine replaced its state with one read from {@code byteCount} bytes of
+   * snapshot.
+   */
+  record SnapshotRestored(StateDigest state, long byteCount) implements Event {}
+
+  /** Recovery finished, and the harness read {@code state} back. */
+  record Recovered(RecoveredState state) implements Event {}
+
+  /**
+   * What a library says about itself. Each claim precedes every message and storage call that
+   * depends on it.
+   */
+  sealed interface Claim extends Event {}
+
+  /** The log, in memory, grew by {@code entry}, which follows an entry of {@code previousTerm}. */
+  record EntryAppended(LogEntry entry, long previousTerm) implements Claim {}
+
+  /** The entries from {@code firstRemovedIndex} on were removed from the log in memory. */
+  record LogTruncated(long firstRemovedIndex) implements Claim {}
+
+  /** Durability notice: the log is durable through the entry at {@code index} with {@code term}. */
+  record LogDurable(long index, long term) implements Claim {}
+
+  /**
+   * Durability notice: {@code term} and {@code votedFor}, which may be {@link NodeSet#NO_NODE}, are
+   * durable.
+   */
+  record VoteDurable(long term, int votedFor) implements Claim {}
+
+  /** The node won the election of {@code term}. */
+  record BecameLeader(long term) implements Claim {}
+
+  /** The node no longer leads. */
+  record SteppedDown() implements Claim {}
+
+  /** The node's commit index rose to {@code index}. */
+  record Committed(long index) implements Claim {}
+
+  /**
+   * The membership in force changed; reported after the append, truncation or install that caused
+   * it.
+   */
+  record ConfigurationChanged(Configuration configuration) implements Claim {}
+
+  /** A snapshot of the node's own state machine is durable. */
+  record SnapshotSaved(SnapshotMetadata snapshot) implements Claim {}
+
+  /** The node begins to adopt a peer's snapshot: from now on a recovery may return that history. */
+  record InstallStarted(SnapshotMetadata snapshot) implements Claim {}
+
+  /**
+   * Durability notice: a peer's snapshot is durable and is the start of the node's history.
+   *
+   * @param lastIndex the node's last index afterwards, above the snapshot's if a matching suffix
+   *     was kept
+   */
+  record InstallFinished(SnapshotMetadata snapshot, long lastIndex) implements Claim {}
+}

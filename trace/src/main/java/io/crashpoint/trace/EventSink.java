@@ -1,0 +1,13 @@
+package io.crashpoint.trace;
+
+/** Consumes events; those of one node arrive in sequence order. */
+@FunctionalInterface
+public interface EventSink {
+  /**
+   * Accepts one event.
+   *
+   * @param incarnation counts the node's starts, from 1
+   * @param sequence counts the incarnation's events, from 0; a skipped number is a gap
+   */
+  void accept(int node, int incarnation, long sequence, Event event);
+}
