@@ -1,0 +1,20 @@
+package io.crashpoint.raft;
+
+/**
+ * A node's protocol state at one moment.
+ *
+ * @param leaderId the leader of {@code term}, or {@link RaftNode#NO_NODE} if it is not known
+ * @param catchingUp whether the node lost its disk and must catch up before it votes
+ */
+public record NodeStatus(
+    int nodeId,
+    Role role,
+    long term,
+    int leaderId,
+    long lastIndex,
+    long durableIndex,
+    long commitIndex,
+    long appliedIndex,
+    long snapshotIndex,
+    Configuration configuration,
+    boolean catchingUp) {}

@@ -1,0 +1,72 @@
+package io.crashpoint.raft;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One member of a Raft group. Every method is thread-safe and returns at once. Futures complete on
+ * the protocol executor, or fail there with a {@link RaftException}, so their callbacks must not
+ * block.
+ */
+public interface RaftNode {
+  /** The node id that stands for no leader or no vote. */
+  int NO_NODE = -1;
+
+  /**
+   * Creates the storage of a node that has never been a member: an initial voter, or a spare if
+   * {@code initialVoters} does not contain it. Never call it for a node that lost its disk.
+   *
+   * @throws IOException also if the directory already holds a node's files
+   */
+  static void formatStorage(NodeDescriptor descriptor) throws IOException {
+    throw new UnsupportedOperationException("formatStorage");
+  }
+
+  /**
+   * Starts recovery and returns. A directory that is not formatted means a lost disk: the node
+   * abstains until it has caught up.
+   */
+  static RaftNode startNode(
+      NodeDescriptor descriptor,
+      RaftSettings settings,
+      RaftEnvironment environment,
+      StateMachine stateMachine,
+      RaftListener listener) {
+    throw new UnsupportedOperationException("startNode");
+  }
+
+  /** Hands over a message from a peer. */
+  void receiveMessage(Message message);
+
+  /** Replicates {@code command} and completes with the state machine's result. Leader only. */
+  CompletableFuture<byte[]> proposeCommand(byte[] command);
+
+  /** Runs a linearizable read, which writes nothing to the log. Leader only. */
+  CompletableFuture<byte[]> executeQuery(byte[] query);
+
+  /**
+   * Adds the new voters as learners, waits until they have caught up, then commits the joint and
+   * the final configuration. Leader only, one membership change at a time.
+   */
+  CompletableFuture<Configuration> changeVoters(NodeSet voters);
+
+  /** Adds a learner. Leader only. */
+  CompletableFuture<Configuration> addLearner(int nodeId);
+
+  /** Removes a learner. Leader only. */
+  CompletableFuture<Configuration> removeLearner(int nodeId);
+
+  /** Completes with a durable snapshot that covers everything committed at this node so far. */
+  CompletableFuture<SnapshotMetadata> takeSnapshot();
+
+  /** Brings voter {@code nodeId} up to date and completes once this node has stepped down. */
+  CompletableFuture<Void> transferLeadership(int nodeId);
+
+  /** Starts an election without waiting for the election timeout, if this node may campaign. */
+  void startElection();
+
+  CompletableFuture<NodeStatus> getStatus();
+
+  /** Stops the node without flushing anything; completes when its files are closed. */
+  CompletableFuture<Void> stopNode();
+}

@@ -1,0 +1,93 @@
+package io.crashpoint.raft;
+
+/**
+ * Tuning parameters. They may differ between nodes and between starts.
+ *
+ * @param segmentBytes the size at which the log starts a new segment file
+ * @param snapshotChunkBytes the size of a snapshot's checksummed blocks and transfer chunks
+ * @param snapshotIntervalEntries committed entries between automatic snapshots; 0 disables them
+ * @param retainedEntries entries kept behind a snapshot for lagging peers
+ * @param maxBatchEntries entries in one append request
+ * @param pipelineDepth unacknowledged append requests for one peer
+ * @param heartbeatIntervalMillis the period of a leader's heartbeats
+ * @param electionTimeoutMillis the minimum election timeout; the maximum is twice as long
+ * @param catchUpTimeoutMillis how long a voter change waits for new voters before it is abandoned
+ * @param preVote whether a node polls the voters before it increments its term
+ */
+public record RaftSettings(
+    int segmentBytes,
+    int snapshotChunkBytes,
+    long snapshotIntervalEntries,
+    long retainedEntries,
+    int maxBatchEntries,
+    int pipelineDepth,
+    int heartbeatIntervalMillis,
+    int electionTimeoutMillis,
+    long catchUpTimeoutMillis,
+    boolean preVote) {
+  public static final int MAX_CHUNK_BYTES = 16 << 20;
+  public static final RaftSettings DEFAULTS =
+      new RaftSettings(8 << 20, 1 << 20, 100_000, 10_000, 256, 16, 100, 1000, 60_000, true);
+
+  public RaftSettings {
+    requireRange("segmentBytes", segmentBytes, 1, 1 << 30);
+    requireRange("snapshotChunkBytes", snapshotChunkBytes, 1, MAX_CHUNK_BYTES);
+    requireRange("snapshotIntervalEntries", snapshotIntervalEntries, 0, Integer.MAX_VALUE);
+    requireRange("retainedEntries", retainedEntries, 0, Integer.MAX_VALUE);
+    requireRange("maxBatchEntries", maxBatchEntries, 1, 1 << 16);
+    requireRange("pipelineDepth", pipelineDepth, 1, 1 << 16);
+    requireRange("heartbeatIntervalMillis", heartbeatIntervalMillis, 1, 1 << 29);
+    requireRange(
+        "electionTimeoutMillis", electionTimeoutMillis, heartbeatIntervalMillis + 1L, 1 << 30);
+    requireRange("catchUpTimeoutMillis", catchUpTimeoutMillis, 1, Integer.MAX_VALUE);
+  }
+
+  public RaftSettings withFileSizes(int segmentBytes, int snapshotChunkBytes) {
+    return new RaftSettings(
+        segmentBytes,
+        snapshotChunkBytes,
+        snapshotIntervalEntries,
+        retainedEntries,
+        maxBatchEntries,
+        pipelineDepth,
+        heartbeatIntervalMillis,
+        electionTimeoutMillis,
+        catchUpTimeoutMillis,
+        preVote);
+  }
+
+  public RaftSettings withSnapshotPolicy(long snapshotIntervalEntries, long retainedEntries) {
+    return new RaftSettings(
+        segmentBytes,
+        snapshotChunkBytes,
+        snapshotIntervalEntries,
+        retainedEntries,
+        maxBatchEntries,
+        pipelineDepth,
+        heartbeatIntervalMillis,
+        electionTimeoutMillis,
+        catchUpTimeoutMillis,
+        preVote);
+  }
+
+  public RaftSettings withTimeouts(int heartbeatIntervalMillis, int electionTimeoutMillis) {
+    return new RaftSettings(
+        segmentBytes,
+        snapshotChunkBytes,
+        snapshotIntervalEntries,
+        retainedEntries,
+        maxBatchEntries,
+        pipelineDepth,
+        heartbeatIntervalMillis,
+        electionTimeoutMillis,
+        catchUpTimeoutMillis,
+        preVote);
+  }
+
+  private static void requireRange(String name, long value, long minimum, long maximum) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          name + " is " + value + ", expected " + minimum + " to " + maximum);
+    }
+  }
+}
