@@ -1,0 +1,20 @@
+package io.crashpoint.simulator.loading.runtime;
+
+import io.crashpoint.simulator.loading.Sandbox;
+
+/** Counts loop iterations in a local variable, and charges them to the task in batches. */
+public final class Loops {
+  private static final int BATCH_ITERATIONS = 256;
+
+  private Loops() {}
+
+  /** Returns the next value of a method's local counter {@code count}. */
+  public static int countIteration(int count) {
+    if (count < BATCH_ITERATIONS - 1) {
+      return count + 1;
+    }
+    // If this throws, the counter keeps its value and the method's next back edge throws again.
+    Sandbox.getCurrent().chargeIterations(BATCH_ITERATIONS);
+    return 0;
+  }
+}
