@@ -1,0 +1,133 @@
+package io.crashpoint.model;
+
+import io.crashpoint.trace.Message;
+import io.crashpoint.trace.NodeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Invariant: an acknowledgement leaves a node only after durability notices for its entries and its
+ * term. From then on the node owes them.
+ */
+final class AcknowledgementRules {
+  private AcknowledgementRules() {}
+
+  static boolean isAcknowledgement(Message message) {
+    return switch (message.kind()) {
+      case APPEND_RESPONSE, SNAPSHOT_RESPONSE -> message.success();
+      case FETCH_REQUEST -> true;
+      default -> false;
+    };
+  }
+
+  static void checkSent(Model model, NodeState node, int receiver, Message message) {
+    Term term = model.history.getTerm(message.term());
+    boolean fetch = message.kind() == Message.Kind.FETCH_REQUEST;
+    // Only the leader of the message's term can count it.
+    if (message.index() <= 0 || (!fetch && term.leader != receiver)) {
+      return;
+    }
+    boolean late = message.term() < node.term;
+    if (late && message.index() > node.highestIndexInEarlierTerms) {
+      model.reject(
+          node,
+          Rule.TERM_REGRESSION,
+          "acknowledged-in-earlier-term",
+          "acknowledged index "
+              + message.index()
+              + " in term "
+              + message.term()
+              + ", but received it after entering term "
+              + node.term);
+    }
+    Vote promised = new Vote(message.term(), NodeSet.NO_NODE);
+    if (term.leader == receiver) {
+      if (node.durableVote != null && !node.durableVote.covers(promised)) {
+        model.reject(
+            node,
+            Rule.ACKNOWLEDGED_BEFORE_DURABLE,
+            "term-not-durable",
+            "acknowledged index "
+                + message.index()
+                + " in term "
+                + message.term()
+                + ", but its durable term is "
+                + node.durableVote.term());
+      }
+      node.promises.raiseVote(promised);
+    }
+    Entry entry = findAcknowledged(model, term, message);
+    Entry tip = node.tip;
+    if (tip == null) {
+      // The response may have waited for a sync while a hidden truncation removed its entries.
+      if (entry != null) {
+        node.promises.raiseAcknowledged(entry, message.term());
+        node.promises.owedUncertain = true;
+      }
+    } else if (entry == null
+        ? model.complete || message.index() > tip.index
+        : entry.isMissingFrom(tip)) {
+      if (!late && !mayBeTruncatedByLaterLeader(node, message)) {
+        rejectAcknowledgement(
+            model,
+            node,
+            message,
+            "entries-not-in-log",
+            "its log does not hold that entry and ends at " + tip);
+      }
+    } else {
+      if (message.index() > node.durable.index) {
+        rejectAcknowledgement(
+            model,
+            node,
+            message,
+            "entries-not-durable",
+            "its durability notices end at " + node.durable);
+      }
+      if (entry != null && entry.isPrefixOf(tip)) {
+        node.promises.raiseAcknowledged(entry, node.term);
+      }
+    }
+  }
+
+  private static boolean mayBeTruncatedByLaterLeader(NodeState node, Message message) {
+    return node.receivedTerm > message.term() && message.index() <= node.highestIndex;
+  }
+
+  private static void rejectAcknowledgement(
+      Model model, NodeState node, Message message, String cause, String reason) {
+    model.reject(
+        node,
+        Rule.ACKNOWLEDGED_BEFORE_DURABLE,
+        cause,
+        "acknowledged index " + message.index() + " in term " + message.term() + ", but " + reason);
+  }
+
+  /**
+   * Returns the entry that {@code message} acknowledges, or null if it is unknown or does not
+   * exist.
+   */
+  static @Nullable Entry findAcknowledged(Model model, Term term, Message message) {
+    if (message.logTerm() != 0 || message.kind() == Message.Kind.FETCH_REQUEST) {
+      return model.findEntry(message.index(), message.logTerm());
+    } else if (term.base != null && message.index() <= term.base.index) {
+      return term.base.findAncestor(message.index());
+    }
+    boolean inTerm = term.base != null || message.index() >= term.firstIndex;
+    return inTerm ? model.findEntry(message.index(), term.number) : null;
+  }
+
+  /** A leader may count an acknowledgement of its own term that names an entry of its own log. */
+  static void recordReceived(NodeState node, int sender, Message message) {
+    Entry tip = node.tip;
+    if (tip == null
+        || message.term() != tip.term.number
+        || message.index() > tip.index
+        || message.index() <= node.matchIndexes[sender]) {
+      return;
+    }
+    Entry entry = message.logTerm() == 0 ? null : tip.findAncestor(message.index());
+    if (entry == null || entry.term.number == message.logTerm()) {
+      node.matchIndexes[sender] = message.index();
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package io.crashpoint.model;
+
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.ProtocolProfile;
+import java.util.Objects;
+
+/**
+ * Invariant: the saved history only grows, and only when a leader commits an entry of its own term
+ * that a quorum of every voter set in force holds durably. Other nodes commit what is saved.
+ */
+final class CommitRules {
+  private CommitRules() {}
+
+  static void checkCommit(Model model, NodeState node, long index) {
+    if (index <= node.commit.index) {
+      return;
+    }
+    Entry entry = node.findEntry(index);
+    if (entry == null) {
+      if (node.tip != null && index > node.tip.index && !node.installHidden) {
+        model.reject(
+            node,
+            Rule.UNSAVED_ENTRY_COMMITTED,
+            "commit-beyond-log",
+            "committed index " + index + ", but its log ends at " + node.tip);
+      }
+      node.commit = Objects.requireNonNullElse(model.history.findSaved(index), node.commit);
+      node.commitKnown = node.commit.index == index;
+      return;
+    }
+    Term leadership = node.leadership;
+    if (leadership != null && (entry.term == leadership || (model.complete && !entry.isSaved()))) {
+      checkQuorum(model, node, leadership, entry);
+      markSaved(model, node, entry);
+      leadership.committed =
+          leadership.committed == null || index > leadership.committed.index
+              ? entry
+              : leadership.committed;
+    } else if (!acceptSaved(model, node, entry)) {
+      model.reject(
+          node,
+          Rule.UNSAVED_ENTRY_COMMITTED,
+          entry.conflictsWith(model.history.saved)
+              ? "conflicts-with-saved"
+              : "not-committed-by-leader",
+          "committed " + entry + ", but the saved history ends at " + model.history.saved);
+    }
+    node.commit = entry;
+    node.commitKnown = true;
+  }
+
+  /**
+   * Returns whether {@code entry} may be saved. In an incomplete trace the leader's commit may be
+   * hidden, so the claim is adopted, and it must agree with every other.
+   */
+  static boolean acceptSaved(Model model, NodeState node, Entry entry) {
+    if (!entry.isSaved() && (!model.complete || entry.index <= model.history.formattedIndex)) {
+      markSaved(model, node, entry);
+    }
+    return entry.isSaved();
+  }
+
+  private static void markSaved(Model model, NodeState node, Entry entry) {
+    if (entry.conflictsWith(model.history.saved)) {
+      model.reject(
+          node,
+          Rule.SAVED_ENTRY_LOST,
+          "two-saved-histories",
+          "treats "
+              + entry
+              + " as saved, which conflicts with the saved history through "
+              + model.history.saved);
+    }
+    model.history.markSaved(entry);
+  }
+
+  private static void checkQuorum(Model model, NodeState node, Term term, Entry entry) {
+    Configuration configuration = MembershipRules.findQuorumConfiguration(model, node);
+    if (configuration == null || entry.index <= node.gapIndex) {
+      return;
+    }
+    long holders = getHolders(node, Math.max(entry.index, term.firstIndex));
+    if (!isQuorum(model, node, configuration, holders)) {
+      long self = NodeSet.createSingleton(node.id);
+      String cause = "too-few-acknowledgements";
+      if (isQuorum(model, node, configuration, getHolders(node, entry.index))) {
+        cause = "entry-of-earlier-term";
+      } else if (isQuorum(model, node, configuration, holders | self)) {
+        cause = "leader-copy-not-durable";
+      }
+      model.reject(
+          node,
+          Rule.COMMIT_WITHOUT_QUORUM,
+          cause,
+          "committed "
+              + entry
+              + " in term "
+              + term.number
+              + ", but that term's entries are durable only on {"
+              + NodeSet.formatNodes(holders)
+              + "} and its voters are "
+              + configuration);
+    }
+    if (NodeSet.contains(holders, node.id)) {
+      node.promises.raiseAcknowledged(entry, term.number);
+    }
+  }
+
+  private static long getHolders(NodeState node, long index) {
+    long holders = 0;
+    for (int peer = 0; peer < node.matchIndexes.length; peer++) {
+      if ((peer == node.id ? node.durable.index : node.matchIndexes[peer]) >= index) {
+        holders |= NodeSet.createSingleton(peer);
+      }
+    }
+    return holders;
+  }
+
+  private static boolean isQuorum(
+      Model model, NodeState node, Configuration configuration, long holders) {
+    return Quorums.isMajority(configuration, holders)
+        || (model.profile.commitQuorum() == ProtocolProfile.CommitQuorum.HALF_OF_EVEN
+            && Quorums.isHalfOfEven(configuration, holders)
+            && MembershipRules.findPendingChange(model, node, node.tip) == null);
+  }
+}

@@ -1,0 +1,121 @@
+package io.crashpoint.model;
+
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
+
+/** Routes each event to the rules that guard it. */
+final class EventDispatcher {
+  private EventDispatcher() {}
+
+  static void dispatchEvent(Model model, NodeState node, Event event) {
+    if (event instanceof Event.StorageCalled || event instanceof Event.TimerFired) {
+      return;
+    } else if (event instanceof Event.MessageSent sent) {
+      dispatchSent(model, node, sent.receiver(), sent.message());
+    } else if (event instanceof Event.MessageReceived received) {
+      dispatchReceived(node, received.sender(), received.message());
+    } else if (event instanceof Event.ClientCalled call) {
+      ClientRules.recordCall(model, node, call);
+    } else if (event instanceof Event.WriteAcknowledged write) {
+      LifecycleRules.requireRecovered(model, node, "served");
+      ClientRules.checkWrite(model, node, write);
+    } else if (event instanceof Event.ReadAnswered read) {
+      LifecycleRules.requireRecovered(model, node, "served");
+      ClientRules.checkRead(model, node, read);
+    } else if (event instanceof Event.ClientFailed failed) {
+      node.readBounds.remove(failed.callId());
+    } else if (event instanceof Event.BecameLeader leader) {
+      LifecycleRules.requireRecovered(model, node, "led");
+      ElectionRules.checkElection(model, node, leader.term());
+    } else if (event instanceof Event.Recovered recovered) {
+      LifecycleRules.checkRecovered(model, node, recovered.state());
+    } else if (event instanceof Event.Crashed) {
+      node.phase = NodeState.Phase.DOWN;
+    } else if (event instanceof Event.Failed failure) {
+      LifecycleRules.checkFailure(model, node, failure);
+    } else if (node.phase == NodeState.Phase.SERVING) {
+      // The steps of a recovery are judged together, by the state that it returns.
+      dispatchStateChange(model, node, event);
+    }
+  }
+
+  private static void dispatchStateChange(Model model, NodeState node, Event event) {
+    if (event instanceof Event.EntryAppended appended) {
+      LogRules.checkAppend(model, node, appended);
+    } else if (event instanceof Event.Applied applied) {
+      StateMachineRules.checkApplied(model, node, applied);
+    } else if (event instanceof Event.LogDurable durable) {
+      LogRules.recordDurable(model, node, durable);
+    } else if (event instanceof Event.Committed committed) {
+      CommitRules.checkCommit(model, node, committed.index());
+    } else if (event instanceof Event.LogTruncated truncated) {
+      LogRules.checkTruncation(model, node, truncated.firstRemovedIndex());
+    } else if (event instanceof Event.VoteDurable vote) {
+      VoteRules.checkDurable(model, node, new Vote(vote.term(), vote.votedFor()));
+    } else if (event instanceof Event.SteppedDown) {
+      node.leadership = null;
+    } else if (event instanceof Event.ConfigurationChanged changed) {
+      node.configuration = changed.configuration();
+    } else if (event instanceof Event.SnapshotCaptured captured && node.captures != null) {
+      node.captures.add(captured.state());
+    } else if (event instanceof Event.SnapshotRestored restored) {
+      StateMachineRules.checkRestored(model, node, restored.state());
+    } else if (event instanceof Event.SnapshotSaved saved) {
+      SnapshotRules.checkSaved(model, node, saved.snapshot());
+    } else if (event instanceof Event.InstallStarted started) {
+      SnapshotRules.checkInstallStarted(model, node, started.snapshot());
+    } else if (event instanceof Event.InstallFinished finished) {
+      SnapshotRules.checkInstallFinished(model, node, finished);
+    }
+  }
+
+  private static void dispatchSent(Model model, NodeState node, int receiver, Message message) {
+    if (node.phase == NodeState.Phase.SERVING) {
+      MembershipRules.checkConfiguration(model, node);
+    }
+    switch (message.kind()) {
+      case PRE_VOTE_REQUEST -> LifecycleRules.requireRecovered(model, node, "campaigned");
+      case VOTE_REQUEST -> {
+        LifecycleRules.requireRecovered(model, node, "campaigned");
+        VoteRules.checkCampaign(model, node, message);
+        node.raiseTerm(message.term());
+      }
+      case PRE_VOTE_RESPONSE, VOTE_RESPONSE -> {
+        if (message.success()) {
+          LifecycleRules.requireRecovered(model, node, "voted");
+        }
+        if (message.success() && message.kind() == Message.Kind.VOTE_RESPONSE) {
+          VoteRules.checkGrant(model, node, receiver, message);
+          node.raiseTerm(message.term());
+        }
+      }
+      case APPEND_REQUEST, HEARTBEAT -> {
+        LifecycleRules.requireRecovered(model, node, "led");
+        ElectionRules.checkLeaderMessage(model, node, message);
+        node.raiseTerm(message.term());
+      }
+      default -> {
+        if (AcknowledgementRules.isAcknowledgement(message)) {
+          LifecycleRules.requireRecovered(model, node, "acknowledged");
+          node.raiseTerm(message.term());
+          AcknowledgementRules.checkSent(model, node, receiver, message);
+        }
+      }
+    }
+  }
+
+  private static void dispatchReceived(NodeState node, int sender, Message message) {
+    if (message.kind() == Message.Kind.VOTE_REQUEST) {
+      VoteRules.recordRequest(node, sender, message);
+    } else if (message.kind() == Message.Kind.VOTE_RESPONSE) {
+      if (message.success()) {
+        ElectionRules.recordGrant(node, sender, message.term());
+      }
+    } else if (AcknowledgementRules.isAcknowledgement(message)) {
+      AcknowledgementRules.recordReceived(node, sender, message);
+    } else if (message.kind() != Message.Kind.PRE_VOTE_REQUEST
+        && message.kind() != Message.Kind.PRE_VOTE_RESPONSE) {
+      node.receivedTerm = Math.max(node.receivedTerm, message.term());
+    }
+  }
+}

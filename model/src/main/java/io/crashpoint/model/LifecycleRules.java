@@ -1,0 +1,156 @@
+package io.crashpoint.model;
+
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.RecoveredState;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Objects;
+
+/**
+ * Invariant: a node restarts from any crash, takes no part in the protocol until it has recovered,
+ * and fails only on an injected fault.
+ */
+final class LifecycleRules {
+  private LifecycleRules() {}
+
+  static void startIncarnation(Model model, NodeState node, Event.DiskOrigin origin) {
+    node.phase = NodeState.Phase.RECOVERING;
+    node.leadership = null;
+    node.readBounds.clear();
+    node.receivedTerm = 0;
+    Arrays.fill(node.voteRequests, null);
+    if (origin == Event.DiskOrigin.RETAINED || node.incarnation == 1) {
+      return;
+    }
+    if (node.promises.acknowledged.index > node.lostAcknowledged.index) {
+      node.lostAcknowledged = node.promises.acknowledged;
+    }
+    node.promises = new Promises(model.history.root);
+    node.promises.otherHistories = null;
+    node.promises.requestedVotes = null;
+    // A vote for itself died with the incarnation that would have counted it.
+    node.votes.values().removeIf(candidate -> candidate == node.id);
+    node.diskReplaced = true;
+    node.joining = true;
+  }
+
+  /** Checks an action that needs a finished recovery; {@code action} is its past tense. */
+  static void requireRecovered(Model model, NodeState node, String action) {
+    if (node.phase == NodeState.Phase.RECOVERING) {
+      model.reject(
+          node, Rule.ACTIVE_BEFORE_RECOVERY, action, action + " before its recovery finished");
+    } else if (node.phase == NodeState.Phase.UNKNOWN) {
+      node.phase = NodeState.Phase.SERVING;
+      node.formatted = false;
+      node.diskReplaced = false;
+    }
+  }
+
+  static void checkRecovered(Model model, NodeState node, RecoveredState state) {
+    History history = model.history;
+    RecoveredHistory recovered =
+        RecoveredHistory.locate(history, state, node.formatted || !model.complete);
+    Entry tip = recovered.tip();
+    if (node.formatted && node.incarnation == 1) {
+      history.formattedIndex = Math.max(history.formattedIndex, tip.index);
+    }
+    RecoveryCheck check =
+        RecoveryRules.checkRecovery(model, new RecoveryObligation(model, node), state, recovered);
+    node.recoveryCount += node.incarnation > 1 && !node.diskReplaced ? 1 : 0;
+    if (check.violation() != null) {
+      // The node has broken these promises; keeping them would report the same loss at every
+      // restart.
+      node.promises = new Promises(history.root);
+      node.phase = NodeState.Phase.SERVING;
+      model.reject(check.violation());
+    }
+    Entry snapshot = Objects.requireNonNullElse(recovered.snapshot(), history.root);
+    Entry commit =
+        state.commitIndex() > snapshot.index ? tip.findAncestor(state.commitIndex()) : snapshot;
+    node.commitKnown = commit != null;
+    node.commit = Objects.requireNonNullElse(commit, snapshot);
+    CommitRules.acceptSaved(model, node, node.commit);
+    adoptState(model, node, state, snapshot, tip);
+  }
+
+  /**
+   * What a recovery returns may still be unsynced, so it raises no promise. The node may
+   * acknowledge it without a further notice, and owes it from then on.
+   */
+  private static void adoptState(
+      Model model, NodeState node, RecoveredState state, Entry snapshot, Entry tip) {
+    Promises promises = node.promises;
+    if (node.tip == null || !node.tip.isPrefixOf(tip)) {
+      promises.addHistory(node.tip);
+    }
+    if (promises.owedUncertain) {
+      promises.lowerOwed(model.history, tip);
+    }
+    node.phase = NodeState.Phase.SERVING;
+    node.formatted = false;
+    node.diskReplaced = false;
+    node.term = state.term();
+    node.durableVote = new Vote(state.term(), state.votedFor());
+    node.grantTerm = 0;
+    node.grants = 0;
+    node.hiddenGrantTerm = 0;
+    node.tip = tip;
+    node.gapIndex = 0;
+    node.highestIndex = tip.index;
+    node.highestIndexInEarlierTerms = tip.index;
+    node.durable = tip;
+    node.truncationPending = false;
+    node.snapshot = snapshot;
+    node.adoptedSnapshot = snapshot;
+    node.install = null;
+    node.lastInstall = null;
+    node.installHidden = false;
+    node.configuration = state.configuration();
+    node.captures = new HashSet<>();
+    node.appliedIndex = state.state().lastCommandIndex();
+  }
+
+  static void checkFailure(Model model, NodeState node, Event.Failed failure) {
+    boolean recovering = node.phase == NodeState.Phase.RECOVERING;
+    node.phase = NodeState.Phase.DOWN;
+    // Refusing to run on a replaced disk is safe.
+    if (failure.faultInjected()
+        || (node.diskReplaced && failure.kind() == Event.FailureKind.STOPPED)) {
+      return;
+    }
+    if (recovering) {
+      model.reject(createRecoveryFailure(new RecoveryObligation(model, node), failure));
+      return;
+    }
+    Rule rule =
+        switch (failure.kind()) {
+          case STOPPED, THREW -> Rule.NODE_FAILED;
+          case HUNG -> Rule.NODE_HUNG;
+          case STALLED -> Rule.NO_PROGRESS;
+        };
+    model.reject(node, rule, formatKind(failure), formatKind(failure) + ": " + failure.reason());
+  }
+
+  static Violation createRecoveryFailure(RecoveryObligation obligation, Event.Failed failure) {
+    Membership owed = obligation.owed.membership;
+    return new Defect(
+            Rule.CANNOT_RESTART,
+            formatKind(failure),
+            formatKind(failure) + " during recovery: " + failure.reason())
+        .createViolation(
+            obligation.node,
+            obligation.incarnation,
+            obligation.sequence,
+            new Comparison(
+                Answer.UNKNOWN, RecoveryRules.formatExpectedData(obligation), "none recovered"),
+            new Comparison(
+                Answer.UNKNOWN,
+                owed == null ? "" : owed.configuration().toString(),
+                "none recovered"));
+  }
+
+  private static String formatKind(Event.Failed failure) {
+    return failure.kind().name().toLowerCase(Locale.ROOT);
+  }
+}

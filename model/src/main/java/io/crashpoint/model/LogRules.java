@@ -1,0 +1,193 @@
+package io.crashpoint.model;
+
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.LogEntry;
+import io.crashpoint.trace.NodeSet;
+import java.util.Objects;
+
+/**
+ * Invariant: a log is a path of the history tree. It loses an acknowledged entry only to a leader
+ * whose log lacks that entry.
+ */
+final class LogRules {
+  private LogRules() {}
+
+  static void checkAppend(Model model, NodeState node, Event.EntryAppended event) {
+    LogEntry content = event.entry();
+    Entry parent = model.findEntry(content.index() - 1, event.previousTerm());
+    if (parent != null
+        && parent == node.install
+        && node.tip != null
+        && !parent.isPrefixOf(node.tip)) {
+      node.promises.addHistory(node.tip);
+      node.durable = model.history.getCommonPrefix(node.durable, parent);
+      node.tip = parent;
+    }
+    if (parent == null || (node.tip != null && parent != node.tip)) {
+      model.reject(
+          node,
+          Rule.LOG_MISMATCH,
+          "append-not-contiguous",
+          "appended "
+              + Entry.formatPosition(content.index(), content.term())
+              + " after an entry of term "
+              + event.previousTerm()
+              + (node.tip == null ? " that cannot exist" : ", but its log ends at " + node.tip));
+      return;
+    }
+    if (model.complete && model.history.findDefined(content.index(), content.term()) == null) {
+      ElectionRules.checkEntryCreation(model, node, content);
+    }
+    Entry entry = model.history.defineEntry(content, parent);
+    if (entry == null) {
+      model.reject(
+          node,
+          Rule.LOG_MISMATCH,
+          "entry-differs",
+          "appended an entry at "
+              + Entry.formatPosition(content.index(), content.term())
+              + " whose content or predecessor differs from another copy");
+      return;
+    }
+    if (node.leadership != entry.term) {
+      node.leadership = null;
+    }
+    if (content.configuration() != null) {
+      MembershipRules.checkChange(model, node, parent, content.configuration());
+    }
+    node.setTip(entry, parent);
+    node.installMayBeAdopted = false;
+    if (node.install != null
+        && entry.index > node.install.index
+        && node.durable.index >= node.install.index) {
+      node.install = null;
+    }
+  }
+
+  static void checkTruncation(Model model, NodeState node, long firstRemovedIndex) {
+    Entry tip = node.tip;
+    if (tip != null && firstRemovedIndex > tip.index) {
+      return;
+    }
+    Entry kept = tip == null ? null : tip.findAncestor(Math.max(0, firstRemovedIndex - 1));
+    if (tip == null || kept == null) {
+      node.forgetState();
+      return;
+    }
+    Entry install = node.install;
+    Entry removed = tip.findAncestor(kept.index + 1);
+    // Entries that an incoming snapshot replaces may leave memory early, but the disk still owes
+    // them.
+    boolean replaced = install != null && removed != null && !removed.isMissingFrom(install);
+    if (!replaced && !(node.installHidden && node.gapIndex >= tip.index)) {
+      checkDiscard(model, node, kept, "truncation");
+    }
+    if (!replaced) {
+      node.promises.lowerOwed(model.history, kept);
+    }
+    node.promises.addHistory(tip);
+    node.tip = kept;
+    node.gapIndex = Math.min(node.gapIndex, kept.index);
+    node.durable = model.history.getCommonPrefix(node.durable, kept);
+    node.truncationPending = true;
+    node.leadership = null;
+  }
+
+  /** Checks that the node may drop its entries after {@code kept}; {@code action} names how. */
+  static void checkDiscard(Model model, NodeState node, Entry kept, String action) {
+    if (node.commit.index > kept.index) {
+      rejectDiscard(
+          model,
+          node,
+          kept,
+          node.commit,
+          new Defect(
+              Rule.SAVED_ENTRY_LOST,
+              action + "-below-commit",
+              "cut its log back to " + kept + ", below its commit point at " + node.commit));
+    }
+    Entry acknowledged = node.promises.acknowledged;
+    Entry removed = acknowledged.findAncestor(kept.index + 1);
+    if (removed != null && !mayConflictWithLeader(model, node, removed)) {
+      rejectDiscard(
+          model,
+          node,
+          kept,
+          acknowledged,
+          new Defect(
+              Rule.ACKNOWLEDGED_ENTRY_DISCARDED,
+              action + "-without-conflict",
+              "cut its log back to "
+                  + kept
+                  + ", but it had acknowledged "
+                  + acknowledged
+                  + " and its leader's log holds "
+                  + removed));
+    }
+  }
+
+  private static boolean mayConflictWithLeader(Model model, NodeState node, Entry removed) {
+    if (removed.isPrefixOf(model.history.getCommittedThrough(node.term))) {
+      return false;
+    } else if (node.receivedTerm == Long.MAX_VALUE || node.promises.owedUncertain) {
+      return true;
+    }
+    for (long number = Math.max(node.term, node.receivedTerm); number >= node.term; ) {
+      Term term = model.history.getTerm(number);
+      boolean mayHaveLeader = !model.complete || term.leader != NodeSet.NO_NODE;
+      if (mayHaveLeader && !term.isInLeaderLog(removed)) {
+        return true;
+      }
+      number =
+          model.complete
+              ? Objects.requireNonNullElse(model.history.terms.lowerKey(number), -1L)
+              : number - 1;
+    }
+    return false;
+  }
+
+  private static void rejectDiscard(
+      Model model, NodeState node, Entry kept, Entry owed, Defect defect) {
+    model.reject(
+        node,
+        defect,
+        Comparison.createIncorrect("history through " + owed, "history through " + kept),
+        MembershipRules.compareVoters(
+            owed.membership,
+            kept.membership == null ? null : kept.membership.configuration(),
+            node.joining));
+  }
+
+  /** A notice that arrives after its entry was truncated covers only what the log still shares. */
+  static void recordDurable(Model model, NodeState node, Event.LogDurable event) {
+    Entry entry = model.findEntry(event.index(), event.term());
+    if (entry == null) {
+      model.reject(
+          node,
+          Rule.LOG_MISMATCH,
+          "notice-for-unknown-entry",
+          "reported "
+              + Entry.formatPosition(event.index(), event.term())
+              + " durable, but no such entry exists");
+      return;
+    }
+    if (node.tip == null) {
+      // Whatever was truncated meanwhile, no leader from this term on removes a committed entry.
+      if (entry.index > node.promises.owed.index && node.promises.owed.isPrefixOf(entry)) {
+        node.promises.raiseOwed(entry, node.term);
+        node.promises.owedUncertain = true;
+      }
+      return;
+    }
+    Entry covered = entry.findCommonPrefix(node.tip);
+    if (covered == null) {
+      node.durable = node.tip;
+      return;
+    }
+    if (covered.index > node.durable.index) {
+      node.durable = covered;
+    }
+    node.promises.raiseOwed(covered, node.term);
+    node.truncationPending &= covered != entry;
+  }
+}

@@ -1,0 +1,171 @@
+package io.crashpoint.model;
+
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.ProtocolProfile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Invariant: a node's configuration derives from its history, and the quorums of any two
+ * configurations that can be in force at once overlap.
+ */
+final class MembershipRules {
+  private MembershipRules() {}
+
+  /** Checks a configuration entry that follows {@code parent}. */
+  static void checkChange(Model model, NodeState node, Entry parent, Configuration next) {
+    Membership current = parent.membership;
+    if (current == null || Membership.hasSameVoters(current.configuration(), next)) {
+      return;
+    }
+    String change =
+        "changed the voters from "
+            + current.configuration()
+            + " to "
+            + next
+            + " at index "
+            + (parent.index + 1);
+    if (parent.index >= model.history.formattedIndex
+        && !isOverlappingStep(model.profile, current.configuration(), next)) {
+      model.reject(
+          node, Rule.UNSAFE_MEMBERSHIP_CHANGE, "quorums-do-not-overlap", change + " in one step");
+    }
+    if (node.leadership == null) {
+      return;
+    }
+    Entry pending = findPendingChange(model, node, parent);
+    if (pending != null) {
+      model.reject(
+          node,
+          Rule.UNSAFE_MEMBERSHIP_CHANGE,
+          "previous-change-uncommitted",
+          change + " before the change at " + pending + " was committed");
+    }
+    if (current.configuration().outgoingVoters() == 0
+        && node.commitKnown
+        && node.commit.term != node.leadership) {
+      model.reject(
+          node,
+          Rule.UNSAFE_MEMBERSHIP_CHANGE,
+          "no-commit-in-own-term",
+          change + " before it committed an entry of term " + node.term);
+    }
+  }
+
+  private static boolean isOverlappingStep(
+      ProtocolProfile profile, Configuration current, Configuration next) {
+    if (current.outgoingVoters() != 0) {
+      return next.outgoingVoters() == 0
+          && (next.voters() == current.voters() || next.voters() == current.outgoingVoters());
+    } else if (next.outgoingVoters() != 0) {
+      return profile.membershipChange() == ProtocolProfile.MembershipChange.JOINT
+          && next.outgoingVoters() == current.voters();
+    }
+    return Long.bitCount(current.voters() ^ next.voters()) == 1;
+  }
+
+  /** Returns the last voter change through {@code last} if it is known to be uncommitted. */
+  static @Nullable Entry findPendingChange(Model model, NodeState node, @Nullable Entry last) {
+    Entry change =
+        last == null || last.membership == null ? null : last.membership.findVoterChange();
+    if (change == null || change.index <= model.history.formattedIndex) {
+      return null;
+    }
+    // Only the node itself can commit an entry of the term that it leads.
+    boolean pending =
+        model.complete
+            ? !change.isSaved()
+            : change.term == node.leadership
+                && node.commitKnown
+                && node.commit.index < change.index;
+    return pending ? change : null;
+  }
+
+  /**
+   * Returns the configuration by which the node must count votes and acknowledgements, if known.
+   */
+  static @Nullable Configuration findQuorumConfiguration(Model model, NodeState node) {
+    if (!model.isEffectiveOnAppend() || (node.install != null && node.installMayBeAdopted)) {
+      checkConfiguration(model, node);
+      return node.configuration;
+    }
+    return node.tip == null || node.tip.membership == null
+        ? null
+        : node.tip.membership.configuration();
+  }
+
+  /**
+   * Checks the claimed configuration against the history. It runs when the node next acts, because
+   * one claim may follow a whole batch of appends.
+   */
+  static void checkConfiguration(Model model, NodeState node) {
+    Configuration actual = node.configuration;
+    Entry tip = node.tip;
+    Entry last = model.isEffectiveOnAppend() ? tip : node.commit;
+    if (actual == null || tip == null || last == null || last.membership == null) {
+      return;
+    }
+    Membership expected = last.membership;
+    if (model.isEffectiveOnAppend()
+        ? expected.matches(actual, node.joining)
+        : !node.commitKnown
+            || expected.matchesSince(node.adoptedSnapshot.index, actual, node.joining)) {
+      return;
+    }
+    Entry install = node.install;
+    if (install != null
+        && node.installMayBeAdopted
+        && (install.membership == null || install.membership.matches(actual, node.joining))) {
+      return;
+    }
+    String cause = "configuration-entry-ignored";
+    if (!expected.matchesSince(0, actual, node.joining)) {
+      cause = "configuration-not-in-history";
+    } else if (expected.entry().index <= node.adoptedSnapshot.index) {
+      cause = "snapshot-configuration-ignored";
+    }
+    model.reject(
+        node,
+        new Defect(
+            Rule.WRONG_VOTERS,
+            cause,
+            "uses the voters "
+                + actual
+                + ", but its history through "
+                + last
+                + " gives "
+                + expected.configuration()),
+        Comparison.createCorrect("history through " + tip),
+        Comparison.createIncorrect(expected.configuration(), actual));
+  }
+
+  /**
+   * Where a configuration takes effect on apply, a candidate must have applied every committed one.
+   */
+  static void checkCampaign(Model model, NodeState node) {
+    Membership committed = node.commit.membership;
+    if (!model.isEffectiveOnAppend()
+        && node.commitKnown
+        && committed != null
+        && node.configuration != null
+        && !committed.matches(node.configuration, node.joining)) {
+      model.reject(
+          node,
+          Rule.UNSAFE_MEMBERSHIP_CHANGE,
+          "campaign-with-unapplied-change",
+          "campaigned with the voters "
+              + node.configuration
+              + " after it committed "
+              + committed.configuration());
+    }
+  }
+
+  static Comparison compareVoters(
+      @Nullable Membership expected, @Nullable Configuration actual, boolean joining) {
+    if (expected == null || actual == null) {
+      return Comparison.UNKNOWN;
+    }
+    return expected.matches(actual, joining)
+        ? Comparison.createCorrect(actual)
+        : Comparison.createIncorrect(expected.configuration(), actual);
+  }
+}

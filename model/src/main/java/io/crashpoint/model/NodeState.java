@@ -1,0 +1,191 @@
+package io.crashpoint.model;
+
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Message;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.StateDigest;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The model's state of one node. A null field is one that a gap has made unknown. */
+final class NodeState {
+  /** Where an incarnation is in its life. */
+  enum Phase {
+    DOWN,
+    RECOVERING,
+    /** Recovering or serving: a gap may hide the end of recovery. */
+    UNKNOWN,
+    SERVING
+  }
+
+  /** A peer's first vote request of a term, and what this node owed when it arrived. */
+  record VoteRequest(Message message, Entry owed) {}
+
+  final int id;
+  int incarnation;
+  long sequence = -1;
+  Phase phase = Phase.DOWN;
+
+  Promises promises;
+
+  /** Whether the disk is as formatting left it. */
+  boolean formatted = true;
+
+  /** Whether the disk was replaced and no recovery has finished since. */
+  boolean diskReplaced;
+
+  /** What the node had acknowledged on disks that were replaced. */
+  Entry lostAcknowledged;
+
+  /** Whether the node may be unaware of the initial configuration. */
+  boolean joining;
+
+  /** The candidate that the node voted for in each term. */
+  final Map<Long, Integer> votes = new HashMap<>();
+
+  /** The highest term in which the incarnation was seen to act. */
+  long term;
+
+  /** The highest term in a received message; {@link Long#MAX_VALUE} if unknown. */
+  long receivedTerm;
+
+  /** The highest index that the log has reached, and its value when {@link #term} last rose. */
+  long highestIndex;
+
+  long highestIndexInEarlierTerms;
+
+  @Nullable Vote durableVote;
+  final @Nullable VoteRequest[] voteRequests = new VoteRequest[NodeSet.MAX_NODE_COUNT];
+
+  /** The nodes whose votes for this node arrived in {@link #grantTerm}. */
+  long grants;
+
+  long grantTerm;
+
+  /** A gap may hide votes for this node in terms up to this one. */
+  long hiddenGrantTerm;
+
+  /** The term that the node is known to lead now. */
+  @Nullable Term leadership;
+
+  /** The last index that each peer acknowledged to this leader. */
+  final long[] matchIndexes = new long[NodeSet.MAX_NODE_COUNT];
+
+  /** The last entry of the log in memory. */
+  @Nullable Entry tip;
+
+  /** The last index that a gap may have affected; 0 without a gap. */
+  long gapIndex;
+
+  /**
+   * An upper bound of the part of the log that notices cover; meaningful while the tip is known.
+   */
+  Entry durable;
+
+  boolean truncationPending;
+
+  /** A lower bound of the commit point; exact if {@link #commitKnown}. */
+  Entry commit;
+
+  boolean commitKnown;
+
+  Entry snapshot;
+
+  /** The snapshot that the incarnation recovered from or installed last. */
+  Entry adoptedSnapshot;
+
+  /** The snapshot whose install has started and not finished. */
+  @Nullable Entry install;
+
+  /** The snapshot of the latest install, finished or not. */
+  @Nullable Entry lastInstall;
+
+  /** Whether memory may already reflect {@link #install}: the old log has not grown since. */
+  boolean installMayBeAdopted;
+
+  /** Whether a gap may hide the start of an install. */
+  boolean installHidden;
+
+  /** The configuration that the library claims is in force. */
+  @Nullable Configuration configuration;
+
+  /** The states that were captured for snapshots. */
+  @Nullable Set<StateDigest> captures;
+
+  /** The index of the last command in the state machine, for error messages and their causes. */
+  long appliedIndex;
+
+  /** The last command index that a reply of this node has revealed. */
+  long revealedIndex;
+
+  /** For each pending read, the last command index that it must include. */
+  final Map<Long, Long> readBounds = new HashMap<>();
+
+  long eventCount;
+  long missingEventCount;
+  int lostTailCount;
+  int recoveryCount;
+
+  NodeState(int id, Entry root, boolean joining) {
+    this.id = id;
+    this.joining = joining;
+    promises = new Promises(root);
+    lostAcknowledged = root;
+    tip = root;
+    durable = root;
+    commit = root;
+    snapshot = root;
+    adoptedSnapshot = root;
+  }
+
+  void raiseTerm(long newTerm) {
+    if (newTerm > term) {
+      term = newTerm;
+      leadership = null;
+      highestIndexInEarlierTerms = tip == null ? Long.MAX_VALUE : highestIndex;
+    }
+  }
+
+  /**
+   * Moves the tip. After a gap, any notice or acknowledgement through {@code hiddenThrough} may be
+   * hidden.
+   */
+  void setTip(Entry newTip, Entry hiddenThrough) {
+    if (tip == null) {
+      durable = hiddenThrough;
+      gapIndex = hiddenThrough.index;
+    }
+    tip = newTip;
+    highestIndex = Math.max(highestIndex, newTip.index);
+  }
+
+  /** Returns the entry at {@code index} of the log or of the snapshot being installed, if known. */
+  @Nullable Entry findEntry(long index) {
+    Entry last = install != null && index <= install.index ? install : tip;
+    return last == null ? null : last.findAncestor(index);
+  }
+
+  /** Makes unknown everything that unobserved events may have changed. */
+  void forgetState() {
+    if (phase != Phase.SERVING) {
+      phase = Phase.UNKNOWN;
+    }
+    promises.owedUncertain = true;
+    promises.otherHistories = null;
+    promises.requestedVotes = null;
+    receivedTerm = Long.MAX_VALUE;
+    highestIndex = Long.MAX_VALUE;
+    highestIndexInEarlierTerms = Long.MAX_VALUE;
+    hiddenGrantTerm = Long.MAX_VALUE;
+    durableVote = null;
+    leadership = null;
+    tip = null;
+    commitKnown = false;
+    install = null;
+    installHidden = true;
+    configuration = null;
+    captures = null;
+  }
+}

@@ -1,0 +1,92 @@
+package io.crashpoint.model;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The bounds on what a node's disk may return. They outlive its incarnations. */
+final class Promises {
+  /** The lower bound: what the node acknowledged or reported durable. */
+  Entry owed;
+
+  /** The part of {@link #owed} that a leader may have counted. */
+  Entry acknowledged;
+
+  /** A lower bound of the node's term when {@link #owed} was last raised. */
+  long owedTerm;
+
+  /** Whether a gap since then may hide a legal truncation. */
+  boolean owedUncertain;
+
+  Vote vote = Vote.NONE;
+
+  /**
+   * The upper bounds beside the current log: truncated logs and peers' snapshots. Immutable; null
+   * if a gap or a replaced disk leaves the disk's content unbounded.
+   */
+  @Nullable List<Entry> otherHistories = List.of();
+
+  /** The votes that peers requested, from the promised term on. Immutable; null if unknown. */
+  @Nullable List<Vote> requestedVotes = List.of();
+
+  Promises(Entry root) {
+    owed = root;
+    acknowledged = root;
+  }
+
+  void raiseOwed(Entry entry, long term) {
+    if (entry.index >= owed.index || (owedUncertain && !entry.isPrefixOf(owed))) {
+      if (owedUncertain && !acknowledged.isPrefixOf(entry)) {
+        acknowledged = Objects.requireNonNullElse(acknowledged.findCommonPrefix(entry), entry);
+      }
+      owed = entry;
+      owedTerm = term;
+      owedUncertain = false;
+      // A durable entry rules out every history that lacks it.
+      if (otherHistories != null && !otherHistories.isEmpty()) {
+        otherHistories =
+            otherHistories.stream()
+                .filter(other -> other != entry && !entry.isMissingFrom(other))
+                .toList();
+      }
+    }
+  }
+
+  void raiseAcknowledged(Entry entry, long term) {
+    raiseOwed(entry, term);
+    if (entry.index > acknowledged.index) {
+      acknowledged = entry;
+    }
+  }
+
+  /** Releases the node from the entries that are not in {@code kept}. */
+  void lowerOwed(History history, Entry kept) {
+    owed = history.getCommonPrefix(owed, kept);
+    acknowledged = history.getCommonPrefix(acknowledged, kept);
+  }
+
+  void raiseVote(Vote promised) {
+    if (!vote.covers(promised)) {
+      vote = promised;
+      if (requestedVotes != null) {
+        requestedVotes =
+            requestedVotes.stream().filter(other -> other.term() >= promised.term()).toList();
+      }
+    }
+  }
+
+  void addHistory(@Nullable Entry history) {
+    otherHistories = history == null ? null : addElement(otherHistories, history);
+  }
+
+  void addRequestedVote(Vote requested) {
+    requestedVotes = addElement(requestedVotes, requested);
+  }
+
+  private static <T> @Nullable List<T> addElement(@Nullable List<T> list, T element) {
+    return list == null || list.contains(element)
+        ? list
+        : Stream.concat(list.stream(), Stream.of(element)).toList();
+  }
+}

@@ -1,0 +1,18 @@
+package io.crashpoint.model;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The model's judgement of one recovered state.
+ *
+ * @param installedHistory whether the state starts from the snapshot that the node was installing
+ *     or had installed last
+ * @param shape a hash of the state relative to the obligation, free of raw indexes, terms, names
+ *     and payloads
+ */
+public record RecoveryCheck(
+    @Nullable Violation violation,
+    Answer data,
+    Answer voters,
+    boolean installedHistory,
+    long shape) {}

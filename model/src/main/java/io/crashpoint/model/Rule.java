@@ -1,0 +1,98 @@
+package io.crashpoint.model;
+
+import java.util.Locale;
+
+/** The rules of the model, the most severe first. */
+public enum Rule {
+  SAVED_ENTRY_LOST(
+      Severity.DATA_LOSS,
+      "A saved entry keeps its index and content, and every later leader holds it."),
+  DURABLE_ENTRY_LOST(
+      Severity.DATA_LOSS,
+      "A restarted node holds every entry that it acknowledged or reported durable."),
+  ACKNOWLEDGED_ENTRY_DISCARDED(
+      Severity.DATA_LOSS,
+      "A node removes an acknowledged entry only when it conflicts with a leader's log."),
+  COMMIT_WITHOUT_QUORUM(
+      Severity.DATA_LOSS,
+      "An entry is saved only after durability notices from a quorum of every voter set in force."),
+  UNSAVED_WRITE_ACKNOWLEDGED(
+      Severity.DATA_LOSS,
+      "A client is told that a write is saved only when it is saved at that index."),
+  ACKNOWLEDGED_BEFORE_DURABLE(
+      Severity.DATA_LOSS,
+      "A node acknowledges only entries that it holds durably, in a durable term."),
+  INCOHERENT_RECOVERY(
+      Severity.INCONSISTENCY,
+      "A restarted node's snapshot, log and state machine describe one history that it held."),
+  WRONG_RECOVERED_VOTERS(
+      Severity.INCONSISTENCY,
+      "A restarted node's voter set is the newest configuration in its history."),
+  WRONG_VOTERS(
+      Severity.INCONSISTENCY,
+      "A running node's voter set is the newest configuration in its history."),
+  WRONG_SNAPSHOT_DATA(
+      Severity.INCONSISTENCY, "A snapshot holds exactly the saved state at its index."),
+  WRONG_SNAPSHOT_VOTERS(
+      Severity.INCONSISTENCY, "A snapshot holds the configuration in force at its index."),
+  LOG_MISMATCH(
+      Severity.INCONSISTENCY,
+      "A log is contiguous, and an index and a term identify one entry and all entries before it."),
+  UNSAVED_ENTRY_COMMITTED(
+      Severity.INCONSISTENCY, "A node's commit index covers only saved entries in its own log."),
+  WRONG_APPLY(
+      Severity.INCONSISTENCY, "A state machine applies the saved commands in order, each once."),
+  STALE_READ(
+      Severity.INCONSISTENCY,
+      "A read returns a saved state that includes every operation completed before it began."),
+  TWO_LEADERS(Severity.UNSAFE_PROTOCOL, "A term has at most one leader."),
+  LEADER_WITHOUT_QUORUM(
+      Severity.UNSAFE_PROTOCOL,
+      "A node leads only with the votes of a majority of every voter set in force."),
+  DOUBLE_VOTE(Severity.UNSAFE_PROTOCOL, "A node votes for at most one candidate in a term."),
+  VOTE_BEFORE_DURABLE(
+      Severity.UNSAFE_PROTOCOL,
+      "A node's term and vote are durable before it grants the vote or acts on it."),
+  WRONG_RECOVERED_VOTE(
+      Severity.UNSAFE_PROTOCOL,
+      "A restarted node keeps its durable term and vote, and holds no vote that it never cast."),
+  VOTE_FOR_STALE_LOG(
+      Severity.UNSAFE_PROTOCOL,
+      "A node votes only for a candidate whose log is at least as up to date as its own."),
+  TERM_REGRESSION(Severity.UNSAFE_PROTOCOL, "A node never returns to an earlier term."),
+  UNSAFE_MEMBERSHIP_CHANGE(
+      Severity.UNSAFE_PROTOCOL,
+      "Voters change one overlapping step at a time, after a commit in the leader's own term."),
+  ACTIVE_BEFORE_RECOVERY(
+      Severity.UNSAFE_PROTOCOL,
+      "Until recovery finishes, a node refuses to vote, campaign, acknowledge or serve."),
+  CANNOT_RESTART(
+      Severity.UNAVAILABILITY, "A node restarts from every disk state that a crash can leave."),
+  NODE_FAILED(
+      Severity.UNAVAILABILITY, "A node throws or stops only after an I/O error or corruption."),
+  NODE_HUNG(Severity.UNAVAILABILITY, "Every task of a node terminates."),
+  NO_PROGRESS(
+      Severity.UNAVAILABILITY,
+      "After faults stop, the cluster commits and every member catches up.");
+
+  private final Severity severity;
+  private final String promise;
+
+  Rule(Severity severity, String promise) {
+    this.severity = severity;
+    this.promise = promise;
+  }
+
+  /** Returns the stable name that reports and baselines use, such as "double-vote". */
+  public String getId() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  public String getPromise() {
+    return promise;
+  }
+
+  public Severity getSeverity() {
+    return severity;
+  }
+}

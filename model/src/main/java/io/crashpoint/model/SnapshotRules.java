@@ -1,0 +1,153 @@
+package io.crashpoint.model;
+
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.SnapshotMetadata;
+import io.crashpoint.trace.StateDigest;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Invariant: a snapshot's index, term, configuration and content describe one saved entry, and an
+ * install keeps the log only where it continues that entry.
+ */
+final class SnapshotRules {
+  private SnapshotRules() {}
+
+  static void checkSaved(Model model, NodeState node, SnapshotMetadata snapshot) {
+    Entry entry = checkMetadata(model, node, snapshot, "saved");
+    if (entry == null) {
+      return;
+    }
+    Set<StateDigest> captures = node.captures;
+    if (captures != null
+        && !captures.isEmpty()
+        && entry.state != null
+        && !captures.contains(entry.state)) {
+      StateDigest captured =
+          Collections.max(captures, Comparator.comparingLong(StateDigest::lastCommandIndex));
+      model.reject(
+          node,
+          new Defect(
+              Rule.WRONG_SNAPSHOT_DATA,
+              "index-disagrees-with-content",
+              "saved a snapshot at " + entry + " without capturing the state at that index"),
+          Comparison.createIncorrect(
+              StateMachineRules.formatState(entry.state), StateMachineRules.formatState(captured)),
+          MembershipRules.compareVoters(entry.membership, snapshot.configuration(), node.joining));
+    }
+    if (entry.index > node.snapshot.index) {
+      node.snapshot = entry;
+    }
+    // The snapshot is a durable copy of a prefix that the log may not have synced yet.
+    if (node.tip != null && entry.index > node.durable.index && entry.isPrefixOf(node.tip)) {
+      node.durable = entry;
+    }
+  }
+
+  static void checkInstallStarted(Model model, NodeState node, SnapshotMetadata snapshot) {
+    Entry entry = checkMetadata(model, node, snapshot, "received");
+    if (entry == null) {
+      return;
+    }
+    node.install = entry;
+    node.lastInstall = entry;
+    node.installMayBeAdopted = true;
+    node.promises.addHistory(entry);
+    if (!entry.isPrefixOf(node.promises.owed)) {
+      node.promises.lowerOwed(model.history, entry);
+    }
+  }
+
+  static void checkInstallFinished(Model model, NodeState node, Event.InstallFinished event) {
+    Entry entry = checkMetadata(model, node, event.snapshot(), "installed");
+    if (entry == null) {
+      return;
+    }
+    Entry tip = node.tip;
+    Entry kept = entry;
+    if (event.lastIndex() != entry.index) {
+      if (event.lastIndex() < entry.index
+          || (tip != null && (entry.isMissingFrom(tip) || event.lastIndex() > tip.index))) {
+        model.reject(
+            node,
+            new Defect(
+                Rule.LOG_MISMATCH,
+                "install-keeps-unrelated-log",
+                "installed a snapshot at "
+                    + entry
+                    + " and reports last index "
+                    + event.lastIndex()
+                    + ", but its log does not continue the snapshot"),
+            Comparison.createIncorrect(
+                "history through " + entry, "last index " + event.lastIndex()),
+            MembershipRules.compareVoters(
+                entry.membership, event.snapshot().configuration(), node.joining));
+      }
+      kept = tip == null ? null : tip.findAncestor(event.lastIndex());
+    }
+    if (kept == null) {
+      node.forgetState();
+    } else {
+      if (kept.isPrefixOf(node.promises.acknowledged) || kept.index < node.commit.index) {
+        LogRules.checkDiscard(model, node, kept, "install");
+      }
+      node.promises.lowerOwed(model.history, kept);
+      if (tip != kept) {
+        node.promises.addHistory(tip);
+      }
+      node.setTip(kept, kept);
+      Entry durable = model.history.getCommonPrefix(node.durable, kept);
+      node.durable = durable.index > entry.index ? durable : entry;
+    }
+    node.promises.raiseOwed(entry, node.term);
+    if (entry.index > node.commit.index) {
+      node.commit = entry;
+    }
+    node.snapshot = entry;
+    node.adoptedSnapshot = entry;
+    node.lastInstall = entry;
+    node.install = null;
+    node.truncationPending = false;
+  }
+
+  /** Returns the snapshot's entry; {@code action} says what the node did with the snapshot. */
+  private static @Nullable Entry checkMetadata(
+      Model model, NodeState node, SnapshotMetadata snapshot, String action) {
+    Entry entry = model.findEntry(snapshot.index(), snapshot.term());
+    Entry atIndex = entry == null ? model.history.findSaved(snapshot.index()) : entry;
+    Comparison voters =
+        MembershipRules.compareVoters(
+            atIndex == null ? null : atIndex.membership, snapshot.configuration(), node.joining);
+    if (entry == null || !CommitRules.acceptSaved(model, node, entry)) {
+      String position = Entry.formatPosition(snapshot.index(), snapshot.term());
+      model.reject(
+          node,
+          new Defect(
+              Rule.WRONG_SNAPSHOT_DATA,
+              action + "-snapshot-of-unsaved-entry",
+              action + " a snapshot at " + position + ", which is not a saved entry"),
+          Comparison.createIncorrect(
+              "a prefix of the saved history through " + model.history.saved,
+              "snapshot at " + position),
+          voters);
+    } else if (voters.answer() == Answer.INCORRECT) {
+      model.reject(
+          node,
+          new Defect(
+              Rule.WRONG_SNAPSHOT_VOTERS,
+              action + "-snapshot-configuration",
+              action
+                  + " a snapshot at "
+                  + entry
+                  + " with the voters "
+                  + voters.actual()
+                  + ", but that index has "
+                  + voters.expected()),
+          Comparison.createCorrect("snapshot at " + entry),
+          voters);
+    }
+    return entry;
+  }
+}

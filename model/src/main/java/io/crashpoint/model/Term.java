@@ -1,0 +1,48 @@
+package io.crashpoint.model;
+
+import io.crashpoint.trace.NodeSet;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One term: its leader, and the branch of the history tree that the leader appended. */
+final class Term {
+  final long number;
+  final Map<Long, Entry> entries = new HashMap<>();
+
+  /** The last entry of the leader's log at its election; null while unknown. */
+  @Nullable Entry base;
+
+  /** The lowest index known to hold an entry of this term. */
+  long firstIndex = Long.MAX_VALUE;
+
+  /** The entries of this term through this index are saved. */
+  long savedIndex = -1;
+
+  int leader = NodeSet.NO_NODE;
+  int leaderIncarnation;
+  long leaderSequence;
+
+  /** The last entry that this term's leader is known to have committed. */
+  @Nullable Entry committed;
+
+  Term(long number) {
+    this.number = number;
+  }
+
+  /** Returns this term's entry at {@code index}, which the caller knows to exist. */
+  Entry getEntry(long index) {
+    Entry entry = entries.get(index);
+    if (entry == null) {
+      entry = new Entry(this, index);
+      entries.put(index, entry);
+      firstIndex = Math.min(firstIndex, index);
+    }
+    return entry;
+  }
+
+  /** Returns whether the leader's log is known to include {@code entry}. */
+  boolean isInLeaderLog(Entry entry) {
+    return entry.term == this || (base != null && entry.isPrefixOf(base));
+  }
+}

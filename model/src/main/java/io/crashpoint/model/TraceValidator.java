@@ -1,0 +1,229 @@
+package io.crashpoint.model;
+
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.EventSink;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.ProtocolProfile;
+import io.crashpoint.trace.RecoveredState;
+import io.crashpoint.trace.StateDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a trace against the protocol model, one event at a time. Not thread-safe. */
+public final class TraceValidator implements EventSink {
+  private final Model model;
+  private final NodeState[] nodes = new NodeState[NodeSet.MAX_NODE_COUNT];
+  private final List<Violation> violations = new ArrayList<>();
+
+  /**
+   * Creates a validator.
+   *
+   * @param totallyOrdered whether every event arrives, in real-time order across nodes; otherwise
+   *     nodes may interleave in any way and events may be missing
+   */
+  public TraceValidator(
+      ProtocolProfile profile, Configuration initialConfiguration, boolean totallyOrdered) {
+    this(
+        new Model(
+            profile,
+            initialConfiguration,
+            new History(initialConfiguration),
+            totallyOrdered,
+            EnumSet.allOf(Rule.class)));
+  }
+
+  TraceValidator(Model model) {
+    this.model = model;
+    Configuration initial = model.initialConfiguration;
+    Arrays.setAll(
+        nodes,
+        id ->
+            new NodeState(
+                id,
+                model.history.root,
+                !NodeSet.contains(initial.voters() | initial.learners(), id)));
+  }
+
+  @Override
+  public void accept(int node, int incarnation, long sequence, Event event) {
+    NodeState state = nodes[node];
+    if (incarnation != state.incarnation || sequence != state.sequence + 1) {
+      handleDiscontinuity(state, incarnation, sequence, event);
+    }
+    state.sequence = sequence;
+    state.eventCount++;
+    if (state.phase == NodeState.Phase.DOWN) {
+      return;
+    }
+    try {
+      EventDispatcher.dispatchEvent(model, state, event);
+    } catch (Model.Rejection rejection) {
+      addViolation(rejection.violation);
+      // The rejected event is treated as a gap, so that one defect does not hide the next.
+      if (state.phase != NodeState.Phase.DOWN) {
+        skipEvents(state);
+      }
+    }
+  }
+
+  private void handleDiscontinuity(NodeState node, int incarnation, long sequence, Event event) {
+    if (incarnation < Math.max(1, node.incarnation)
+        || sequence <= (incarnation == node.incarnation ? node.sequence : -1)) {
+      throw new IllegalArgumentException(
+          "incarnation "
+              + incarnation
+              + ", sequence "
+              + sequence
+              + " of node "
+              + NodeSet.formatNode(node.id)
+              + " follows incarnation "
+              + node.incarnation
+              + ", sequence "
+              + node.sequence);
+    }
+    if (incarnation != node.incarnation) {
+      int skippedCount = incarnation - node.incarnation - 1;
+      int lostTailCount = skippedCount + (node.phase == NodeState.Phase.DOWN ? 0 : 1);
+      if (lostTailCount > 0) {
+        node.lostTailCount += lostTailCount;
+        skipEvents(node);
+      }
+      node.incarnation = incarnation;
+      node.sequence = -1;
+      LifecycleRules.startIncarnation(
+          model,
+          node,
+          skippedCount == 0 && event instanceof Event.Started started
+              ? started.diskOrigin()
+              : Event.DiskOrigin.UNKNOWN);
+    }
+    if (sequence != node.sequence + 1) {
+      node.missingEventCount += sequence - node.sequence - 1;
+      if (node.phase != NodeState.Phase.DOWN) {
+        skipEvents(node);
+      }
+    }
+  }
+
+  private void skipEvents(NodeState node) {
+    model.complete = false;
+    node.forgetState();
+  }
+
+  private void addViolation(Violation violation) {
+    if (violations.stream()
+        .noneMatch(
+            other ->
+                other.rule() == violation.rule()
+                    && other.node() == violation.node()
+                    && other.cause().equals(violation.cause()))) {
+      violations.add(violation);
+    }
+  }
+
+  public @Nullable Violation getFirstViolation() {
+    return violations.isEmpty() ? null : violations.get(0);
+  }
+
+  /**
+   * Runs the checks that need the whole trace. Without a violation, a trace is inconclusive if it
+   * shows no saved entry or lacks more than half of its events.
+   */
+  public ValidationResult finish() {
+    Violation violation = ElectionRules.checkAllLeaders(model.history);
+    if (violation != null) {
+      addViolation(violation);
+    }
+    List<NodeCoverage> coverage = new ArrayList<>();
+    double surplusCount = 0;
+    long members = model.history.getMembers();
+    for (NodeState node : nodes) {
+      if (node.eventCount > 0 || NodeSet.contains(members, node.id)) {
+        coverage.add(
+            new NodeCoverage(
+                node.id,
+                node.eventCount,
+                node.missingEventCount,
+                node.lostTailCount,
+                Math.max(0, node.incarnation - 1),
+                node.recoveryCount));
+        surplusCount += node.eventCount - node.missingEventCount;
+      }
+    }
+    Verdict verdict =
+        surplusCount > 0 && model.history.saved.index > 0 ? Verdict.PASS : Verdict.INCONCLUSIVE;
+    return new ValidationResult(
+        violations.isEmpty() ? verdict : Verdict.VIOLATION,
+        List.copyOf(violations),
+        List.copyOf(coverage));
+  }
+
+  /** Returns what {@code node} would owe if it crashed now. */
+  public RecoveryObligation captureObligation(int node) {
+    return new RecoveryObligation(model, nodes[node]);
+  }
+
+  /**
+   * Judges {@code state} as the result of a crash at {@code obligation}, without changing the
+   * model.
+   */
+  public RecoveryCheck checkRecovery(RecoveryObligation obligation, RecoveredState state) {
+    // What formatting wrote enters the shared tree only with a real recovery.
+    RecoveredHistory recovered =
+        obligation.formatted
+            ? RecoveredHistory.locate(new History(model.initialConfiguration), state, true)
+            : RecoveredHistory.locate(model.history, state, false);
+    return RecoveryRules.checkRecovery(model, obligation, state, recovered);
+  }
+
+  /** Returns the violation of a recovery from {@code obligation} that ended in {@code failure}. */
+  public Violation createRecoveryFailure(RecoveryObligation obligation, Event.Failed failure) {
+    return LifecycleRules.createRecoveryFailure(obligation, failure);
+  }
+
+  /** Returns the view of {@code node}; until it has recovered, that of its previous incarnation. */
+  public NodeView getNodeView(int node) {
+    NodeState state = nodes[node];
+    Entry tip = Objects.requireNonNullElse(state.tip, model.history.root);
+    Vote vote = Objects.requireNonNullElse(state.durableVote, Vote.NONE);
+    Membership membership = tip.membership;
+    return new NodeView(
+        state.term,
+        vote.term() == state.term ? vote.candidate() : NodeSet.NO_NODE,
+        state.leadership != null && state.phase == NodeState.Phase.SERVING,
+        tip.index,
+        tip.term.number,
+        state.durable.index,
+        state.promises.acknowledged.index,
+        state.commit.index,
+        state.snapshot.index,
+        Objects.requireNonNullElse(state.configuration, Configuration.EMPTY),
+        membership == null ? 0 : membership.entry().index,
+        tip.conflictsWith(model.history.saved),
+        state.install != null,
+        state.truncationPending);
+  }
+
+  public long getSavedIndex() {
+    return model.history.saved.index;
+  }
+
+  public Configuration getSavedConfiguration() {
+    Membership membership = model.history.saved.membership;
+    return membership == null ? Configuration.EMPTY : membership.configuration();
+  }
+
+  public long getSavedCommandCount() {
+    return model.history.saved.commandCount;
+  }
+
+  public long getLastSavedCommandIndex() {
+    return Objects.requireNonNullElse(model.history.saved.state, StateDigest.EMPTY)
+        .lastCommandIndex();
+  }
+}

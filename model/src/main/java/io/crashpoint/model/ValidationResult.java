@@ -1,0 +1,13 @@
+package io.crashpoint.model;
+
+import java.util.List;
+
+/**
+ * The outcome of validating one trace.
+ *
+ * @param violations in the order found, one for each rule, cause and node; a later one may be a
+ *     consequence of the first
+ * @param coverage what was observed of each node that the trace records or mentions
+ */
+public record ValidationResult(
+    Verdict verdict, List<Violation> violations, List<NodeCoverage> coverage) {}

@@ -1,0 +1,147 @@
+package io.crashpoint.model;
+
+import io.crashpoint.trace.Message;
+import io.crashpoint.trace.NodeSet;
+
+/**
+ * Invariant: a node casts one durable vote in a term, for a candidate whose log is at least as up
+ * to date as what the node owes.
+ */
+final class VoteRules {
+  private VoteRules() {}
+
+  static void checkDurable(Model model, NodeState node, Vote vote) {
+    Vote previous = node.durableVote == null ? node.promises.vote : node.durableVote;
+    if (vote.term() < previous.term()) {
+      model.reject(
+          node,
+          Rule.TERM_REGRESSION,
+          "durable-term-lowered",
+          "stored " + vote + " after " + previous);
+    } else if (!vote.covers(previous)) {
+      model.reject(
+          node,
+          Rule.DOUBLE_VOTE,
+          vote.candidate() == NodeSet.NO_NODE ? "vote-cleared" : "vote-replaced",
+          "stored " + vote + " after " + previous);
+    }
+    if (node.hiddenGrantTerm == Long.MAX_VALUE && model.profile.durableVoteRequests()) {
+      node.hiddenGrantTerm = vote.term();
+    }
+    node.durableVote = vote;
+    node.raiseTerm(vote.term());
+    node.promises.raiseVote(vote);
+  }
+
+  static void recordRequest(NodeState node, int candidate, Message message) {
+    Vote requested = new Vote(message.term(), candidate);
+    node.promises.addRequestedVote(requested);
+    NodeState.VoteRequest previous = node.voteRequests[candidate];
+    // A vote that may have been cast earlier is repeated without a comparison of logs.
+    boolean undecided = node.durableVote != null && !node.durableVote.covers(requested);
+    if (undecided
+        && !node.promises.owedUncertain
+        && (previous == null || previous.message().term() < message.term())) {
+      node.voteRequests[candidate] = new NodeState.VoteRequest(message, node.promises.owed);
+    }
+  }
+
+  static void checkGrant(Model model, NodeState node, int candidate, Message message) {
+    Vote vote = new Vote(message.term(), candidate);
+    castVote(model, node, vote, "granted");
+    NodeState.VoteRequest request = node.voteRequests[candidate];
+    if (request == null || request.message().term() != vote.term()) {
+      return;
+    }
+    if (!node.promises.owedUncertain) {
+      Entry owed = model.history.getCommonPrefix(request.owed(), node.promises.owed);
+      checkCandidateLog(model, node, candidate, request.message(), owed, "candidate-log-behind");
+    }
+    checkLostDisk(model, node, candidate, request.message());
+  }
+
+  static void checkCampaign(Model model, NodeState node, Message message) {
+    if (model.profile.durableVoteRequests()) {
+      castVote(model, node, new Vote(message.term(), node.id), "requested");
+    }
+    checkLostDisk(model, node, node.id, message);
+    Entry tip = node.tip;
+    // A request that waited for a sync may describe a log that a leader has truncated since.
+    if (tip != null
+        && node.promises.otherHistories != null
+        && node.promises.otherHistories.isEmpty()
+        && message.logTerm() != 0
+        && node.receivedTerm < message.term()
+        && isBehind(tip.term.number, tip.index, message.logTerm(), message.index())) {
+      model.reject(
+          node,
+          Rule.VOTE_FOR_STALE_LOG,
+          "log-overstated",
+          "requested votes with "
+              + Entry.formatPosition(message.index(), message.logTerm())
+              + ", but its log ends at "
+              + tip);
+    }
+    MembershipRules.checkCampaign(model, node);
+  }
+
+  /**
+   * Checks and records that {@code vote} takes effect outside the node; {@code action} names how.
+   */
+  static void castVote(Model model, NodeState node, Vote vote, String action) {
+    Integer earlier = node.votes.putIfAbsent(vote.term(), vote.candidate());
+    if (earlier != null && earlier != vote.candidate()) {
+      model.reject(
+          node,
+          Rule.DOUBLE_VOTE,
+          "two-candidates",
+          "voted for "
+              + NodeSet.formatNode(earlier)
+              + " and for "
+              + NodeSet.formatNode(vote.candidate())
+              + " in term "
+              + vote.term());
+    }
+    if (node.durableVote != null && !node.durableVote.covers(vote)) {
+      model.reject(
+          node,
+          Rule.VOTE_BEFORE_DURABLE,
+          action + "-before-durable",
+          "acted on " + vote + ", but its last durability notice is for " + node.durableVote);
+    }
+    node.promises.raiseVote(vote);
+  }
+
+  /** A replaced disk does not release a node from the saved entries that it acknowledged. */
+  private static void checkLostDisk(Model model, NodeState node, int candidate, Message request) {
+    if (node.lostAcknowledged.index > 0 && model.complete) {
+      Entry committed = model.history.getCommittedThrough(request.term() - 1);
+      Entry owed = model.history.getCommonPrefix(node.lostAcknowledged, committed);
+      checkCandidateLog(model, node, candidate, request, owed, "voted-before-catch-up");
+    }
+  }
+
+  private static void checkCandidateLog(
+      Model model, NodeState node, int candidate, Message request, Entry owed, String cause) {
+    boolean carriesLogTerm = request.logTerm() != 0 || request.index() == 0;
+    if (carriesLogTerm
+        && isBehind(request.logTerm(), request.index(), owed.term.number, owed.index)) {
+      model.reject(
+          node,
+          Rule.VOTE_FOR_STALE_LOG,
+          cause,
+          "voted in term "
+              + request.term()
+              + " for "
+              + NodeSet.formatNode(candidate)
+              + ", whose log ends at "
+              + Entry.formatPosition(request.index(), request.logTerm())
+              + ", but it owes "
+              + owed);
+    }
+  }
+
+  private static boolean isBehind(long term, long index, long otherTerm, long otherIndex) {
+    return term < otherTerm || (term == otherTerm && index < otherIndex);
+  }
+}
