@@ -20,6 +20,7 @@
     <module>model</module>
     <module>disk</module>
     <module>target-api</module>
+    <module>targets/raft</module>
     <module>simulator</module>
     <module>explorer</module>
     <module>ledger</module>

@@ -8,13 +8,13 @@ package io.crashpoint.raft;
  * @param learners members that receive the log and count in no quorum
  */
 public record Configuration(NodeSet voters, NodeSet outgoingVoters, NodeSet learners) {
+  /** The configuration of a node that lost its disk and has not heard from a leader yet. */
+  public static final Configuration EMPTY = ofVoters(NodeSet.EMPTY);
+
   public Configuration {
-    if (voters.isEmpty()) {
-      throw new IllegalArgumentException("voters is empty");
-    }
-    if (!learners.withoutAll(voters).withoutAll(outgoingVoters).equals(learners)) {
-      throw new IllegalArgumentException(
-          "learners " + learners + " overlap voters " + voters.withAll(outgoingVoters));
+    NodeSet allVoters = voters.withAll(outgoingVoters);
+    if (allVoters.withAll(learners).getSize() != allVoters.getSize() + learners.getSize()) {
+      throw new IllegalArgumentException("learners " + learners + " overlap voters " + allVoters);
     }
   }
 
@@ -28,6 +28,10 @@ public record Configuration(NodeSet voters, NodeSet outgoingVoters, NodeSet lear
 
   public boolean isVoter(int nodeId) {
     return voters.contains(nodeId) || outgoingVoters.contains(nodeId);
+  }
+
+  public boolean isMember(int nodeId) {
+    return isVoter(nodeId) || learners.contains(nodeId);
   }
 
   public NodeSet getMembers() {

@@ -38,6 +38,7 @@ public record Message(
    * @param matchIndex the highest index that the receiver acknowledged in this term
    * @param readRound echoed by the receiver to confirm leadership for linearizable reads
    * @param caughtUp whether a receiver that lost its disk may count in quorums again
+   * @param initialVoters the voters at index 0 if {@code previousIndex} is 0, otherwise empty
    */
   public record AppendRequest(
       long previousIndex,
@@ -46,7 +47,8 @@ public record Message(
       long commitIndex,
       long matchIndex,
       long readRound,
-      boolean caughtUp)
+      boolean caughtUp,
+      NodeSet initialVoters)
       implements Body {}
 
   /** Promises that the sender durably holds the leader's history through {@code matchIndex}. */

@@ -79,6 +79,7 @@ public final class MessageCodec {
   private static int getVariableSize(Message.Body body) {
     int size = 0;
     if (body instanceof Message.AppendRequest request) {
+      size = Encoding.getSize(request.initialVoters());
       for (LogEntry entry : request.entries()) {
         size += Encoding.getSize(entry);
       }
@@ -97,6 +98,7 @@ public final class MessageCodec {
       }
       buffer.putLong(request.commitIndex()).putLong(request.matchIndex());
       Encoding.putBoolean(buffer.putLong(request.readRound()), request.caughtUp());
+      Encoding.putNodeSet(buffer, request.initialVoters());
     } else if (body instanceof Message.AppendAccepted accepted) {
       buffer.put(APPEND_ACCEPTED).putLong(accepted.matchIndex()).putLong(accepted.readRound());
     } else if (body instanceof Message.AppendRejected rejected) {
@@ -173,6 +175,7 @@ public final class MessageCodec {
         Encoding.getCounter(buffer),
         Encoding.getCounter(buffer),
         Encoding.getCounter(buffer),
-        Encoding.getBoolean(buffer));
+        Encoding.getBoolean(buffer),
+        Encoding.getNodeSet(buffer));
   }
 }

@@ -1,6 +1,9 @@
 package io.crashpoint.raft;
 
+import io.crashpoint.raft.internal.protocol.DefaultRaftNode;
+import io.crashpoint.raft.internal.storage.NodeStorage;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -16,10 +19,12 @@ public interface RaftNode {
    * Creates the storage of a node that has never been a member: an initial voter, or a spare if
    * {@code initialVoters} does not contain it. Never call it for a node that lost its disk.
    *
+   * @param initialVoters the configuration at index 0; the same on every node, whenever it joins
    * @throws IOException also if the directory already holds a node's files
    */
-  static void formatStorage(NodeDescriptor descriptor) throws IOException {
-    throw new UnsupportedOperationException("formatStorage");
+  static void formatStorage(int nodeId, Path dataDirectory, NodeSet initialVoters)
+      throws IOException {
+    NodeStorage.formatStorage(nodeId, dataDirectory, initialVoters);
   }
 
   /**
@@ -27,12 +32,14 @@ public interface RaftNode {
    * abstains until it has caught up.
    */
   static RaftNode startNode(
-      NodeDescriptor descriptor,
+      int nodeId,
+      Path dataDirectory,
       RaftSettings settings,
       RaftEnvironment environment,
       StateMachine stateMachine,
       RaftListener listener) {
-    throw new UnsupportedOperationException("startNode");
+    return DefaultRaftNode.startNode(
+        nodeId, dataDirectory, settings, environment, stateMachine, listener);
   }
 
   /** Hands over a message from a peer. */

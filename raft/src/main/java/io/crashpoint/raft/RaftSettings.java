@@ -35,7 +35,7 @@ public record RaftSettings(
     requireRange("snapshotIntervalEntries", snapshotIntervalEntries, 0, Integer.MAX_VALUE);
     requireRange("retainedEntries", retainedEntries, 0, Integer.MAX_VALUE);
     requireRange("maxBatchEntries", maxBatchEntries, 1, 1 << 16);
-    requireRange("pipelineDepth", pipelineDepth, 1, 1 << 16);
+    requireRange("pipelineDepth", pipelineDepth, 1, 1 << 12);
     requireRange("heartbeatIntervalMillis", heartbeatIntervalMillis, 1, 1 << 29);
     requireRange(
         "electionTimeoutMillis", electionTimeoutMillis, heartbeatIntervalMillis + 1L, 1 << 30);

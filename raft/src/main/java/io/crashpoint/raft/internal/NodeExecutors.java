@@ -1,0 +1,57 @@
+package io.crashpoint.raft.internal;
+
+import io.crashpoint.raft.ProtocolExecutor;
+import io.crashpoint.raft.RaftEnvironment;
+
+/** A node's four executors, each guarded by its {@link StopSignal}. */
+public final class NodeExecutors {
+  private final ProtocolExecutor protocolExecutor;
+  private final StopSignal stopSignal;
+  private final TaskQueue logQueue;
+  private final TaskQueue snapshotQueue;
+  private final TaskQueue applyQueue;
+
+  public NodeExecutors(RaftEnvironment environment, StopSignal stopSignal) {
+    this.protocolExecutor = environment.protocolExecutor();
+    this.stopSignal = stopSignal;
+    logQueue = new TaskQueue(environment.logExecutor(), stopSignal);
+    snapshotQueue = new TaskQueue(environment.snapshotExecutor(), stopSignal);
+    applyQueue = new TaskQueue(environment.applyExecutor(), stopSignal);
+  }
+
+  public TaskQueue getLogQueue() {
+    return logQueue;
+  }
+
+  public TaskQueue getSnapshotQueue() {
+    return snapshotQueue;
+  }
+
+  public TaskQueue getApplyQueue() {
+    return applyQueue;
+  }
+
+  /** Runs {@code task} on the protocol executor, unless the node has stopped by then. */
+  public void runOnProtocol(Runnable task) {
+    if (!stopSignal.isStopped()) {
+      protocolExecutor.execute(() -> runGuarded(task));
+    }
+  }
+
+  public void scheduleOnProtocol(long delayMillis, Runnable task) {
+    protocolExecutor.scheduleTask(delayMillis, () -> runGuarded(task));
+  }
+
+  /** Runs {@code task} now, or returns false if the node has stopped. An exception stops it. */
+  public boolean runGuarded(Runnable task) {
+    if (stopSignal.isStopped()) {
+      return false;
+    }
+    try {
+      task.run();
+    } catch (RuntimeException e) {
+      stopSignal.reportFailure(e);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,235 @@
+package io.crashpoint.raft.internal.protocol;
+
+import io.crashpoint.raft.Configuration;
+import io.crashpoint.raft.Message;
+import io.crashpoint.raft.NodeSet;
+import io.crashpoint.raft.NodeStatus;
+import io.crashpoint.raft.RaftEnvironment;
+import io.crashpoint.raft.RaftException;
+import io.crashpoint.raft.RaftListener;
+import io.crashpoint.raft.RaftNode;
+import io.crashpoint.raft.RaftSettings;
+import io.crashpoint.raft.SnapshotMetadata;
+import io.crashpoint.raft.StateMachine;
+import io.crashpoint.raft.internal.NodeExecutors;
+import io.crashpoint.raft.internal.StopSignal;
+import io.crashpoint.raft.internal.storage.HardState;
+import io.crashpoint.raft.internal.storage.NodeStorage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Moves each call onto the protocol executor, and refuses it unless the node is serving. */
+public final class DefaultRaftNode implements RaftNode {
+  private final NodeContext context;
+  private final StopSignal stopSignal = new StopSignal(this::handleFailure);
+  private final CompletableFuture<Void> filesClosed = new CompletableFuture<>();
+
+  /** Confined to the protocol executor; null until the hard state has been read. */
+  private @Nullable RaftCore core;
+
+  private DefaultRaftNode(
+      int nodeId,
+      Path dataDirectory,
+      RaftSettings settings,
+      RaftEnvironment environment,
+      RaftListener listener) {
+    NodeExecutors executors = new NodeExecutors(environment, stopSignal);
+    NodeStorage storage =
+        new NodeStorage(
+            nodeId,
+            dataDirectory,
+            settings.segmentBytes(),
+            executors.getLogQueue(),
+            executors.getSnapshotQueue());
+    context = new NodeContext(nodeId, settings, environment, executors, storage, listener);
+  }
+
+  /** See {@link RaftNode#startNode}. */
+  public static RaftNode startNode(
+      int nodeId,
+      Path dataDirectory,
+      RaftSettings settings,
+      RaftEnvironment environment,
+      StateMachine stateMachine,
+      RaftListener listener) {
+    DefaultRaftNode node =
+        new DefaultRaftNode(nodeId, dataDirectory, settings, environment, listener);
+    node.startRecovery(stateMachine);
+    return node;
+  }
+
+  private void startRecovery(StateMachine stateMachine) {
+    Consumer<HardState> createCore =
+        hardState -> {
+          core = new RaftCore(context, stateMachine, hardState);
+          core.continueRecovery();
+        };
+    context.storage().recoverHardState(context.wrapConsumerForProtocol(createCore));
+  }
+
+  @Override
+  public void receiveMessage(Message message) {
+    runIfServing(servingCore -> servingCore.handleMessage(message));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> proposeCommand(byte[] command) {
+    Objects.requireNonNull(command, "command");
+    return submitToLeader((leader, future) -> leader.proposeCommand(command, future));
+  }
+
+  @Override
+  public CompletableFuture<byte[]> executeQuery(byte[] query) {
+    Objects.requireNonNull(query, "query");
+    return submitToLeader((leader, future) -> leader.executeQuery(query, future));
+  }
+
+  @Override
+  public CompletableFuture<Configuration> changeVoters(NodeSet voters) {
+    if (voters.isEmpty()) {
+      throw new IllegalArgumentException("voters is empty");
+    }
+    return changeMembership(
+        current -> new Configuration(voters, NodeSet.EMPTY, current.learners().withoutAll(voters)));
+  }
+
+  @Override
+  public CompletableFuture<Configuration> addLearner(int nodeId) {
+    NodeSet learner = NodeSet.of(nodeId);
+    return changeMembership(current -> current.withLearners(current.learners().withAll(learner)));
+  }
+
+  @Override
+  public CompletableFuture<Configuration> removeLearner(int nodeId) {
+    NodeSet learner = NodeSet.of(nodeId);
+    return changeMembership(
+        current -> current.withLearners(current.learners().withoutAll(learner)));
+  }
+
+  @Override
+  public CompletableFuture<SnapshotMetadata> takeSnapshot() {
+    return submitRequest(RaftCore::takeSnapshot);
+  }
+
+  @Override
+  public CompletableFuture<Void> transferLeadership(int nodeId) {
+    return submitToLeader((leader, future) -> leader.transferLeadership(nodeId, future));
+  }
+
+  @Override
+  public void startElection() {
+    runIfServing(servingCore -> servingCore.getRoles().startElection(true));
+  }
+
+  @Override
+  public CompletableFuture<NodeStatus> getStatus() {
+    return submitRequest((servingCore, future) -> future.complete(servingCore.getStatus()));
+  }
+
+  @Override
+  public CompletableFuture<Void> stopNode() {
+    if (stopSignal.requestStop()) {
+      context.environment().protocolExecutor().execute(this::releaseResources);
+    }
+    return filesClosed.copy();
+  }
+
+  private CompletableFuture<Configuration> changeMembership(
+      UnaryOperator<Configuration> targetFunction) {
+    return submitToLeader((leader, future) -> leader.changeMembership(targetFunction, future));
+  }
+
+  private void runIfServing(Consumer<RaftCore> action) {
+    context
+        .executors()
+        .runOnProtocol(
+            () -> {
+              if (core != null && core.isServing()) {
+                action.accept(core);
+              }
+            });
+  }
+
+  private <T> CompletableFuture<T> submitToLeader(
+      BiConsumer<Leader, CompletableFuture<T>> request) {
+    return submitRequest(
+        (servingCore, future) -> {
+          RoleManager roles = servingCore.getRoles();
+          Leader leader = roles.getLeader();
+          if (leader == null) {
+            future.completeExceptionally(
+                new RaftException(
+                    RaftException.Reason.NOT_LEADER,
+                    roles.getLeaderId(),
+                    "node " + context.nodeId() + " is not the leader"));
+          } else {
+            request.accept(leader, future);
+          }
+        });
+  }
+
+  private <T> CompletableFuture<T> submitRequest(
+      BiConsumer<RaftCore, CompletableFuture<T>> request) {
+    if (stopSignal.isStopped()) {
+      return CompletableFuture.failedFuture(createUnavailableFailure());
+    }
+    CompletableFuture<T> future = new CompletableFuture<>();
+    context
+        .environment()
+        .protocolExecutor()
+        .execute(
+            () -> {
+              RaftCore servingCore = core;
+              if (servingCore == null
+                  || !servingCore.isServing()
+                  || !context.executors().runGuarded(() -> request.accept(servingCore, future))) {
+                future.completeExceptionally(createUnavailableFailure());
+              }
+            });
+    return future;
+  }
+
+  private RaftException createUnavailableFailure() {
+    String state = stopSignal.isStopped() ? " has stopped" : " is recovering";
+    return new RaftException(
+        RaftException.Reason.UNAVAILABLE, NO_NODE, "node " + context.nodeId() + state);
+  }
+
+  private void handleFailure(Exception cause) {
+    context
+        .environment()
+        .protocolExecutor()
+        .execute(
+            () -> {
+              context.listener().onFailure(cause);
+              releaseResources();
+            });
+  }
+
+  /** Passes through each executor, so that no step is still running when the files are closed. */
+  private void releaseResources() {
+    if (core != null) {
+      core.failRequests(createUnavailableFailure());
+    }
+    RaftEnvironment environment = context.environment();
+    Runnable afterSnapshotSteps = () -> environment.logExecutor().execute(this::closeFiles);
+    environment
+        .applyExecutor()
+        .execute(() -> environment.snapshotExecutor().execute(afterSnapshotSteps));
+  }
+
+  private void closeFiles() {
+    try {
+      context.storage().closeFiles();
+      filesClosed.complete(null);
+    } catch (IOException e) {
+      filesClosed.completeExceptionally(e);
+    }
+  }
+}

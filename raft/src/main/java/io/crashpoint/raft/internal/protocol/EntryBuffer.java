@@ -1,0 +1,61 @@
+package io.crashpoint.raft.internal.protocol;
+
+import io.crashpoint.raft.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The retained log entries in memory, and the index and term of the entry before them. */
+final class EntryBuffer {
+  private final List<LogEntry> entries = new ArrayList<>();
+  private long baseIndex;
+  private long baseTerm;
+
+  long getBaseIndex() {
+    return baseIndex;
+  }
+
+  long getLastIndex() {
+    return baseIndex + entries.size();
+  }
+
+  LogEntry getEntry(long index) {
+    return entries.get(getPosition(index));
+  }
+
+  long getTerm(long index) {
+    return index == baseIndex ? baseTerm : getEntry(index).term();
+  }
+
+  /** Returns an immutable copy of the entries from {@code firstIndex} through {@code lastIndex}. */
+  List<LogEntry> copyEntries(long firstIndex, long lastIndex) {
+    return List.copyOf(entries.subList(getPosition(firstIndex), getPosition(lastIndex + 1)));
+  }
+
+  void addEntry(LogEntry entry) {
+    if (entry.index() != getLastIndex() + 1) {
+      throw new IllegalStateException(
+          "cannot append entry " + entry.index() + " after " + getLastIndex());
+    }
+    entries.add(entry);
+  }
+
+  void removeEntriesAfter(long lastIndex) {
+    entries.subList(getPosition(lastIndex + 1), entries.size()).clear();
+  }
+
+  void removeEntriesThrough(long index) {
+    baseTerm = getTerm(index);
+    entries.subList(0, getPosition(index + 1)).clear();
+    baseIndex = index;
+  }
+
+  void resetEntries(long newBaseIndex, long newBaseTerm) {
+    entries.clear();
+    baseIndex = newBaseIndex;
+    baseTerm = newBaseTerm;
+  }
+
+  private int getPosition(long index) {
+    return Math.toIntExact(index - baseIndex - 1);
+  }
+}

@@ -1,0 +1,169 @@
+package io.crashpoint.raft.internal.protocol;
+
+import io.crashpoint.raft.NodeSet;
+import io.crashpoint.raft.RaftNode;
+import io.crashpoint.raft.StorageStamp;
+import io.crashpoint.raft.internal.storage.HardState;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * The hard state in memory, and whether it is durable. A change takes effect here at once, and the
+ * {@link Outbox} holds back every message until the change is on disk.
+ */
+final class HardStateTracker {
+  private final NodeContext context;
+  private final RaftLog log;
+  private final Runnable onDurable;
+  private final Consumer<HardState> writeCallback;
+  private final NavigableMap<Integer, StorageStamp> peerStamps = new TreeMap<>();
+  private HardState durableState;
+  private NodeSet initialVoters;
+  private long term;
+  private int votedFor;
+  private long storageId;
+  private long incarnation;
+  private long version;
+  private boolean catchingUp;
+
+  /** The version that must be durable before a message may leave. */
+  private long requiredVersion;
+
+  HardStateTracker(NodeContext context, HardState recoveredState, RaftLog log, Runnable onDurable) {
+    this.context = context;
+    this.log = log;
+    this.onDurable = onDurable;
+    durableState = recoveredState;
+    initialVoters = recoveredState.initialVoters();
+    term = recoveredState.term();
+    votedFor = recoveredState.votedFor();
+    version = recoveredState.stamp().version();
+    catchingUp = recoveredState.stamp().catchingUp();
+    peerStamps.putAll(recoveredState.peerStamps());
+    writeCallback = context.wrapConsumerForProtocol(this::finishWrite);
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  int getVotedFor() {
+    return votedFor;
+  }
+
+  NodeSet getInitialVoters() {
+    return initialVoters;
+  }
+
+  boolean isCatchingUp() {
+    return catchingUp;
+  }
+
+  boolean isDurable() {
+    return durableState.stamp().version() >= requiredVersion;
+  }
+
+  StorageStamp getDurableStamp() {
+    return durableState.stamp();
+  }
+
+  StorageStamp getPeerStamp(int peerId) {
+    return peerStamps.getOrDefault(peerId, StorageStamp.UNKNOWN);
+  }
+
+  void saveTermAndVote(long newTerm, int newVotedFor) {
+    term = newTerm;
+    votedFor = newVotedFor;
+    saveRequiredChange();
+  }
+
+  void saveInitialVoters(NodeSet voters) {
+    initialVoters = voters;
+    saveRequiredChange();
+  }
+
+  /** Draws a new storage id, under a version above any that this disk has made durable. */
+  void startIncarnation() {
+    storageId = context.environment().random().nextLong();
+    incarnation = version + 1;
+    saveRequiredChange();
+  }
+
+  /**
+   * Records a peer's stamp. Returns false if the stamp does not continue the known one: the message
+   * is from before the peer's last start, or the peer runs on an empty disk or an old copy.
+   */
+  boolean acceptPeerStamp(int peerId, StorageStamp stamp) {
+    StorageStamp known = getPeerStamp(peerId);
+    if (stamp.storageId() == known.storageId()) {
+      if (stamp.version() > known.version()) {
+        peerStamps.put(peerId, stamp);
+      }
+      return true;
+    }
+    if (stamp.incarnation() <= known.version()) {
+      return false;
+    }
+    peerStamps.put(peerId, stamp);
+    saveState();
+    return true;
+  }
+
+  /** Returns whether a peer's {@code echo} of this node's stamp is one that this disk has lost. */
+  boolean isRollbackProven(StorageStamp echo) {
+    return echo.storageId() != storageId && echo.version() >= incarnation;
+  }
+
+  boolean isCurrentStamp(StorageStamp echo) {
+    return echo.storageId() == storageId;
+  }
+
+  /** Starts to abstain, in an incarnation that the peer who sent {@code echo} will accept. */
+  void startCatchUp(StorageStamp echo) {
+    catchingUp = true;
+    version = Math.max(version, echo.version());
+    context.listener().onCatchUpStarted();
+    startIncarnation();
+  }
+
+  /** Stops abstaining. The lost disk may have held a vote in this term, so no other is granted. */
+  void finishCatchUp(int leaderId) {
+    catchingUp = false;
+    context.listener().onCatchUpFinished();
+    saveTermAndVote(term, votedFor == RaftNode.NO_NODE ? leaderId : votedFor);
+  }
+
+  private void saveRequiredChange() {
+    saveState();
+    requiredVersion = version;
+  }
+
+  private void saveState() {
+    version++;
+    long commitIndex =
+        Math.max(durableState.commitIndex(), Math.min(log.getCommitIndex(), log.getDurableIndex()));
+    StorageStamp stamp = new StorageStamp(storageId, incarnation, version, catchingUp);
+    HardState state =
+        new HardState(
+            context.nodeId(),
+            initialVoters,
+            term,
+            votedFor,
+            commitIndex,
+            stamp,
+            new TreeMap<>(peerStamps));
+    context.storage().getHardStateFile().saveState(state, writeCallback);
+  }
+
+  private void finishWrite(HardState state) {
+    HardState previous = durableState;
+    durableState = state;
+    if (state.term() != previous.term() || state.votedFor() != previous.votedFor()) {
+      context.listener().onHardStateDurable(state.term(), state.votedFor());
+    }
+    if (isDurable()) {
+      onDurable.run();
+    }
+  }
+}

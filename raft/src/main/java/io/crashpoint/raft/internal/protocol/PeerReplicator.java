@@ -1,0 +1,243 @@
+package io.crashpoint.raft.internal.protocol;
+
+import io.crashpoint.raft.LogEntry;
+import io.crashpoint.raft.Message;
+import io.crashpoint.raft.NodeSet;
+import io.crashpoint.raft.StorageStamp;
+import io.crashpoint.raft.internal.Encoding;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's replication to one peer (3.5, 10.2). It probes with one request at a time until the
+ * logs match, then pipelines batches. If the peer needs compacted entries, it sends the snapshot.
+ */
+final class PeerReplicator {
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  private final Replica replica;
+  private final RaftLog log;
+  private final LongSupplier readRound;
+  private final int peerId;
+
+  /** A ring of the last index of each unacknowledged batch. */
+  private final long[] batchEnds;
+
+  private int firstBatch;
+  private int batchCount;
+  private boolean probing = true;
+  private @Nullable SnapshotSender snapshotSender;
+  private long nextIndex;
+  private long matchIndex;
+  private long confirmedReadRound;
+  private long contactMillis;
+
+  /** The entry that ends the catch-up of {@link #catchUpStorageId}; 0 if there is none. */
+  private long catchUpIndex;
+
+  private long catchUpStorageId;
+
+  PeerReplicator(Replica replica, int peerId, long nextIndex, LongSupplier readRound) {
+    this.replica = replica;
+    this.peerId = peerId;
+    this.nextIndex = nextIndex;
+    this.readRound = readRound;
+    log = replica.log();
+    batchEnds = new long[replica.getSettings().pipelineDepth()];
+    contactMillis = replica.context().getTimeMillis();
+  }
+
+  int getPeerId() {
+    return peerId;
+  }
+
+  /** A peer that lost its disk may have forgotten a higher term, so nothing it says is counted. */
+  boolean isCatchingUp() {
+    return replica.hardState().getPeerStamp(peerId).catchingUp();
+  }
+
+  long getMatchIndex() {
+    return isCatchingUp() ? 0 : matchIndex;
+  }
+
+  long getConfirmedReadRound() {
+    return isCatchingUp() ? 0 : confirmedReadRound;
+  }
+
+  boolean isResponsive() {
+    long silenceMillis = replica.context().getTimeMillis() - contactMillis;
+    return silenceMillis <= 2L * replica.getSettings().electionTimeoutMillis();
+  }
+
+  /** Keeps the entries that the peer will need after the snapshot that it is receiving. */
+  long getCompactionLimit() {
+    return snapshotSender == null ? Long.MAX_VALUE : snapshotSender.getSnapshotIndex();
+  }
+
+  /**
+   * Starts over if the peer has newly lost its disk. Returns true if so; the leader must then
+   * append an entry. That entry commits without the peer, which proves that this leader was still
+   * current after the loss and keeps any candidate that the peer voted for earlier from winning.
+   */
+  boolean startCatchUpIfNeeded() {
+    StorageStamp stamp = replica.hardState().getPeerStamp(peerId);
+    if (!stamp.catchingUp() || (catchUpIndex != 0 && stamp.storageId() == catchUpStorageId)) {
+      return false;
+    }
+    catchUpStorageId = stamp.storageId();
+    catchUpIndex = log.getLastIndex() + 1;
+    matchIndex = 0;
+    startProbing(catchUpIndex);
+    return true;
+  }
+
+  void handleAccepted(Message.AppendAccepted response) {
+    recordContact(response.readRound());
+    if (response.matchIndex() > log.getLastIndex()) {
+      throw new IllegalStateException(
+          "node "
+              + peerId
+              + " acknowledged index "
+              + response.matchIndex()
+              + " beyond lastIndex "
+              + log.getLastIndex());
+    }
+    matchIndex = Math.max(matchIndex, response.matchIndex());
+    if (probing && matchIndex >= (snapshotSender == null ? nextIndex - 1 : log.getBaseIndex())) {
+      startProbing(matchIndex + 1);
+      probing = false;
+    }
+    nextIndex = Math.max(nextIndex, matchIndex + 1);
+    while (batchCount > 0 && batchEnds[firstBatch] <= matchIndex) {
+      firstBatch = (firstBatch + 1) % batchEnds.length;
+      batchCount--;
+    }
+  }
+
+  void handleRejected(Message.AppendRejected response) {
+    recordContact(response.readRound());
+    long previousIndex = response.previousIndex();
+    if (snapshotSender != null
+        || previousIndex <= matchIndex
+        || (probing && previousIndex != nextIndex - 1)) {
+      return;
+    }
+    startProbing(Math.max(matchIndex + 1, Math.min(previousIndex, response.hintIndex() + 1)));
+    if (nextIndex <= log.getBaseIndex()) {
+      snapshotSender = new SnapshotSender(replica, peerId);
+      snapshotSender.sendChunkAt(0);
+    }
+  }
+
+  void handleChunkRequest(Message.ChunkRequest request) {
+    recordContact(0);
+    if (snapshotSender == null
+        || request.snapshotIndex() != snapshotSender.getSnapshotIndex()
+        || request.nextOffset() == snapshotSender.getOffset()) {
+      return;
+    }
+    if (request.nextOffset() == 0) {
+      // The peer dropped its partial file. The next transfer takes the newest snapshot.
+      startProbing(nextIndex);
+    } else {
+      snapshotSender.sendChunkAt(request.nextOffset());
+    }
+  }
+
+  /** Sends as many batches as the window allows. */
+  void sendEntries() {
+    if (snapshotSender != null) {
+      return;
+    }
+    skipCompactedEntries();
+    while (nextIndex <= log.getLastIndex() && batchCount < (probing ? 1 : batchEnds.length)) {
+      long lastIndex = findBatchEnd();
+      sendAppendRequest(nextIndex - 1, log.copyEntries(nextIndex, lastIndex));
+      batchEnds[(firstBatch + batchCount++) % batchEnds.length] = lastIndex;
+      if (!probing) {
+        nextIndex = lastIndex + 1;
+      }
+    }
+  }
+
+  /** The heartbeat follows the last entry sent, so its rejection reveals a lost batch. */
+  void handleHeartbeatTimer() {
+    if (snapshotSender != null && !isResponsive()) {
+      startProbing(nextIndex);
+    }
+    if (snapshotSender != null) {
+      snapshotSender.handleHeartbeatTimer();
+    } else {
+      skipCompactedEntries();
+    }
+    sendAppendRequest(Math.max(nextIndex - 1, log.getBaseIndex()), List.of());
+  }
+
+  /** Sends a heartbeat that the peer accepts even if it overtakes the batches in flight. */
+  void sendHeartbeat() {
+    sendAppendRequest(
+        Math.max(probing ? nextIndex - 1 : matchIndex, log.getBaseIndex()), List.of());
+  }
+
+  void closeSnapshotSender() {
+    if (snapshotSender != null) {
+      snapshotSender.closeSender();
+      snapshotSender = null;
+    }
+  }
+
+  private void recordContact(long echoedReadRound) {
+    contactMillis = replica.context().getTimeMillis();
+    confirmedReadRound = Math.max(confirmedReadRound, echoedReadRound);
+  }
+
+  private void startProbing(long probeIndex) {
+    closeSnapshotSender();
+    probing = true;
+    batchCount = 0;
+    nextIndex = probeIndex;
+  }
+
+  /** Only a rejection starts a snapshot transfer, so none is spent on a peer that is down. */
+  private void skipCompactedEntries() {
+    if (nextIndex <= log.getBaseIndex()) {
+      startProbing(log.getBaseIndex() + 1);
+    }
+  }
+
+  private long findBatchEnd() {
+    long limit =
+        Math.min(log.getLastIndex(), nextIndex + replica.getSettings().maxBatchEntries() - 1);
+    long lastIndex = nextIndex;
+    int batchBytes = Encoding.getSize(log.getEntry(lastIndex));
+    while (lastIndex < limit) {
+      batchBytes += Encoding.getSize(log.getEntry(lastIndex + 1));
+      if (batchBytes > MAX_BATCH_BYTES) {
+        break;
+      }
+      lastIndex++;
+    }
+    return lastIndex;
+  }
+
+  private void sendAppendRequest(long previousIndex, List<LogEntry> entries) {
+    boolean caughtUp =
+        catchUpIndex != 0
+            && Math.min(matchIndex, log.getCommitIndex()) >= catchUpIndex
+            && replica.hardState().getPeerStamp(peerId).storageId() == catchUpStorageId;
+    NodeSet initialVoters =
+        previousIndex == 0 ? replica.hardState().getInitialVoters() : NodeSet.EMPTY;
+    Message.Body request =
+        new Message.AppendRequest(
+            previousIndex,
+            log.getTerm(previousIndex),
+            entries,
+            log.getCommitIndex(),
+            matchIndex,
+            readRound.getAsLong(),
+            caughtUp,
+            initialVoters);
+    replica.outbox().sendMessage(peerId, request);
+  }
+}

@@ -1,0 +1,195 @@
+package io.crashpoint.raft.internal.protocol;
+
+import io.crashpoint.raft.Message;
+import io.crashpoint.raft.RaftNode;
+import io.crashpoint.raft.Role;
+import org.jspecify.annotations.Nullable;
+
+/** Terms, elections and the transitions between roles (3.3, 3.4). */
+final class RoleManager {
+  private final Replica replica;
+  private final NodeContext context;
+  private final HardStateTracker hardState;
+  private final RaftLog log;
+  private final SnapshotInstaller installer;
+  private final ElectionTimer timer;
+  private Role role = Role.FOLLOWER;
+  private int leaderId = RaftNode.NO_NODE;
+  private long leaderContactMillis;
+  private @Nullable Follower follower;
+  private @Nullable Campaign campaign;
+  private @Nullable Leader leader;
+
+  RoleManager(Replica replica, SnapshotInstaller installer) {
+    this.replica = replica;
+    this.installer = installer;
+    context = replica.context();
+    hardState = replica.hardState();
+    log = replica.log();
+    timer = new ElectionTimer(context, this::handleElectionTimeout);
+  }
+
+  void startTimer() {
+    timer.startTimer();
+  }
+
+  Role getRole() {
+    return role;
+  }
+
+  int getLeaderId() {
+    return leaderId;
+  }
+
+  @Nullable Leader getLeader() {
+    return leader;
+  }
+
+  /** While this holds, vote requests are ignored, so a removed node cannot disrupt (4.2.3). */
+  boolean isLeaderAlive() {
+    return role == Role.LEADER
+        || (leaderId != RaftNode.NO_NODE
+            && context.getTimeMillis() - leaderContactMillis
+                < context.settings().electionTimeoutMillis());
+  }
+
+  /** Moves to a higher term that a peer reported. */
+  void adoptTerm(long term) {
+    enterTerm(term, RaftNode.NO_NODE);
+    stepDown();
+  }
+
+  void stepDown() {
+    changeRole(Role.FOLLOWER, RaftNode.NO_NODE);
+  }
+
+  /** Records a message from the leader of the current term. */
+  Follower followLeader(int senderId) {
+    if (role == Role.LEADER) {
+      throw new IllegalStateException(
+          "node " + senderId + " is a second leader of term " + hardState.getTerm());
+    }
+    if (role != Role.FOLLOWER || leaderId != senderId) {
+      changeRole(Role.FOLLOWER, senderId);
+    }
+    leaderContactMillis = context.getTimeMillis();
+    timer.restartTimer();
+    if (follower == null) {
+      follower = new Follower(replica, senderId);
+    }
+    return follower;
+  }
+
+  /** A voter does not consult its configuration, which may lag behind the candidate's (4.1). */
+  void handleVoteRequest(int candidateId, Message.VoteRequest request) {
+    boolean logUpToDate =
+        request.lastTerm() > log.getLastTerm()
+            || (request.lastTerm() == log.getLastTerm()
+                && request.lastIndex() >= log.getLastIndex());
+    boolean granted = logUpToDate && !isAbstaining();
+    if (!request.preVote()) {
+      int votedFor = hardState.getVotedFor();
+      granted &= votedFor == RaftNode.NO_NODE || votedFor == candidateId;
+      if (granted) {
+        timer.restartTimer();
+      }
+      if (granted && votedFor != candidateId) {
+        hardState.saveTermAndVote(hardState.getTerm(), candidateId);
+      }
+    }
+    replica.outbox().sendMessage(candidateId, new Message.VoteResponse(request.preVote(), granted));
+  }
+
+  void handleVoteResponse(int voterId, Message.VoteResponse response) {
+    if (campaign != null) {
+      campaign.recordResponse(voterId, response);
+      finishCampaignIfWon();
+    }
+  }
+
+  void handleHardStateDurable() {
+    if (role == Role.CANDIDATE) {
+      // The vote requests leave only now, so the election gets its whole timeout.
+      timer.restartTimer();
+    }
+    finishCampaignIfWon();
+  }
+
+  void handleLogDurable() {
+    if (leader != null) {
+      leader.advanceState();
+    } else if (follower != null) {
+      follower.handleLogDurable();
+    }
+  }
+
+  void startElection(boolean leadershipTransfer) {
+    if (canCampaign()) {
+      enterTerm(hardState.getTerm() + 1, context.nodeId());
+      changeRole(Role.CANDIDATE, RaftNode.NO_NODE);
+      startCampaign(false, leadershipTransfer);
+    }
+  }
+
+  private void handleElectionTimeout() {
+    if (!hardState.isDurable() || !canCampaign()) {
+      return;
+    }
+    if (context.settings().preVote()) {
+      changeRole(Role.PRE_CANDIDATE, RaftNode.NO_NODE);
+      startCampaign(true, false);
+    } else {
+      startElection(false);
+    }
+  }
+
+  private boolean isAbstaining() {
+    return hardState.isCatchingUp() || installer.isInstalling();
+  }
+
+  /** A node whose removal is not committed may hold the only log that can win (4.2.2). */
+  private boolean canCampaign() {
+    return role != Role.LEADER
+        && !isAbstaining()
+        && (log.getConfiguration().isVoter(context.nodeId())
+            || log.getConfigurationAt(log.getCommitIndex()).isVoter(context.nodeId()));
+  }
+
+  private void startCampaign(boolean preVote, boolean leadershipTransfer) {
+    campaign = new Campaign(replica, preVote);
+    campaign.requestVotes(leadershipTransfer);
+    finishCampaignIfWon();
+  }
+
+  private void finishCampaignIfWon() {
+    if (campaign == null || !campaign.isWon()) {
+      return;
+    }
+    if (campaign.isPreVote()) {
+      startElection(false);
+    } else {
+      changeRole(Role.LEADER, context.nodeId());
+      leader = new Leader(replica, this::stepDown);
+      leader.startLeading();
+    }
+  }
+
+  private void enterTerm(long term, int votedFor) {
+    follower = null;
+    installer.discardTransfer();
+    replica.outbox().discardMessages();
+    hardState.saveTermAndVote(term, votedFor);
+  }
+
+  private void changeRole(Role newRole, int newLeaderId) {
+    role = newRole;
+    leaderId = newLeaderId;
+    campaign = null;
+    context.listener().onRoleChanged(newRole, hardState.getTerm(), newLeaderId);
+    if (leader != null) {
+      leader.stopLeading();
+      leader = null;
+      timer.restartTimer();
+    }
+  }
+}

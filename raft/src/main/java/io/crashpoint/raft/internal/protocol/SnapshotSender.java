@@ -1,0 +1,81 @@
+package io.crashpoint.raft.internal.protocol;
+
+import io.crashpoint.raft.Message;
+import io.crashpoint.raft.internal.storage.SnapshotReader;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one snapshot to one peer. One chunk is in flight at a time, which bounds memory. */
+final class SnapshotSender {
+  private static final int RESEND_HEARTBEAT_COUNT = 2;
+
+  private final NodeContext context;
+  private final Outbox outbox;
+  private final int peerId;
+  private final long snapshotIndex;
+  private long offset;
+  private Message.@Nullable SnapshotChunk chunkInFlight;
+  private int heartbeatsSinceSend;
+  private boolean closed;
+
+  /** Confined to the snapshot executor. */
+  private @Nullable SnapshotReader reader;
+
+  SnapshotSender(Replica replica, int peerId) {
+    this.peerId = peerId;
+    context = replica.context();
+    outbox = replica.outbox();
+    snapshotIndex = replica.log().getSnapshotIndex();
+  }
+
+  long getSnapshotIndex() {
+    return snapshotIndex;
+  }
+
+  long getOffset() {
+    return offset;
+  }
+
+  void sendChunkAt(long chunkOffset) {
+    offset = chunkOffset;
+    chunkInFlight = null;
+    context.executors().getSnapshotQueue().submitSteps(() -> readChunk(chunkOffset));
+  }
+
+  /** Resends the chunk in flight if it has gone unanswered for some heartbeat intervals. */
+  void handleHeartbeatTimer() {
+    if (chunkInFlight != null && ++heartbeatsSinceSend >= RESEND_HEARTBEAT_COUNT) {
+      sendChunk(chunkInFlight);
+    }
+  }
+
+  void closeSender() {
+    closed = true;
+    context.executors().getSnapshotQueue().submitSteps(() -> getReader().closeFile());
+  }
+
+  private SnapshotReader getReader() throws IOException {
+    if (reader == null) {
+      reader = context.storage().getSnapshots().openSnapshot(snapshotIndex);
+    }
+    return reader;
+  }
+
+  private void readChunk(long chunkOffset) throws IOException {
+    SnapshotReader snapshot = getReader();
+    byte[] data = new byte[snapshot.getBlockBytes(chunkOffset)];
+    int checksum = snapshot.readBlock(chunkOffset, data);
+    boolean last = chunkOffset + data.length == snapshot.getDataBytes();
+    Message.SnapshotChunk chunk =
+        new Message.SnapshotChunk(snapshot.getMetadata(), chunkOffset, data, checksum, last);
+    context.executors().runOnProtocol(() -> sendChunk(chunk));
+  }
+
+  private void sendChunk(Message.SnapshotChunk chunk) {
+    if (!closed && chunk.offset() == offset) {
+      chunkInFlight = chunk;
+      heartbeatsSinceSend = 0;
+      outbox.sendMessage(peerId, chunk);
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package io.crashpoint.raft.internal.storage;
+
+import io.crashpoint.raft.NodeSet;
+import io.crashpoint.raft.RaftNode;
+import io.crashpoint.raft.StorageStamp;
+import io.crashpoint.raft.internal.Encoding;
+import java.nio.ByteBuffer;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * What a node must remember besides its log and snapshot.
+ *
+ * @param initialVoters the configuration at index 0; empty after a lost disk until a leader tells
+ *     it
+ * @param commitIndex a lower bound of the commit index, never beyond the durable history
+ * @param stamp this node's storage stamp, whose version counts the writes of this state
+ * @param peerStamps the newest known stamp of each peer
+ */
+public record HardState(
+    int nodeId,
+    NodeSet initialVoters,
+    long term,
+    int votedFor,
+    long commitIndex,
+    StorageStamp stamp,
+    NavigableMap<Integer, StorageStamp> peerStamps) {
+  private static final int MAGIC = 0x43504853;
+  private static final int VERSION = 1;
+  private static final int FIXED_BYTES = 6 * Integer.BYTES + 2 * Long.BYTES + Encoding.STAMP_BYTES;
+  private static final int PEER_BYTES = Integer.BYTES + Encoding.STAMP_BYTES;
+
+  /** Returns the state of a node that has never run on this disk. */
+  static HardState createInitial(int nodeId, NodeSet initialVoters, boolean catchingUp) {
+    StorageStamp stamp = new StorageStamp(0, 0, 0, catchingUp);
+    return new HardState(nodeId, initialVoters, 0, RaftNode.NO_NODE, 0, stamp, new TreeMap<>());
+  }
+
+  ByteBuffer encodeState() {
+    ByteBuffer buffer =
+        ByteBuffer.allocate(
+            FIXED_BYTES + Encoding.getSize(initialVoters) + PEER_BYTES * peerStamps.size());
+    buffer.putInt(MAGIC).putInt(VERSION).putInt(nodeId);
+    Encoding.putNodeSet(buffer, initialVoters);
+    buffer.putLong(term).putInt(votedFor).putLong(commitIndex);
+    Encoding.putStamp(buffer, stamp);
+    buffer.putInt(peerStamps.size());
+    peerStamps.forEach((peerId, peerStamp) -> Encoding.putStamp(buffer.putInt(peerId), peerStamp));
+    Encoding.putChecksum(buffer);
+    return buffer.flip();
+  }
+
+  static HardState decodeState(byte[] bytes) {
+    ByteBuffer buffer = Encoding.verifyChecksum(bytes);
+    Encoding.verifyFormat(buffer, MAGIC, VERSION);
+    return new HardState(
+        buffer.getInt(),
+        Encoding.getNodeSet(buffer),
+        Encoding.getCounter(buffer),
+        buffer.getInt(),
+        Encoding.getCounter(buffer),
+        Encoding.getStamp(buffer),
+        getPeerStamps(buffer));
+  }
+
+  private static NavigableMap<Integer, StorageStamp> getPeerStamps(ByteBuffer buffer) {
+    NavigableMap<Integer, StorageStamp> stamps = new TreeMap<>();
+    for (int count = Encoding.getLength(buffer, PEER_BYTES); count > 0; count--) {
+      stamps.put(buffer.getInt(), Encoding.getStamp(buffer));
+    }
+    return stamps;
+  }
+}

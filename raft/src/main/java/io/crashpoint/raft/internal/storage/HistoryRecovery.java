@@ -1,0 +1,133 @@
+package io.crashpoint.raft.internal.storage;
+
+import io.crashpoint.raft.LogEntry;
+import io.crashpoint.raft.internal.TaskQueue;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the newest snapshot and the log, and repairs what a crash left: a torn last batch, or an
+ * install that published its snapshot and did not finish resetting the log. Both repairs can be
+ * interrupted and repeated. Any other inconsistency is damage, and stops the node.
+ */
+final class HistoryRecovery {
+  private final TaskQueue queue;
+  private final Path logDirectory;
+  private final WriteAheadLog log;
+  private final HardState hardState;
+  private final List<Segment> segments = new ArrayList<>();
+  private final List<LogEntry> entries = new ArrayList<>();
+  private byte[] lastSegmentContent = new byte[0];
+  private @Nullable SnapshotReader snapshot;
+
+  HistoryRecovery(TaskQueue queue, Path logDirectory, WriteAheadLog log, HardState hardState) {
+    this.queue = queue;
+    this.logDirectory = logDirectory;
+    this.log = log;
+    this.hardState = hardState;
+  }
+
+  void recoverHistory(SnapshotStore snapshots, Consumer<StoredHistory> onRecovered) {
+    queue.submitSteps(
+        () -> snapshot = snapshots.openNewestSnapshot(),
+        () -> readSegments(StorageFiles.listFiles(logDirectory, WriteAheadLog.SEGMENT_SUFFIX), 0),
+        () -> reconcileHistory(onRecovered));
+  }
+
+  private void readSegments(List<Path> paths, int position) throws IOException {
+    if (position == paths.size()) {
+      return;
+    }
+    Path path = paths.get(position);
+    long previousTerm = entries.isEmpty() ? -1 : entries.get(entries.size() - 1).term();
+    lastSegmentContent = Files.readAllBytes(path);
+    Segment segment = SegmentFormat.decodeSegment(path, lastSegmentContent, entries);
+    if (position < paths.size() - 1 && segment.getSize() != lastSegmentContent.length) {
+      throw new CorruptStorageException(
+          path,
+          "the record at offset " + segment.getSize() + " is damaged and later segments exist");
+    }
+    if (position > 0) {
+      long previousIndex = segments.get(position - 1).getLastIndex();
+      if (segment.getBaseIndex() != previousIndex || segment.getBaseTerm() != previousTerm) {
+        throw new CorruptStorageException(
+            path,
+            "the segment follows index "
+                + segment.getBaseIndex()
+                + " of term "
+                + segment.getBaseTerm()
+                + ", expected index "
+                + previousIndex
+                + " of term "
+                + previousTerm);
+      }
+    }
+    segments.add(segment);
+    queue.insertSteps(() -> readSegments(paths, position + 1));
+  }
+
+  private void reconcileHistory(Consumer<StoredHistory> onRecovered) throws IOException {
+    long snapshotIndex = snapshot == null ? 0 : snapshot.getMetadata().index();
+    long snapshotTerm = snapshot == null ? 0 : snapshot.getMetadata().term();
+    StoredHistory storedLog = getStoredLog();
+    if (storedLog != null && storedLog.baseIndex() > snapshotIndex) {
+      throw new CorruptStorageException(
+          logDirectory,
+          "the log starts after index "
+              + storedLog.baseIndex()
+              + " and the snapshot ends at index "
+              + snapshotIndex);
+    }
+    log.adoptSegments(segments);
+    if (storedLog != null
+        && storedLog.getLastIndex() >= snapshotIndex
+        && storedLog.getTerm(snapshotIndex) == snapshotTerm) {
+      verifyAgainstHardState(storedLog);
+      queue.insertSteps(
+          () -> log.rewriteLastSegment(lastSegmentContent), () -> onRecovered.accept(storedLog));
+    } else {
+      StoredHistory history = new StoredHistory(snapshot, snapshotIndex, snapshotTerm, List.of());
+      verifyAgainstHardState(history);
+      queue.insertSteps(
+          () -> log.replaceSegments(snapshotIndex, snapshotTerm),
+          () -> onRecovered.accept(history));
+    }
+  }
+
+  /** Returns null if there is no segment, as during a reset or on a replaced disk. */
+  private @Nullable StoredHistory getStoredLog() throws CorruptStorageException {
+    if (!segments.isEmpty()) {
+      Segment first = segments.get(0);
+      return new StoredHistory(snapshot, first.getBaseIndex(), first.getBaseTerm(), entries);
+    }
+    if (snapshot == null && !hardState.stamp().catchingUp()) {
+      throw new CorruptStorageException(logDirectory, "there is no segment and no snapshot");
+    }
+    return null;
+  }
+
+  private void verifyAgainstHardState(StoredHistory history) throws CorruptStorageException {
+    long lastIndex = history.getLastIndex();
+    if (hardState.commitIndex() > lastIndex) {
+      throw new CorruptStorageException(
+          logDirectory,
+          "the history ends at index "
+              + lastIndex
+              + ", before the saved commit index "
+              + hardState.commitIndex());
+    }
+    if (history.getTerm(lastIndex) > hardState.term()) {
+      throw new CorruptStorageException(
+          logDirectory,
+          "the history ends in term "
+              + history.getTerm(lastIndex)
+              + ", after the saved term "
+              + hardState.term());
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package io.crashpoint.raft.internal.storage;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Objects;
+
+/** The position of every record in one log segment file. */
+final class Segment {
+  private final Path path;
+  private final long baseIndex;
+  private final long baseTerm;
+
+  /** Element {@code n} is the file's size when it holds {@code n} entries. */
+  private int[] endOffsets = {SegmentFormat.HEADER_BYTES};
+
+  private int entryCount;
+
+  /** Describes an empty segment that follows the entry at {@code baseIndex}. */
+  Segment(Path path, long baseIndex, long baseTerm) {
+    this.path = path;
+    this.baseIndex = baseIndex;
+    this.baseTerm = baseTerm;
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  long getBaseIndex() {
+    return baseIndex;
+  }
+
+  long getBaseTerm() {
+    return baseTerm;
+  }
+
+  long getLastIndex() {
+    return baseIndex + entryCount;
+  }
+
+  int getSize() {
+    return endOffsets[entryCount];
+  }
+
+  /** A segment takes at least one entry, however small {@code segmentBytes} is. */
+  boolean isFull(int segmentBytes) {
+    return entryCount > 0 && getSize() >= segmentBytes;
+  }
+
+  void addRecord(int recordBytes) {
+    if (entryCount + 1 == endOffsets.length) {
+      endOffsets = Arrays.copyOf(endOffsets, 2 * endOffsets.length);
+    }
+    endOffsets[entryCount + 1] = getSize() + recordBytes;
+    entryCount++;
+  }
+
+  void removeRecordsAfter(long lastIndex) {
+    entryCount = Objects.checkIndex((int) (lastIndex - baseIndex), entryCount + 1);
+  }
+}

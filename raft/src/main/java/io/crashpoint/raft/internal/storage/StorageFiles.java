@@ -1,0 +1,89 @@
+package io.crashpoint.raft.internal.storage;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The file calls that the storage classes use. Remembers open channels to close them at the end.
+ */
+final class StorageFiles {
+  static final String TEMPORARY_SUFFIX = ".tmp";
+
+  private static final int INDEX_DIGITS = 19;
+
+  private final List<FileChannel> openChannels = Collections.synchronizedList(new ArrayList<>());
+
+  /** Returns a name that sorts by {@code index}. */
+  static String formatFileName(long index, String suffix) {
+    String digits = Long.toString(index);
+    return "0".repeat(INDEX_DIGITS - digits.length()) + digits + suffix;
+  }
+
+  /** Returns the files in {@code directory} whose names end in {@code suffix}, sorted by name. */
+  static List<Path> listFiles(Path directory, String suffix) throws IOException {
+    List<Path> paths = new ArrayList<>();
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
+      for (Path path : entries) {
+        if (path.toString().endsWith(suffix)) {
+          paths.add(path);
+        }
+      }
+    }
+    Collections.sort(paths);
+    return paths;
+  }
+
+  static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+
+  /** Writes the remaining bytes of {@code buffer} at {@code offset}, continuing short writes. */
+  static void writeFully(FileChannel channel, ByteBuffer buffer, long offset) throws IOException {
+    for (long position = offset; buffer.hasRemaining(); ) {
+      position += channel.write(buffer, position);
+    }
+  }
+
+  /** Fills {@code buffer} from {@code offset}, continuing short reads. */
+  static void readFully(FileChannel channel, ByteBuffer buffer, long offset) throws IOException {
+    for (long position = offset; buffer.hasRemaining(); ) {
+      int byteCount = channel.read(buffer, position);
+      if (byteCount < 0) {
+        throw new EOFException(buffer.remaining() + " bytes are missing at offset " + position);
+      }
+      position += byteCount;
+    }
+  }
+
+  FileChannel openChannel(Path path, OpenOption... options) throws IOException {
+    FileChannel channel = FileChannel.open(path, options);
+    openChannels.add(channel);
+    return channel;
+  }
+
+  void closeChannel(@Nullable FileChannel channel) throws IOException {
+    if (channel != null) {
+      openChannels.remove(channel);
+      channel.close();
+    }
+  }
+
+  void closeAllChannels() throws IOException {
+    while (!openChannels.isEmpty()) {
+      closeChannel(openChannels.get(0));
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package io.crashpoint.raft.internal.storage;
+
+import io.crashpoint.raft.LogEntry;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The snapshot and the log after recovery. The log contains the snapshot's last entry, or starts
+ * right after it.
+ *
+ * @param snapshot an open reader, which the receiver must close
+ */
+public record StoredHistory(
+    @Nullable SnapshotReader snapshot, long baseIndex, long baseTerm, List<LogEntry> entries) {
+  long getLastIndex() {
+    return baseIndex + entries.size();
+  }
+
+  long getTerm(long index) {
+    return index == baseIndex ? baseTerm : entries.get((int) (index - baseIndex - 1)).term();
+  }
+}

@@ -1,0 +1,50 @@
+package io.crashpoint.raft;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+
+/** A state machine whose state is the concatenation of its commands. */
+final class AppendingStateMachine implements StateMachine {
+  private final ByteArrayOutputStream state = new ByteArrayOutputStream();
+
+  String getText() {
+    return state.toString(StandardCharsets.UTF_8);
+  }
+
+  @Override
+  public byte[] applyCommand(LogEntry.Command command) {
+    state.writeBytes(command.payload());
+    return command.payload();
+  }
+
+  @Override
+  public byte[] executeQuery(byte[] query) {
+    return state.toByteArray();
+  }
+
+  @Override
+  public SnapshotSource captureSnapshot() {
+    ByteBuffer captured = ByteBuffer.wrap(state.toByteArray());
+    return buffer -> {
+      int byteCount = Math.min(buffer.remaining(), captured.remaining());
+      buffer.put(captured.array(), captured.position(), byteCount);
+      captured.position(captured.position() + byteCount);
+      return byteCount == 0 ? -1 : byteCount;
+    };
+  }
+
+  @Override
+  public SnapshotSink beginRestore(SnapshotMetadata metadata) {
+    state.reset();
+    return new SnapshotSink() {
+      @Override
+      public void writeBytes(ByteBuffer buffer) {
+        state.write(buffer.array(), buffer.position(), buffer.remaining());
+      }
+
+      @Override
+      public void finishRestore() {}
+    };
+  }
+}

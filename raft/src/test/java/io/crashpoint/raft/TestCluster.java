@@ -1,0 +1,207 @@
+package io.crashpoint.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Nodes on real files, on one thread and in virtual time. Messages pass through the wire codec. */
+final class TestCluster implements AutoCloseable {
+  static final RaftSettings SETTINGS = new RaftSettings(200, 7, 0, 0, 4, 2, 10, 100, 1000, true);
+
+  private static final long TIMEOUT_MILLIS = 20_000;
+
+  private record Task(long dueMillis, long sequence, Runnable action) {}
+
+  /** One incarnation of a node, with what its listener heard. */
+  static final class Member implements RaftListener {
+    final AppendingStateMachine stateMachine = new AppendingStateMachine();
+    RaftNode node;
+    RecoveredState recoveredState;
+    Exception failure;
+    Role role = Role.FOLLOWER;
+    int installCount;
+    int catchUpCount;
+
+    @Override
+    public void onRecoveryFinished(RecoveredState state) {
+      recoveredState = state;
+    }
+
+    @Override
+    public void onRoleChanged(Role newRole, long term, int leaderId) {
+      role = newRole;
+    }
+
+    @Override
+    public void onInstallFinished(SnapshotMetadata metadata) {
+      installCount++;
+    }
+
+    @Override
+    public void onCatchUpFinished() {
+      catchUpCount++;
+    }
+
+    @Override
+    public void onFailure(Exception cause) {
+      failure = cause;
+    }
+  }
+
+  private final Path rootDirectory;
+  private final RaftSettings settings;
+  private final PriorityQueue<Task> tasks =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Task::dueMillis).thenComparingLong(Task::sequence));
+  private final Map<Integer, Member> members = new TreeMap<>();
+  private final BitSet isolatedNodes = new BitSet();
+  private final Random random = new Random(1);
+  private long timeMillis;
+  private long sequence;
+
+  /** Formats and starts nodes 0 to {@code nodeCount - 1}; the first {@code voterCount} vote. */
+  TestCluster(Path rootDirectory, RaftSettings settings, int voterCount, int nodeCount)
+      throws IOException {
+    this.rootDirectory = rootDirectory;
+    this.settings = settings;
+    NodeSet voters = NodeSet.of(IntStream.range(0, voterCount).toArray());
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      RaftNode.formatStorage(nodeId, getDirectory(nodeId), voters);
+      startNode(nodeId);
+    }
+  }
+
+  Path getDirectory(int nodeId) {
+    return rootDirectory.resolve("node-" + nodeId);
+  }
+
+  Member getMember(int nodeId) {
+    return members.get(nodeId);
+  }
+
+  RaftNode getNode(int nodeId) {
+    return members.get(nodeId).node;
+  }
+
+  /** Returns once the node has recovered or failed. */
+  Member startNode(int nodeId) {
+    ProtocolExecutor executor =
+        new ProtocolExecutor() {
+          @Override
+          public void execute(Runnable task) {
+            scheduleTask(0, task);
+          }
+
+          @Override
+          public void scheduleTask(long delayMillis, Runnable task) {
+            addTask(delayMillis, task);
+          }
+        };
+    RaftEnvironment environment =
+        new RaftEnvironment(
+            executor, executor, executor, executor, () -> timeMillis, random, this::sendMessage);
+    Member member = new Member();
+    member.node =
+        RaftNode.startNode(
+            nodeId, getDirectory(nodeId), settings, environment, member.stateMachine, member);
+    members.put(nodeId, member);
+    runUntil(() -> member.recoveredState != null || member.failure != null);
+    return member;
+  }
+
+  void stopNode(int nodeId) {
+    awaitResult(members.remove(nodeId).node.stopNode());
+  }
+
+  void setIsolated(int nodeId, boolean isolated) {
+    isolatedNodes.set(nodeId, isolated);
+  }
+
+  /** Returns the id of a leader that is not isolated, or {@link RaftNode#NO_NODE}. */
+  int findLeader() {
+    return members.keySet().stream()
+        .filter(nodeId -> members.get(nodeId).role == Role.LEADER && !isolatedNodes.get(nodeId))
+        .findFirst()
+        .orElse(RaftNode.NO_NODE);
+  }
+
+  int awaitLeader() {
+    runUntil(() -> findLeader() != RaftNode.NO_NODE);
+    return findLeader();
+  }
+
+  /** Commits each character of {@code text} as one command. */
+  void writeText(String text) {
+    for (byte character : text.getBytes(StandardCharsets.UTF_8)) {
+      awaitResult(getNode(awaitLeader()).proposeCommand(new byte[] {character}));
+    }
+  }
+
+  void awaitText(int nodeId, String expectedText) {
+    runUntil(() -> members.get(nodeId).stateMachine.getText().equals(expectedText));
+  }
+
+  <T> T awaitResult(CompletableFuture<T> future) {
+    runUntil(future::isDone);
+    return future.join();
+  }
+
+  RaftException.Reason awaitFailure(CompletableFuture<?> future) {
+    return awaitResult(future.handle((result, failure) -> ((RaftException) failure).getReason()));
+  }
+
+  void runFor(long durationMillis) {
+    long endMillis = timeMillis + durationMillis;
+    addTask(durationMillis, () -> {});
+    runUntil(() -> timeMillis >= endMillis);
+  }
+
+  void runUntil(BooleanSupplier condition) {
+    long deadlineMillis = timeMillis + TIMEOUT_MILLIS;
+    while (!condition.getAsBoolean()) {
+      assertThat(timeMillis).as("virtual time").isLessThan(deadlineMillis);
+      Task task = tasks.remove();
+      timeMillis = task.dueMillis();
+      task.action().run();
+    }
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(members.keySet()).forEach(this::stopNode);
+  }
+
+  private void addTask(long delayMillis, Runnable action) {
+    tasks.add(new Task(timeMillis + delayMillis, sequence++, action));
+  }
+
+  private void sendMessage(Message message) {
+    if (isolatedNodes.get(message.senderId()) || isolatedNodes.get(message.receiverId())) {
+      return;
+    }
+    ByteBuffer encoded = MessageCodec.encodeMessage(message);
+    byte[] bytes = Arrays.copyOf(encoded.array(), encoded.limit());
+    addTask(
+        1 + random.nextInt(3),
+        () -> {
+          Member receiver = members.get(message.receiverId());
+          if (receiver != null) {
+            receiver.node.receiveMessage(MessageCodec.decodeMessage(bytes));
+          }
+        });
+  }
+}

@@ -1,0 +1,117 @@
+package io.crashpoint.targets.raft;
+
+import io.crashpoint.raft.ProtocolExecutor;
+import io.crashpoint.raft.RaftEnvironment;
+import io.crashpoint.raft.RaftNode;
+import io.crashpoint.raft.RaftSettings;
+import io.crashpoint.target.Capability;
+import io.crashpoint.target.KeyValueStateMachine;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.NodeSettings;
+import io.crashpoint.target.Target;
+import io.crashpoint.target.TargetNode;
+import io.crashpoint.target.TaskExecutor;
+import io.crashpoint.trace.ProtocolProfile;
+import java.io.IOException;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Starts nodes of the Raft library inside the simulator. */
+public final class RaftTarget implements Target {
+  @Override
+  public ProtocolProfile getProtocolProfile() {
+    return ProtocolProfile.JOINT_CONSENSUS;
+  }
+
+  @Override
+  public Set<Capability> getCapabilities() {
+    return EnumSet.allOf(Capability.class);
+  }
+
+  @Override
+  public List<String> getDiskModels() {
+    return List.of("process", "linux", "portable", "torn");
+  }
+
+  @Override
+  public SortedMap<String, List<String>> getSettingChoices() {
+    SortedMap<String, List<String>> choices = new TreeMap<>();
+    choices.put("segment_bytes", List.of("4096", "128", "512", "65536"));
+    choices.put("retained_entries", List.of("0", "4", "40"));
+    choices.put("max_batch_entries", List.of("16", "1", "3", "256"));
+    choices.put("pipeline_depth", List.of("4", "1", "32"));
+    choices.put("pre_vote", List.of("true", "false"));
+    choices.put("catch_up_election_timeouts", List.of("20", "3"));
+    return choices;
+  }
+
+  @Override
+  public void formatNode(
+      NodeEnvironment environment, io.crashpoint.trace.Configuration initialConfiguration)
+      throws IOException {
+    RaftNode.formatStorage(
+        environment.getNodeId(),
+        environment.getDataDirectory(),
+        TraceConversions.toNodeSet(initialConfiguration.voters()));
+  }
+
+  @Override
+  public TargetNode startNode(NodeEnvironment environment) {
+    KeyValueStateMachine stateMachine = environment.getStateMachine();
+    return new RaftTargetNode(
+        RaftNode.startNode(
+            environment.getNodeId(),
+            environment.getDataDirectory(),
+            createSettings(environment.getSettings()),
+            createEnvironment(environment),
+            new KeyValueAdapter(stateMachine),
+            new ObservingListener(environment.getObserver(), stateMachine)));
+  }
+
+  private static RaftSettings createSettings(NodeSettings settings) {
+    return new RaftSettings(
+        getInteger(settings, "segment_bytes"),
+        Math.min(settings.snapshotChunkBytes(), RaftSettings.MAX_CHUNK_BYTES),
+        settings.snapshotIntervalEntries(),
+        getInteger(settings, "retained_entries"),
+        getInteger(settings, "max_batch_entries"),
+        getInteger(settings, "pipeline_depth"),
+        Math.toIntExact(settings.heartbeatIntervalMillis()),
+        Math.toIntExact(settings.electionTimeoutMillis()),
+        getInteger(settings, "catch_up_election_timeouts") * settings.electionTimeoutMillis(),
+        Boolean.parseBoolean(settings.getLibrarySetting("pre_vote")));
+  }
+
+  private static int getInteger(NodeSettings settings, String name) {
+    return Integer.parseInt(settings.getLibrarySetting(name));
+  }
+
+  private static RaftEnvironment createEnvironment(NodeEnvironment environment) {
+    TaskExecutor executor = environment.getProtocolExecutor();
+    ProtocolExecutor protocolExecutor =
+        new ProtocolExecutor() {
+          @Override
+          public void execute(Runnable task) {
+            executor.execute(task);
+          }
+
+          @Override
+          public void scheduleTask(long delayMillis, Runnable task) {
+            executor.schedule(task, delayMillis);
+          }
+        };
+    return new RaftEnvironment(
+        protocolExecutor,
+        environment.createBackgroundExecutor("log"),
+        environment.createBackgroundExecutor("snapshot"),
+        environment.createBackgroundExecutor("apply"),
+        environment::getTimeMillis,
+        environment.getRandom(),
+        message ->
+            environment.sendMessage(
+                message.receiverId(), message, TraceConversions.convertMessage(message)));
+  }
+}
