@@ -10,4 +10,11 @@
 
   <artifactId>crashpoint-trace</artifactId>
   <description>Trace events and their codecs</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+  </dependencies>
 </project>

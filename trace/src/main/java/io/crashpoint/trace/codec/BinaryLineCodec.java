@@ -1,0 +1,82 @@
+package io.crashpoint.trace.codec;
+
+import io.crashpoint.trace.Event;
+import java.io.ByteArrayOutputStream;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A CRC-32C, then the record's fields as variable-length integers. Line feeds are escaped, so a
+ * reader finds the next record after a cut one as it does in NDJSON.
+ */
+final class BinaryLineCodec implements LineCodec {
+  private static final int ESCAPE = 0x7d;
+  private static final int ESCAPE_MASK = 0x20;
+
+  @Override
+  public byte[] encodeLine(TraceRecord record) {
+    var fields = new ByteArrayOutputStream();
+    fields.writeBytes(new byte[Integer.BYTES]);
+    for (long value :
+        new long[] {record.node(), record.incarnation(), record.sequence(), record.step() + 1}) {
+      ValueType.writeVarint(value, fields);
+    }
+    EventTypes.TAG.writeBinary(record.event().getClass(), fields);
+    EventTypes.getType(record.event().getClass()).writeBinary(record.event(), fields);
+    byte[] bytes = fields.toByteArray();
+    ByteBuffer.wrap(bytes).putInt(computeChecksum(bytes, bytes.length));
+    var line = new ByteArrayOutputStream(bytes.length + 4);
+    for (byte value : bytes) {
+      if (value == '\n' || value == ESCAPE) {
+        line.write(ESCAPE);
+        line.write(value ^ ESCAPE_MASK);
+      } else {
+        line.write(value);
+      }
+    }
+    return line.toByteArray();
+  }
+
+  @Override
+  public @Nullable TraceRecord decodeLine(byte[] line) {
+    if (line.length == 0) {
+      return null;
+    }
+    byte[] bytes = new byte[line.length];
+    int length = 0;
+    for (int index = 0; index < line.length; index++) {
+      bytes[length++] =
+          line[index] == ESCAPE && index + 1 < line.length
+              ? (byte) (line[++index] ^ ESCAPE_MASK)
+              : line[index];
+    }
+    ByteBuffer input = ByteBuffer.wrap(bytes, 0, length);
+    if (length <= Integer.BYTES || input.getInt() != computeChecksum(bytes, length)) {
+      throw new IllegalArgumentException("checksum mismatch");
+    }
+    try {
+      return new TraceRecord(
+          (Integer) NumberType.NODE.readBinary(input),
+          ((Long) NumberType.INCARNATION.readBinary(input)).intValue(),
+          (Long) NumberType.COUNTER.readBinary(input),
+          (Long) NumberType.COUNTER.readBinary(input) - 1,
+          (Event) EventTypes.getType(EventTypes.TAG.readBinary(input)).readBinary(input));
+    } catch (BufferUnderflowException exception) {
+      throw new IllegalArgumentException("record ends before its last field", exception);
+    }
+  }
+
+  /** A checksum cannot tell a cut record from a damaged one; only its position in the file can. */
+  @Override
+  public boolean isCutLine(byte[] line) {
+    return true;
+  }
+
+  private static int computeChecksum(byte[] bytes, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, Integer.BYTES, length - Integer.BYTES);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,33 @@
+package io.crashpoint.trace.codec;
+
+import io.crashpoint.trace.Event;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The event records, found from the sealed interface. */
+final class EventTypes {
+  /** In name order, which gives each type its number in the binary encoding. */
+  static final List<Class<?>> CLASSES =
+      findRecords(Event.class).sorted(Comparator.comparing(Class::getSimpleName)).toList();
+
+  /** The field that names an event's class. */
+  static final ChoiceType TAG =
+      ChoiceType.createNamed(
+          CLASSES, type -> RecordField.formatSnakeCase(((Class<?>) type).getSimpleName()));
+
+  private static final List<RecordType> TYPES = CLASSES.stream().map(RecordType::new).toList();
+
+  private EventTypes() {}
+
+  static RecordType getType(Object eventClass) {
+    return TYPES.get(CLASSES.indexOf((Class<?>) eventClass));
+  }
+
+  private static Stream<Class<?>> findRecords(Class<?> type) {
+    return type.isRecord()
+        ? Stream.of(type)
+        : Arrays.stream(type.getPermittedSubclasses()).flatMap(EventTypes::findRecords);
+  }
+}

@@ -1,0 +1,141 @@
+package io.crashpoint.trace.codec;
+
+import io.crashpoint.trace.EventSink;
+import io.crashpoint.trace.NodeSet;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Streams a trace directory, as often as asked. The order of events never depends on file names.
+ */
+public final class TraceDirectoryReader {
+  private static final Comparator<TraceRecord> POSITION_ORDER =
+      Comparator.comparingInt(TraceRecord::node)
+          .thenComparingInt(TraceRecord::incarnation)
+          .thenComparingLong(TraceRecord::sequence);
+
+  private record TraceFile(Path path, TraceRecord firstRecord) {}
+
+  private record Cursor(TraceFileReader reader, TraceRecord record) {}
+
+  private final TraceManifest manifest;
+  private final List<TraceFile> files = new ArrayList<>();
+
+  /**
+   * Opens {@code directory}; throws {@link TraceFormatException} unless it holds a manifest and an
+   * event.
+   */
+  public TraceDirectoryReader(Path directory) throws IOException {
+    manifest = TraceManifest.readFrom(directory);
+    List<Path> paths = listTraceFiles(directory);
+    for (Path path : paths) {
+      TraceRecord first = readFirstRecord(path);
+      if (first != null) {
+        files.add(new TraceFile(path, first));
+      }
+    }
+    if (files.isEmpty()) {
+      throw new TraceFormatException(
+          paths.isEmpty() ? directory.toString() : paths.get(0) + ":1",
+          "the trace is empty; expected events in NODE.ndjson files");
+    }
+    files.sort(Comparator.comparing(TraceFile::firstRecord, POSITION_ORDER));
+  }
+
+  public TraceManifest getManifest() {
+    return manifest;
+  }
+
+  /** Sends every event to {@code sink}, one file after another. */
+  public void readByNode(EventSink sink) throws IOException {
+    var positions = new TraceRecord[NodeSet.MAX_NODE_COUNT];
+    for (TraceFile file : files) {
+      try (var reader = new TraceFileReader(file.path())) {
+        for (TraceRecord record = reader.readRecord();
+            record != null;
+            record = reader.readRecord()) {
+          advancePosition(positions, record, reader);
+          record.sendTo(sink);
+        }
+      }
+    }
+  }
+
+  /**
+   * Sends the events to {@code sink} in the order of their steps. Stops and returns false at the
+   * first step that is absent or repeated: the trace then has no total order.
+   */
+  public boolean readByStep(EventSink sink) throws IOException {
+    var positions = new TraceRecord[NodeSet.MAX_NODE_COUNT];
+    var cursors =
+        new PriorityQueue<Cursor>(Comparator.comparingLong(cursor -> cursor.record().step()));
+    List<TraceFileReader> readers = new ArrayList<>();
+    try {
+      for (TraceFile file : files) {
+        var reader = new TraceFileReader(file.path());
+        readers.add(reader);
+        addNextRecord(cursors, reader);
+      }
+      for (long step = 0; !cursors.isEmpty(); step++) {
+        Cursor cursor = cursors.remove();
+        if (cursor.record().step() != step) {
+          return false;
+        }
+        advancePosition(positions, cursor.record(), cursor.reader());
+        cursor.record().sendTo(sink);
+        addNextRecord(cursors, cursor.reader());
+      }
+      return true;
+    } finally {
+      for (TraceFileReader reader : readers) {
+        reader.close();
+      }
+    }
+  }
+
+  private static void addNextRecord(PriorityQueue<Cursor> cursors, TraceFileReader reader)
+      throws IOException {
+    TraceRecord record = reader.readRecord();
+    if (record != null) {
+      cursors.add(new Cursor(reader, record));
+    }
+  }
+
+  private static void advancePosition(
+      @Nullable TraceRecord[] positions, TraceRecord record, TraceFileReader reader)
+      throws TraceFormatException {
+    TraceRecord previous = positions[record.node()];
+    if (previous != null && POSITION_ORDER.compare(previous, record) >= 0) {
+      throw reader.createError(
+          "incarnation "
+              + record.incarnation()
+              + ", sequence "
+              + record.sequence()
+              + " does not follow incarnation "
+              + previous.incarnation()
+              + ", sequence "
+              + previous.sequence()
+              + " of the same node");
+    }
+    positions[record.node()] = record;
+  }
+
+  static List<Path> listTraceFiles(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.filter(path -> TraceEncoding.findEncoding(path) != null).sorted().toList();
+    }
+  }
+
+  static @Nullable TraceRecord readFirstRecord(Path file) throws IOException {
+    try (var reader = new TraceFileReader(file)) {
+      return reader.readRecord();
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package io.crashpoint.trace.codec;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.ProtocolProfile;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/** The header of a trace directory. */
+public record TraceManifest(ProtocolProfile profile, Configuration initialConfiguration) {
+  static final String FILE_NAME = "manifest.json";
+  static final int VERSION = 1;
+  static final RecordType TYPE = new RecordType(TraceManifest.class);
+
+  static TraceManifest readFrom(Path directory) throws IOException {
+    Path file = directory.resolve(FILE_NAME);
+    if (!Files.isRegularFile(file)) {
+      throw new TraceFormatException(file.toString(), "no such file; expected a trace directory");
+    }
+    try {
+      JsonNode json = JsonLineCodec.MAPPER.readTree(file.toFile());
+      if (!json.path("version").isInt() || json.path("version").intValue() != VERSION) {
+        throw new TraceFormatException(
+            file + ":" + findVersionLine(file),
+            "unknown trace version " + json.get("version") + "; expected " + VERSION);
+      }
+      ((ObjectNode) json).remove("version");
+      return (TraceManifest) TYPE.readJson(json);
+    } catch (JsonProcessingException exception) {
+      throw new TraceFormatException(
+          file + ":" + (exception.getLocation() == null ? 1 : exception.getLocation().getLineNr()),
+          exception.getOriginalMessage());
+    } catch (IllegalArgumentException exception) {
+      throw new TraceFormatException(file + ":1", exception.getMessage());
+    }
+  }
+
+  private static int findVersionLine(Path file) throws IOException {
+    List<String> lines = Files.readAllLines(file, StandardCharsets.ISO_8859_1);
+    return 1
+        + IntStream.range(0, lines.size())
+            .filter(index -> lines.get(index).contains("\"version\""))
+            .findFirst()
+            .orElse(0);
+  }
+
+  /** Replaces the manifest atomically, because several recorders may share {@code directory}. */
+  void writeTo(Path directory) throws IOException {
+    ObjectNode json =
+        JsonLineCodec.MAPPER
+            .createObjectNode()
+            .put("version", VERSION)
+            .setAll(TYPE.writeJson(this));
+    Path temporary = directory.resolve(FILE_NAME + "." + UUID.randomUUID());
+    Files.writeString(
+        temporary,
+        json.toPrettyString() + "\n",
+        StandardOpenOption.CREATE_NEW,
+        StandardOpenOption.SYNC);
+    Files.move(temporary, directory.resolve(FILE_NAME), StandardCopyOption.ATOMIC_MOVE);
+  }
+}
