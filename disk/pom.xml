@@ -10,4 +10,11 @@
 
   <artifactId>crashpoint-disk</artifactId>
   <description>The simulated file system and its crash models</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.dynatrace.hash4j</groupId>
+      <artifactId>hash4j</artifactId>
+    </dependency>
+  </dependencies>
 </project>

@@ -1,0 +1,93 @@
+package io.crashpoint.disk.internal.content;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An append-only byte array. Bytes below the fill position never change, so every version of a file
+ * can share the page while the file's writer keeps filling it.
+ */
+public final class Page {
+  /** The capacity of a bulk page; below half of G1's smallest region, so never humongous. */
+  static final int BULK_SIZE = 256 * 1024;
+
+  private static final int CHECKPOINT_INTERVAL = 512;
+  private static final int SAMPLE_SIZE = 32;
+
+  private byte @Nullable [] bytes;
+  private final long identity;
+  private int fillPosition;
+  private long[] checkpoints = {0};
+  private int checkpointCount = 1;
+  private boolean isMarked;
+
+  Page(byte[] bytes, long identity) {
+    this.bytes = bytes;
+    this.identity = identity;
+  }
+
+  int getFillPosition() {
+    return fillPosition;
+  }
+
+  int getCapacity() {
+    return getBytes().length;
+  }
+
+  void appendBytes(ByteBuffer source, int length) {
+    source.get(getBytes(), fillPosition, length);
+    fillPosition += length;
+  }
+
+  byte[] getBytes() {
+    if (bytes == null) {
+      throw new IllegalStateException("A disk, state or image was used after its PagePool release");
+    }
+    return bytes;
+  }
+
+  /**
+   * Returns a hash that stands for the bytes before {@code position}: their content in a small
+   * page, and the page's identity with a sample of both ends in a bulk page.
+   */
+  long hashPrefix(int position) {
+    byte[] data = getBytes();
+    if (data.length == BULK_SIZE) {
+      int sampleSize = Math.min(position, SAMPLE_SIZE);
+      return Hashes.combineHashes(
+          identity,
+          Hashes.hashBytes(data, 0, sampleSize),
+          Hashes.hashBytes(data, position - sampleSize, position));
+    }
+    int index = position / CHECKPOINT_INTERVAL;
+    if (index >= checkpoints.length) {
+      checkpoints = Arrays.copyOf(checkpoints, data.length / CHECKPOINT_INTERVAL + 1);
+    }
+    for (; checkpointCount <= index; checkpointCount++) {
+      checkpoints[checkpointCount] =
+          hashFromCheckpoint(checkpointCount - 1, checkpointCount * CHECKPOINT_INTERVAL);
+    }
+    return hashFromCheckpoint(index, position);
+  }
+
+  private long hashFromCheckpoint(int index, int end) {
+    return Hashes.combineHashes(
+        checkpoints[index], Hashes.hashBytes(getBytes(), index * CHECKPOINT_INTERVAL, end));
+  }
+
+  void setMarked(boolean isMarked) {
+    this.isMarked = isMarked;
+  }
+
+  boolean isMarked() {
+    return isMarked;
+  }
+
+  /** Invalidates this page and returns its array for reuse. */
+  byte[] releaseBytes() {
+    byte[] released = getBytes();
+    bytes = null;
+    return released;
+  }
+}

@@ -1,0 +1,52 @@
+package io.crashpoint.disk.internal.content;
+
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Copies one file's new bytes into pages, which double in size until they are bulk pages. */
+public final class PageWriter {
+  private static final int MINIMUM_PAGE_SIZE = 256;
+  private static final int BULK_THRESHOLD = 64 * 1024;
+
+  private final PageAllocator allocator;
+  private long identity;
+  private @Nullable Page page;
+
+  /** Creates a writer whose {@code identity} differs from all others in the disk's lineage. */
+  public PageWriter(PageAllocator allocator, long identity) {
+    this.allocator = allocator;
+    this.identity = identity;
+  }
+
+  /** Returns {@code content} with the next {@code length} bytes of {@code source} at an offset. */
+  public Content writeBytes(Content content, long offset, ByteBuffer source, int length) {
+    Content result = content;
+    int writtenCount = 0;
+    while (writtenCount < length) {
+      if (page == null || page.getFillPosition() == page.getCapacity()) {
+        page = allocatePage(page == null ? 0 : page.getCapacity(), length - writtenCount);
+      }
+      int pageOffset = page.getFillPosition();
+      int count = Math.min(length - writtenCount, page.getCapacity() - pageOffset);
+      page.appendBytes(source, count);
+      result = result.addExtent(offset + writtenCount, count, page, pageOffset);
+      writtenCount += count;
+    }
+    return result;
+  }
+
+  private Page allocatePage(int previousCapacity, int neededBytes) {
+    int capacity = Math.max(MINIMUM_PAGE_SIZE, Math.max(2 * previousCapacity, neededBytes));
+    if (capacity < BULK_THRESHOLD) {
+      return new Page(new byte[capacity], 0);
+    }
+    identity = Hashes.combineHashes(identity, neededBytes);
+    return allocator.allocateBulkPage(identity);
+  }
+
+  public void markPages() {
+    if (page != null) {
+      page.setMarked(true);
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package io.crashpoint.disk.internal.crash;
+
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.LossKind;
+import io.crashpoint.disk.internal.content.Hashes;
+import io.crashpoint.disk.internal.content.Range;
+import io.crashpoint.disk.internal.state.Change;
+import io.crashpoint.disk.internal.state.InodeState;
+import io.crashpoint.disk.internal.state.Journal;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Loss} resolved against one state: the lost operations, writes and damaged bytes. */
+final class CrashPlan {
+  private static final int RANDOM_PIECE_COUNT = 64;
+  private static final List<LossKind> RANDOM_FILE_KINDS =
+      List.of(
+          LossKind.NONE,
+          LossKind.DROP_FILE,
+          LossKind.SIZE_BEFORE_DATA,
+          LossKind.DROP_WRITE,
+          LossKind.WRITE_PREFIX,
+          LossKind.TORN_HEAD,
+          LossKind.TORN_TAIL,
+          LossKind.ZERO_TAIL,
+          LossKind.GARBAGE_TAIL,
+          LossKind.RANDOM,
+          LossKind.RANDOM);
+
+  final PendingWork work;
+
+  /** Journal indexes of the lost operations. */
+  final BitSet droppedIndexes = new BitSet();
+
+  private final Journal journal;
+  private final Map<Integer, FileLoss> fileLosses = new HashMap<>();
+  private final FileLoss defaultFileLoss;
+  private @Nullable Damage damage;
+
+  CrashPlan(PendingWork work, Loss loss) {
+    this.work = work;
+    journal = work.state.getJournal();
+    int parameter = loss.parameter();
+    defaultFileLoss =
+        switch (loss.kind()) {
+          case ALL, DATA, JOURNAL_PREFIX_WITHOUT_DATA, KEEP_FILE -> FileLoss.DROP_ALL;
+          case SIZE_BEFORE_DATA -> FileLoss.KEEP_SIZE;
+          default -> FileLoss.KEEP_ALL;
+        };
+    switch (loss.kind()) {
+      case NONE, DATA, SIZE_BEFORE_DATA -> {}
+      case ALL, METADATA -> keepJournalPrefix(0);
+      case JOURNAL_PREFIX, JOURNAL_PREFIX_WITHOUT_DATA -> keepJournalPrefix(parameter);
+      case DROP_OPERATION -> dropOperation(parameter);
+      case KEEP_OPERATION -> keepOperation(parameter);
+      case FLIP_BIT, ZERO_SECTOR -> damageFile(parameter, loss.kind() == LossKind.FLIP_BIT);
+      case RANDOM -> chooseRandomly(new Random(Hashes.combineHashes(parameter, 0)));
+      default -> {
+        int fileCount = work.dirtyFiles.size();
+        if (fileCount > 0) {
+          PendingWork.DirtyFile file = work.dirtyFiles.get(Math.floorMod(parameter, fileCount));
+          int variant = Math.floorDiv(parameter, fileCount);
+          fileLosses.put(file.inode(), createFileLoss(loss.kind(), file.lastChange(), variant));
+        }
+      }
+    }
+  }
+
+  FileLoss getFileLoss(int inode) {
+    return fileLosses.getOrDefault(inode, defaultFileLoss);
+  }
+
+  @Nullable Damage findDamage(int inode) {
+    return damage != null && damage.inode() == inode ? damage : null;
+  }
+
+  boolean isTransactionDropped(long transaction) {
+    return droppedIndexes.stream()
+        .anyMatch(index -> journal.getOperations().get(index).transaction() == transaction);
+  }
+
+  /** Returns whether a write issued after {@code transaction} can extend or allocate its file. */
+  boolean canAllocateAfter(long transaction) {
+    return !work.isJournalOrdered()
+        || droppedIndexes.isEmpty()
+        || transaction < journal.getOperations().get(droppedIndexes.nextSetBit(0)).transaction();
+  }
+
+  private void keepJournalPrefix(int parameter) {
+    int length = Math.floorMod(parameter, work.operationIndexes.size() + 1);
+    if (length < work.operationIndexes.size()) {
+      droppedIndexes.set(work.operationIndexes.get(length), journal.getOperations().size());
+    }
+  }
+
+  private int wrapOperationIndex(int parameter) {
+    return Math.floorMod(parameter, Math.max(1, work.operationIndexes.size()));
+  }
+
+  private void dropOperation(int parameter) {
+    if (work.isJournalOrdered() || work.operationIndexes.isEmpty()) {
+      keepJournalPrefix(wrapOperationIndex(parameter));
+    } else {
+      droppedIndexes.set(wrapOperationIndex(parameter));
+      journal.addDependents(droppedIndexes);
+    }
+  }
+
+  private void keepOperation(int parameter) {
+    if (work.isJournalOrdered() || work.operationIndexes.isEmpty()) {
+      keepJournalPrefix(wrapOperationIndex(parameter) + 1);
+    } else {
+      droppedIndexes.set(wrapOperationIndex(parameter));
+      journal.addDependencies(droppedIndexes);
+      droppedIndexes.flip(0, journal.getOperations().size());
+    }
+  }
+
+  private void damageFile(int parameter, boolean isBitFlip) {
+    List<InodeState> files = work.damageableFiles;
+    if (!files.isEmpty()) {
+      InodeState file = files.get(Math.floorMod(parameter, files.size()));
+      damage = Damage.chooseDamage(file, parameter, isBitFlip);
+    }
+  }
+
+  private void chooseRandomly(Random random) {
+    int operationCount = work.operationIndexes.size();
+    if (work.isJournalOrdered() || random.nextInt(4) == 0) {
+      keepJournalPrefix(random.nextInt(3) == 0 ? operationCount : random.nextInt());
+    } else {
+      for (int index = 0; index < operationCount; index++) {
+        droppedIndexes.set(index, random.nextInt(3) == 0);
+      }
+      journal.addDependents(droppedIndexes);
+    }
+    // Includes deleted files, which return when their deletion is lost.
+    for (InodeState inode : work.state.getInodes()) {
+      Change change = inode.lastChange();
+      if (change != null && change.writeCount > 0) {
+        LossKind kind = RANDOM_FILE_KINDS.get(random.nextInt(RANDOM_FILE_KINDS.size()));
+        fileLosses.put(inode.id(), createFileLoss(kind, change, random.nextInt()));
+      }
+    }
+    damageFile(random.nextInt(), random.nextBoolean());
+  }
+
+  private FileLoss createFileLoss(LossKind kind, Change change, int variant) {
+    int writeIndex = Math.floorMod(variant, change.writeCount);
+    long cut = chooseCut(change, variant);
+    return switch (kind) {
+      case DROP_FILE -> FileLoss.DROP_ALL;
+      case SIZE_BEFORE_DATA -> FileLoss.KEEP_SIZE;
+      case DROP_WRITE -> FileLoss.selectWrites(index -> index != writeIndex, false);
+      case KEEP_WRITE -> FileLoss.selectWrites(index -> index == writeIndex, false);
+      case WRITE_PREFIX -> FileLoss.selectWrites(index -> index <= writeIndex, false);
+      case TORN_HEAD -> FileLoss.selectRange(cut, Long.MAX_VALUE, true, -1);
+      case TORN_TAIL -> FileLoss.selectRange(0, cut, false, -1);
+      case ZERO_TAIL -> FileLoss.selectRange(0, cut, true, -1);
+      case GARBAGE_TAIL ->
+          FileLoss.selectRange(0, cut, true, work.model == DiskModel.TORN ? cut : -1);
+      case RANDOM -> chooseSubset(change, new Random(variant));
+      default -> FileLoss.KEEP_ALL;
+    };
+  }
+
+  /** Variants 0, 1 and 2 are the middle, last and first boundary inside the written span. */
+  private long chooseCut(Change change, int variant) {
+    int unit = work.getAtomicSize();
+    long start = Range.alignDown(change.lowestOffset, unit);
+    long count = change.countBoundaries(unit);
+    if (count == 0) {
+      return start;
+    }
+    long index =
+        switch (variant) {
+          case 0 -> count / 2;
+          case 1 -> count - 1;
+          case 2 -> 0;
+          default -> Math.floorMod(Hashes.combineHashes(variant, 0), count);
+        };
+    return start + (index + 1) * unit;
+  }
+
+  private FileLoss chooseSubset(Change change, Random random) {
+    int unit = work.getAtomicSize();
+    long pieceSize = unit * (1 + change.countBoundaries(unit) / RANDOM_PIECE_COUNT);
+    List<Range> ranges = new ArrayList<>();
+    for (long start = Range.alignDown(change.lowestOffset, unit);
+        start < change.highestOffset;
+        start += pieceSize) {
+      if (random.nextInt(3) != 0) {
+        Range.appendRange(ranges, start, start + pieceSize);
+      }
+    }
+    // Writes are selected in at most 64 groups, so that building the image stays cheap.
+    long mask = random.nextBoolean() ? -1 : random.nextLong();
+    int groupSize = 1 + change.writeCount / Long.SIZE;
+    return new FileLoss(
+        index -> (mask >>> (index / groupSize) & 1) != 0, ranges, random.nextBoolean(), -1);
+  }
+}

@@ -1,0 +1,126 @@
+package io.crashpoint.disk.internal.crash;
+
+import io.crashpoint.disk.internal.content.Content;
+import io.crashpoint.disk.internal.content.Hashes;
+import io.crashpoint.disk.internal.content.Range;
+import io.crashpoint.disk.internal.state.Change;
+import io.crashpoint.disk.internal.state.InodeState;
+import java.util.List;
+import java.util.Random;
+
+/**
+ * Computes one file's content after a power loss, by replaying its unsynced changes onto its
+ * durable content. A kept write stores whole sectors as they were after that write, so each sector
+ * ends up with its durable version or a later one.
+ */
+final class FileRecovery {
+  private final CrashPlan plan;
+  private final FileLoss loss;
+  private Content content;
+  private long size;
+
+  /** The end of the blocks that a lost truncation left in place for later writes. */
+  private long retainedBlockEnd = Long.MAX_VALUE;
+
+  private FileRecovery(CrashPlan plan, InodeState file) {
+    this.plan = plan;
+    loss = plan.getFileLoss(file.id());
+    content = file.durable();
+    size = content.getSize();
+  }
+
+  static Content recoverContent(CrashPlan plan, InodeState file) {
+    Content content = applyLoss(plan, file);
+    Damage damage = plan.findDamage(file.id());
+    return damage == null ? content : damage.applyTo(content);
+  }
+
+  static Content applyLoss(CrashPlan plan, InodeState file) {
+    Change last = file.lastChange();
+    if (last == null) {
+      return file.durable();
+    }
+    FileRecovery recovery = new FileRecovery(plan, file);
+    if (!last.hasTruncation) {
+      if (recovery.loss == FileLoss.DROP_ALL) {
+        return file.durable();
+      } else if (recovery.loss == FileLoss.KEEP_ALL && plan.canAllocateAfter(last.transaction)) {
+        return file.current();
+      }
+    }
+    return recovery.replayChanges(file.listChanges());
+  }
+
+  private Content replayChanges(List<Change> changes) {
+    for (int index = 0; index < changes.size(); index++) {
+      Change first = changes.get(index);
+      if (first.kind == Change.Kind.TRUNCATE) {
+        replayTruncation(first);
+        continue;
+      }
+      while (index + 1 < changes.size() && canMerge(changes.get(index), changes.get(index + 1))) {
+        index++;
+      }
+      replayWrites(first.start, changes.get(index));
+    }
+    return content.setSize(size);
+  }
+
+  private boolean canMerge(Change write, Change next) {
+    return next.kind == write.kind
+        && next.start == write.end
+        && next.transaction == write.transaction
+        && isKept(next) == isKept(write);
+  }
+
+  private boolean isKept(Change write) {
+    return loss.keepsWrite().test(write.writeCount - 1);
+  }
+
+  private void replayTruncation(Change truncation) {
+    if (plan.isTransactionDropped(truncation.transaction)) {
+      retainedBlockEnd =
+          Math.min(retainedBlockEnd, Range.alignUp(truncation.end, Range.BLOCK_SIZE));
+    } else {
+      size = truncation.end;
+      content = content.setSize(size);
+    }
+  }
+
+  /** Replays consecutive writes that cover the range from {@code start} to the end of the last. */
+  private void replayWrites(long start, Change last) {
+    boolean canAllocate = plan.canAllocateAfter(last.transaction);
+    if (!canAllocate && last.kind == Change.Kind.FILL_HOLE) {
+      return;
+    }
+    long limit = canAllocate ? Long.MAX_VALUE : Math.min(size, retainedBlockEnd);
+    if (canAllocate && loss.keepsSize()) {
+      size = Math.max(size, last.end);
+    }
+    if (!isKept(last)) {
+      return;
+    }
+    int unit = plan.work.getAtomicSize();
+    for (Range range : loss.keptRanges()) {
+      long keptStart = Math.max(range.start(), Range.alignDown(start, unit));
+      long keptEnd = Math.min(Math.min(range.end(), limit), Range.alignUp(last.end, unit));
+      if (keptStart < keptEnd) {
+        content = content.copyRange(last.result, keptStart, keptEnd);
+        size = Math.max(size, Math.min(keptEnd, last.result.getSize()));
+      }
+    }
+    if (loss.garbageOffset() >= 0) {
+      writeGarbage(
+          Math.max(start, loss.garbageOffset()),
+          Math.min(Math.min(last.end, limit), loss.garbageOffset() + Range.BLOCK_SIZE));
+    }
+  }
+
+  private void writeGarbage(long start, long end) {
+    if (start < end) {
+      byte[] garbage = new byte[(int) (end - start)];
+      new Random(Hashes.combineHashes(start, end)).nextBytes(garbage);
+      content = content.writeBytes(start, garbage);
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package io.crashpoint.disk.internal.crash;
+
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.internal.content.Hashes;
+import io.crashpoint.disk.internal.state.InodeState;
+import io.crashpoint.disk.internal.state.Journal;
+import io.crashpoint.disk.internal.state.Namespace;
+import io.crashpoint.disk.internal.state.VolumeState;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+
+/** Builds the state that a crash leaves. */
+public final class ImageBuilder {
+  private ImageBuilder() {}
+
+  public static VolumeState buildImage(VolumeState state, DiskModel model, Loss loss) {
+    long lineageHash =
+        Hashes.combineHashes(
+            Hashes.combineHashes(state.getLineageHash(), model.ordinal()),
+            loss.kind().ordinal(),
+            loss.parameter());
+    if (model == DiskModel.PROCESS) {
+      List<InodeState> inodes = new ArrayList<>(state.getInodes());
+      inodes.replaceAll(InodeState::evictDiscardedBytes);
+      return new VolumeState(state.getJournal(), inodes, state.getNextInodeId(), lineageHash);
+    }
+    CrashPlan plan = new CrashPlan(new PendingWork(state, model), loss);
+    Namespace namespace = state.getJournal().createNamespace(plan.droppedIndexes);
+    List<InodeState> inodes = new ArrayList<>(List.of(state.getInode(Namespace.ROOT_INODE)));
+    BitSet usedIds = new BitSet();
+    int nextInodeId = state.getNextInodeId();
+    for (Namespace.Link link : namespace.listLinks()) {
+      int id = link.inode();
+      if (usedIds.get(id)) {
+        // Half of a move between directories left two names. Each gets its own copy.
+        id = nextInodeId++;
+        namespace = namespace.replaceEntry(link.slot(), id);
+      }
+      usedIds.set(id);
+      InodeState inode = state.getInode(link.inode());
+      inodes.add(inode.recoverContent(id, FileRecovery.recoverContent(plan, inode)));
+    }
+    inodes.sort(Comparator.comparingInt(InodeState::id));
+    Journal journal = Journal.createClean(namespace, state.getJournal().getLastTransaction());
+    return new VolumeState(journal, inodes, nextInodeId, lineageHash);
+  }
+}

@@ -1,0 +1,180 @@
+package io.crashpoint.disk.internal.live;
+
+import io.crashpoint.disk.CallKind;
+import io.crashpoint.disk.StorageCall;
+import io.crashpoint.disk.internal.content.Hashes;
+import io.crashpoint.disk.internal.state.Operation;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The system calls that take a path. A mutation that is rejected, such as deleting a missing file,
+ * changes nothing and does not reach the interceptor.
+ */
+public final class DirectoryCalls {
+  private static final int MAXIMUM_NAME_BYTES = 255;
+
+  private final Volume volume;
+  private final CallGate gate;
+
+  public DirectoryCalls(Volume volume) {
+    this.volume = volume;
+    gate = volume.getGate();
+  }
+
+  /** Resolves {@code names} from the root; all but the last must be directories. */
+  public Location resolvePath(List<String> names, String text) throws IOException {
+    gate.checkNotFenced();
+    Inode directory = volume.root;
+    Inode inode = directory;
+    String lastName = ".";
+    for (String name : names) {
+      if (inode == null) {
+        throw new NoSuchFileException(text);
+      } else if (!inode.isDirectory()) {
+        throw new FileSystemException(text, null, "Not a directory");
+      } else if (name.getBytes(StandardCharsets.UTF_8).length > MAXIMUM_NAME_BYTES) {
+        throw new FileSystemException(text, null, "File name too long");
+      }
+      directory = inode;
+      lastName = name;
+      inode =
+          switch (name) {
+            case "." -> directory;
+            case ".." -> directory.parent == null ? directory : directory.parent;
+            default -> directory.findChild(name);
+          };
+    }
+    return new Location(text, directory, lastName, inode);
+  }
+
+  public Inode statInode(Location location) throws IOException {
+    gate.admitCall(CallKind.STAT, location.getPath());
+    return location.requireInode();
+  }
+
+  /** Returns the names in a directory, in an order that depends only on the names. */
+  public List<String> listNames(Location location) throws IOException {
+    gate.admitCall(CallKind.LIST, location.getPath());
+    Inode directory = location.requireInode();
+    if (!directory.isDirectory()) {
+      throw new NotDirectoryException(location.text());
+    }
+    List<String> names = new ArrayList<>(directory.readNames());
+    names.sort(Comparator.comparingLong(Hashes::hashText).thenComparing(Comparator.naturalOrder()));
+    return names;
+  }
+
+  public OpenFile openFile(Location location) throws IOException {
+    gate.admitCall(CallKind.OPEN, location.getPath());
+    return new OpenFile(volume, location.requireInode());
+  }
+
+  public OpenFile createFile(Location location) throws IOException {
+    return new OpenFile(volume, createInode(location, CallKind.CREATE));
+  }
+
+  public void createDirectory(Location location) throws IOException {
+    createInode(location, CallKind.CREATE_DIRECTORY);
+  }
+
+  private Inode createInode(Location location, CallKind kind) throws IOException {
+    if (location.inode() != null) {
+      throw new FileAlreadyExistsException(location.text());
+    }
+    StorageCall call = gate.admitCall(kind, location.getPath());
+    Inode inode = volume.createInode(kind == CallKind.CREATE_DIRECTORY);
+    location.directory().addChild(location.name(), inode);
+    long transaction = volume.getNextTransaction();
+    volume.addOperation(
+        Operation.createNameChange(
+            call, transaction, inode.id, null, location.getSlot(), null, List.of()));
+    return inode;
+  }
+
+  public void deleteEntry(Location location) throws IOException {
+    Inode inode = location.requireInode();
+    checkRemovable(location, inode);
+    StorageCall call = gate.admitCall(CallKind.DELETE, inode.path);
+    location.directory().children.remove(location.name());
+    inode.parent = null;
+    long transaction = volume.getNextTransaction();
+    volume.addOperation(
+        Operation.createNameChange(
+            call, transaction, inode.id, location.getSlot(), null, inode.id, List.of()));
+  }
+
+  private static void checkRemovable(Location location, Inode inode) throws IOException {
+    if (location.isAlias()) {
+      throw new FileSystemException(location.text(), null, "Invalid argument");
+    } else if (inode.isDirectory() && !inode.readNames().isEmpty()) {
+      throw new DirectoryNotEmptyException(location.text());
+    }
+  }
+
+  /** Renames atomically, replacing the target if it exists. */
+  public void renameEntry(Location source, Location target) throws IOException {
+    Inode inode = source.requireInode();
+    Inode replaced = target.inode();
+    if (inode == replaced) {
+      return;
+    }
+    List<Integer> ancestors = target.directory().listAncestorIds();
+    String error = null;
+    if (source.isAlias() || target.isAlias() || ancestors.contains(inode.id)) {
+      error = "Invalid argument";
+    } else if (replaced != null && replaced.isDirectory() != inode.isDirectory()) {
+      error = inode.isDirectory() ? "Not a directory" : "Is a directory";
+    } else if (replaced != null && replaced.isDirectory() && !replaced.readNames().isEmpty()) {
+      error = "Directory not empty";
+    }
+    if (error != null) {
+      throw new FileSystemException(source.text(), target.text(), error);
+    }
+    StorageCall call =
+        gate.admitCall(new StorageCall(CallKind.RENAME, inode.path, target.getPath(), 0, 0));
+    source.directory().children.remove(source.name());
+    target.directory().addChild(target.name(), inode);
+    if (replaced != null) {
+      replaced.parent = null;
+    }
+    volume.updateInode(inode, inode.state.recordRename());
+    journalRename(call, source, target, ancestors);
+  }
+
+  private void journalRename(
+      StorageCall call, Location source, Location target, List<Integer> ancestors)
+      throws IOException {
+    Inode inode = source.requireInode();
+    Integer replacedId = target.inode() == null ? null : target.inode().id;
+    long transaction = volume.getNextTransaction();
+    boolean isMove = source.directory() != target.directory();
+    if (isMove && !inode.isDirectory()) {
+      volume.addOperation(
+          Operation.createNameChange(
+              call, transaction, inode.id, null, target.getSlot(), replacedId, List.of()));
+      volume.addOperation(
+          Operation.createNameChange(
+              call, transaction, inode.id, source.getSlot(), null, null, ancestors));
+    } else {
+      List<Integer> required = isMove ? ancestors : List.of();
+      volume.addOperation(
+          Operation.createNameChange(
+              call,
+              transaction,
+              inode.id,
+              source.getSlot(),
+              target.getSlot(),
+              replacedId,
+              required));
+    }
+  }
+}

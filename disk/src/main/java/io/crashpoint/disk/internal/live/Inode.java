@@ -1,0 +1,104 @@
+package io.crashpoint.disk.internal.live;
+
+import io.crashpoint.disk.internal.content.PageWriter;
+import io.crashpoint.disk.internal.state.InodeState;
+import io.crashpoint.disk.internal.state.Namespace;
+import java.nio.channels.FileLock;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A file or directory of a running disk. */
+public final class Inode {
+  final int id;
+  final Map<String, Inode> children = new HashMap<>();
+  final List<FileLock> locks = new ArrayList<>();
+  final PageWriter writer;
+  InodeState state;
+
+  /** Null for the root, and for an inode without a name. */
+  @Nullable Inode parent;
+
+  /** The current path relative to the root, or the last one if the inode has no name. */
+  String path = Namespace.ROOT_PATH;
+
+  /** Null for an inode that had no name in the initial image. */
+  @Nullable ReadRecorder recorder;
+
+  int openCount;
+
+  Inode(InodeState state, PageWriter writer) {
+    this.state = state;
+    this.writer = writer;
+    id = state.id();
+  }
+
+  public boolean isDirectory() {
+    return state.isDirectory();
+  }
+
+  /** Returns the size, which the read set then depends on. */
+  public long readSize() {
+    if (recorder != null) {
+      recorder.recordSize();
+    }
+    return peekSize();
+  }
+
+  /** Returns the size without recording it in the read set. */
+  public long peekSize() {
+    return state.visible().getSize();
+  }
+
+  boolean hasName() {
+    return parent != null || id == Namespace.ROOT_INODE;
+  }
+
+  @Nullable Inode findChild(String name) {
+    Inode child = children.get(name);
+    if (child == null && recorder != null) {
+      recorder.recordAbsence(name);
+    } else if (child != null && child.recorder != null) {
+      child.recorder.recordPresence();
+    }
+    return child;
+  }
+
+  Set<String> readNames() {
+    if (recorder != null) {
+      recorder.recordListing();
+    }
+    return children.keySet();
+  }
+
+  void addChild(String name, Inode child) {
+    children.put(name, child);
+    child.parent = this;
+    child.setPath(Namespace.joinPath(path, name));
+  }
+
+  private void setPath(String newPath) {
+    path = newPath;
+    children.forEach((name, child) -> child.setPath(Namespace.joinPath(newPath, name)));
+  }
+
+  /** Returns the ids of this inode and the directories above it. */
+  List<Integer> listAncestorIds() {
+    List<Integer> ids = new ArrayList<>();
+    for (Inode inode = this; inode != null; inode = inode.parent) {
+      ids.add(inode.id);
+    }
+    return ids;
+  }
+
+  void markPages() {
+    state.markPages();
+    writer.markPages();
+    if (recorder != null) {
+      recorder.markPages();
+    }
+  }
+}

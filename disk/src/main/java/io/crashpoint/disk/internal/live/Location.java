@@ -1,0 +1,34 @@
+package io.crashpoint.disk.internal.live;
+
+import io.crashpoint.disk.internal.state.Namespace;
+import io.crashpoint.disk.internal.state.Slot;
+import java.nio.file.NoSuchFileException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A resolved path: a name in an existing directory.
+ *
+ * @param text the path as the caller spelled it, for error messages
+ * @param inode what the name refers to, or null
+ */
+public record Location(String text, Inode directory, String name, @Nullable Inode inode) {
+  public Inode requireInode() throws NoSuchFileException {
+    if (inode == null) {
+      throw new NoSuchFileException(text);
+    }
+    return inode;
+  }
+
+  String getPath() {
+    return inode == null ? Namespace.joinPath(directory.path, name) : inode.path;
+  }
+
+  Slot getSlot() {
+    return new Slot(directory.id, name);
+  }
+
+  /** Returns whether the path is the root or ends in "." or "..", so it names no entry. */
+  boolean isAlias() {
+    return name.equals(".") || name.equals("..");
+  }
+}

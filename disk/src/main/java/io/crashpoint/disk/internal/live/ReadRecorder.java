@@ -1,0 +1,87 @@
+package io.crashpoint.disk.internal.live;
+
+import io.crashpoint.disk.internal.content.Content;
+import io.crashpoint.disk.internal.content.Range;
+import io.crashpoint.disk.internal.state.InodeState;
+import io.crashpoint.disk.internal.state.Namespace;
+import io.crashpoint.disk.internal.state.Observation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Records what was observed of one file or directory of the initial image. It follows the inode
+ * through renames and always reports against the initial path and content. After a modification it
+ * may report more than was needed, never less.
+ */
+final class ReadRecorder {
+  private final String path;
+  private final boolean isDirectory;
+  private final long listingHash;
+  private final Set<String> missingNames = new TreeSet<>();
+  private final List<Range> ranges = new ArrayList<>();
+  private final Content content;
+  private boolean isFound;
+  private boolean isSizeObserved;
+  private boolean isListed;
+
+  ReadRecorder(String path, InodeState state, long listingHash) {
+    this.path = path;
+    this.listingHash = listingHash;
+    isDirectory = state.isDirectory();
+    content = state.current();
+  }
+
+  void recordPresence() {
+    isFound = true;
+  }
+
+  void recordAbsence(String name) {
+    missingNames.add(name);
+  }
+
+  void recordListing() {
+    isListed = true;
+  }
+
+  void recordSize() {
+    isSizeObserved = true;
+  }
+
+  void recordRead(long start, long end) {
+    if (end > content.getSize()) {
+      recordSize();
+    }
+    if (start < content.getSize()) {
+      Range.appendRange(ranges, start, Math.min(end, content.getSize()));
+    }
+  }
+
+  void addObservations(List<Observation> observations, Namespace initialNames) {
+    if (isFound) {
+      observations.add(new Observation.Presence(path, isDirectory));
+    }
+    if (isListed) {
+      observations.add(new Observation.Listing(path, listingHash));
+    }
+    if (isSizeObserved && !isDirectory) {
+      observations.add(new Observation.Size(path, content.getSize()));
+    }
+    for (String name : missingNames) {
+      String missingPath = Namespace.joinPath(path, name);
+      // A name that this disk's user removed has a presence observation instead.
+      if (initialNames.findInode(missingPath) < 0) {
+        observations.add(new Observation.Absence(missingPath));
+      }
+    }
+    for (Range range : ranges) {
+      long hash = content.hashRange(range.start(), range.end());
+      observations.add(new Observation.Bytes(path, range, hash));
+    }
+  }
+
+  void markPages() {
+    content.markPages(0, Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,89 @@
+package io.crashpoint.disk.internal.live;
+
+import io.crashpoint.disk.StorageCall;
+import io.crashpoint.disk.internal.content.Hashes;
+import io.crashpoint.disk.internal.content.Range;
+import io.crashpoint.disk.internal.state.Change;
+import io.crashpoint.disk.internal.state.InodeState;
+import io.crashpoint.disk.internal.state.Journal;
+import io.crashpoint.disk.internal.state.Operation;
+import java.util.Arrays;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Hashes the shape of one disk's unsynced state: a multiset of features, counted up to two. */
+public final class UnsyncedShape {
+  private static final int APPEND = 0;
+  private static final int OVERWRITE = 1;
+  private static final int TRUNCATION = 2;
+  private static final int SEVERAL_SECTORS = 3;
+  private static final int FAILED_SYNC = 4;
+
+  private long[] features = new long[16];
+  private int featureCount;
+  private @Nullable Journal cachedJournal;
+  private @Nullable ToLongFunction<String> cachedRoles;
+  private long journalHash;
+
+  public long computeHash(Volume volume, ToLongFunction<String> roleOfPath) {
+    Journal journal = volume.getJournal();
+    if (journal != cachedJournal || roleOfPath != cachedRoles) {
+      addOperationFeatures(journal, roleOfPath);
+      journalHash = drainFeatures();
+      cachedJournal = journal;
+      cachedRoles = roleOfPath;
+    }
+    for (Inode inode : volume.inodes) {
+      InodeState state = inode.state;
+      Change change = state.lastChange();
+      boolean hasFailedSync = state.visible() != state.current();
+      if ((change != null || hasFailedSync) && inode.hasName()) {
+        long role = roleOfPath.applyAsLong(inode.path);
+        addFeature(role, FAILED_SYNC, hasFailedSync ? 1 : 0);
+        if (change != null) {
+          addFeature(role, APPEND, change.appendCount);
+          addFeature(role, OVERWRITE, change.writeCount - change.appendCount);
+          addFeature(role, TRUNCATION, change.hasTruncation ? 1 : 0);
+          addFeature(role, SEVERAL_SECTORS, change.countBoundaries(Range.SECTOR_SIZE) > 0 ? 1 : 0);
+        }
+      }
+    }
+    return journalHash + drainFeatures();
+  }
+
+  private void addOperationFeatures(Journal journal, ToLongFunction<String> roleOfPath) {
+    for (Operation operation : journal.getOperations()) {
+      StorageCall call = operation.call();
+      String targetPath = call.targetPath();
+      long roles =
+          Hashes.combineHashes(
+              roleOfPath.applyAsLong(call.path()),
+              targetPath == null ? 0 : roleOfPath.applyAsLong(targetPath));
+      boolean isCommitted = operation.transaction() <= journal.getCommittedTransaction();
+      int halves = (operation.added() == null ? 0 : 1) + (operation.removed() == null ? 0 : 2);
+      addFeature(
+          roles, Hashes.combineHashes(call.kind().ordinal(), isCommitted ? 1 : 0, halves), 1);
+    }
+  }
+
+  private void addFeature(long role, long kind, int count) {
+    for (int index = 0; index < Math.min(count, 2); index++) {
+      if (featureCount == features.length) {
+        features = Arrays.copyOf(features, 2 * featureCount);
+      }
+      features[featureCount++] = Hashes.combineHashes(role, kind);
+    }
+  }
+
+  private long drainFeatures() {
+    Arrays.sort(features, 0, featureCount);
+    long hash = 0;
+    for (int index = 0; index < featureCount; index++) {
+      if (index < 2 || features[index] != features[index - 2]) {
+        hash += features[index];
+      }
+    }
+    featureCount = 0;
+    return hash;
+  }
+}

@@ -1,0 +1,143 @@
+package io.crashpoint.disk.internal.live;
+
+import io.crashpoint.disk.CallInterceptor;
+import io.crashpoint.disk.internal.content.Hashes;
+import io.crashpoint.disk.internal.content.PageAllocator;
+import io.crashpoint.disk.internal.content.PageWriter;
+import io.crashpoint.disk.internal.state.InodeState;
+import io.crashpoint.disk.internal.state.Journal;
+import io.crashpoint.disk.internal.state.Namespace;
+import io.crashpoint.disk.internal.state.Observation;
+import io.crashpoint.disk.internal.state.Operation;
+import io.crashpoint.disk.internal.state.VolumeState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** The inode table and the journal of a running disk. */
+public final class Volume {
+  final Inode root;
+
+  /** Every inode that has a name, could regain one in a crash, or is open; sorted by id. */
+  final List<Inode> inodes = new ArrayList<>();
+
+  private final CallGate gate;
+  private final PageAllocator allocator;
+  private final long lineageHash;
+  private final Namespace initialNames;
+  private final List<Observation> removedInodeObservations = new ArrayList<>();
+  private Journal journal;
+  private int nextInodeId;
+  private long version;
+
+  public Volume(VolumeState image, CallInterceptor interceptor, PageAllocator allocator) {
+    this.allocator = allocator;
+    gate = new CallGate(interceptor);
+    lineageHash = image.getLineageHash();
+    journal = image.getJournal();
+    initialNames = journal.getCurrentNamespace();
+    nextInodeId = image.getNextInodeId();
+    Map<Integer, Inode> inodesById = new HashMap<>();
+    for (InodeState state : image.getInodes()) {
+      inodesById.put(state.id(), addInode(state));
+    }
+    root = inodes.get(0);
+    attachRecorder(root);
+    for (Namespace.Link link : initialNames.listLinks()) {
+      Inode inode = Objects.requireNonNull(inodesById.get(link.inode()));
+      Objects.requireNonNull(inodesById.get(link.slot().inode()))
+          .addChild(link.slot().name(), inode);
+      attachRecorder(inode);
+    }
+  }
+
+  private void attachRecorder(Inode inode) {
+    inode.recorder = new ReadRecorder(inode.path, inode.state, initialNames.hashListing(inode.id));
+  }
+
+  private Inode addInode(InodeState state) {
+    long identity = Hashes.combineHashes(lineageHash, state.id(), version);
+    Inode inode = new Inode(state, new PageWriter(allocator, identity));
+    inodes.add(inode);
+    return inode;
+  }
+
+  Inode createInode(boolean isDirectory) {
+    return addInode(InodeState.createEmpty(nextInodeId++, isDirectory));
+  }
+
+  public CallGate getGate() {
+    return gate;
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  Journal getJournal() {
+    return journal;
+  }
+
+  long getNextTransaction() {
+    return journal.getLastTransaction() + 1;
+  }
+
+  void updateInode(Inode inode, InodeState state) {
+    inode.state = state;
+    version++;
+  }
+
+  void addOperation(Operation operation) {
+    updateJournal(journal.addOperation(operation));
+  }
+
+  void updateJournal(Journal newJournal) {
+    boolean hasShrunk = newJournal.getOperations().size() < journal.getOperations().size();
+    journal = newJournal;
+    version++;
+    if (hasShrunk) {
+      removeUnusedInodes();
+    }
+  }
+
+  /** Drops the inodes that no handle and no crash can reach, which frees their pages. */
+  void removeUnusedInodes() {
+    for (Iterator<Inode> iterator = inodes.iterator(); iterator.hasNext(); ) {
+      Inode inode = iterator.next();
+      if (!inode.hasName() && inode.openCount == 0 && !journal.referencesInode(inode.id)) {
+        iterator.remove();
+        if (inode.recorder != null) {
+          inode.recorder.addObservations(removedInodeObservations, initialNames);
+        }
+      }
+    }
+  }
+
+  public VolumeState captureState() {
+    List<InodeState> states = new ArrayList<>(inodes.size());
+    for (Inode inode : inodes) {
+      if (inode.hasName() || inode.openCount == 0 || journal.referencesInode(inode.id)) {
+        states.add(inode.state);
+      }
+    }
+    return new VolumeState(
+        journal, states, nextInodeId, Hashes.combineHashes(lineageHash, version));
+  }
+
+  public List<Observation> listObservations() {
+    List<Observation> observations = new ArrayList<>(removedInodeObservations);
+    for (Inode inode : inodes) {
+      if (inode.recorder != null) {
+        inode.recorder.addObservations(observations, initialNames);
+      }
+    }
+    return observations;
+  }
+
+  public void markPages() {
+    inodes.forEach(Inode::markPages);
+  }
+}

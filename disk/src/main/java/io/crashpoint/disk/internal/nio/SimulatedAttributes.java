@@ -1,0 +1,98 @@
+package io.crashpoint.disk.internal.nio;
+
+import io.crashpoint.disk.internal.live.Inode;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Basic attributes. All times are the epoch, because the disk has no clock.
+ *
+ * <p>The size enters the read set only when it is asked for, so a test such as {@code
+ * Files.isRegularFile} does not make a recovery depend on it.
+ */
+final class SimulatedAttributes implements BasicFileAttributes {
+  private static final FileTime EPOCH = FileTime.fromMillis(0);
+
+  private final Inode inode;
+  private final long size;
+
+  SimulatedAttributes(Inode inode) {
+    this.inode = inode;
+    size = inode.peekSize();
+  }
+
+  /** Returns the attributes that {@code selection} names, as in {@code Files.readAttributes}. */
+  Map<String, Object> selectAttributes(String selection) {
+    String names = selection.startsWith("basic:") ? selection.substring(6) : selection;
+    if (names.contains(":")) {
+      throw Unsupported.createException("the attributes '" + selection + "'");
+    }
+    Map<String, Object> values = new TreeMap<>();
+    for (String name : names.split(",", -1)) {
+      switch (name) {
+        case "*" ->
+            values.putAll(
+                selectAttributes(
+                    "size,creationTime,lastAccessTime,lastModifiedTime,"
+                        + "isDirectory,isRegularFile,isSymbolicLink,isOther"));
+        case "size" -> values.put(name, size());
+        case "creationTime", "lastAccessTime", "lastModifiedTime" -> values.put(name, EPOCH);
+        case "isDirectory" -> values.put(name, isDirectory());
+        case "isRegularFile" -> values.put(name, isRegularFile());
+        case "isSymbolicLink", "isOther" -> values.put(name, false);
+        case "fileKey" -> {}
+        default -> throw new IllegalArgumentException("Unknown attribute '" + name + "'");
+      }
+    }
+    return values;
+  }
+
+  @Override
+  public long size() {
+    inode.readSize();
+    return size;
+  }
+
+  @Override
+  public boolean isRegularFile() {
+    return !inode.isDirectory();
+  }
+
+  @Override
+  public boolean isDirectory() {
+    return inode.isDirectory();
+  }
+
+  @Override
+  public boolean isSymbolicLink() {
+    return false;
+  }
+
+  @Override
+  public boolean isOther() {
+    return false;
+  }
+
+  @Override
+  public FileTime lastModifiedTime() {
+    return EPOCH;
+  }
+
+  @Override
+  public FileTime lastAccessTime() {
+    return EPOCH;
+  }
+
+  @Override
+  public FileTime creationTime() {
+    return EPOCH;
+  }
+
+  @Override
+  public @Nullable Object fileKey() {
+    return null;
+  }
+}

@@ -1,0 +1,230 @@
+package io.crashpoint.disk.internal.nio;
+
+import io.crashpoint.disk.internal.live.OpenFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.MappedByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.channels.NonReadableChannelException;
+import java.nio.channels.NonWritableChannelException;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.channels.WritableByteChannel;
+import java.util.Arrays;
+import java.util.Objects;
+
+/** A file channel in which each read, write, truncation or force is one storage call. */
+final class SimulatedChannel extends FileChannel {
+  private static final int TRANSFER_SIZE = 64 * 1024;
+
+  private final OpenFile file;
+  private final boolean isReadable;
+  private final boolean isWritable;
+  private final boolean isAppending;
+  private final boolean isSynchronous;
+  private final boolean syncsMetadata;
+  private long position;
+
+  SimulatedChannel(OpenFile file, OpenMode mode) {
+    this.file = file;
+    isReadable = mode.isReadable();
+    isWritable = mode.isWritable();
+    isAppending = mode.isAppending();
+    isSynchronous = mode.isSynchronous();
+    syncsMetadata = mode.syncsMetadata();
+  }
+
+  private void checkUsable(boolean needsRead, boolean needsWrite) throws IOException {
+    if (!isOpen()) {
+      throw new ClosedChannelException();
+    } else if (needsRead && !isReadable) {
+      throw new NonReadableChannelException();
+    } else if (needsWrite && !isWritable) {
+      throw new NonWritableChannelException();
+    }
+    file.getGate().checkNotFenced();
+  }
+
+  private static long checkNotNegative(String name, long value) {
+    if (value < 0) {
+      throw new IllegalArgumentException(name + " is negative: " + value);
+    }
+    return value;
+  }
+
+  private static long countRemaining(ByteBuffer[] buffers) {
+    long count = 0;
+    for (ByteBuffer buffer : buffers) {
+      count += buffer.remaining();
+    }
+    return count;
+  }
+
+  private static ByteBuffer[] selectBuffers(ByteBuffer[] buffers, int offset, int length) {
+    Objects.checkFromIndexSize(offset, length, buffers.length);
+    return Arrays.copyOfRange(buffers, offset, offset + length);
+  }
+
+  private long readAt(long offset, ByteBuffer... targets) throws IOException {
+    checkUsable(true, false);
+    long length = countRemaining(targets);
+    return length == 0 ? 0 : file.readBytes(offset, targets, length);
+  }
+
+  private long readNext(ByteBuffer... targets) throws IOException {
+    long count = readAt(position, targets);
+    position += Math.max(0, count);
+    return count;
+  }
+
+  /** In append mode Linux ignores {@code offset}, even for a positional write. */
+  private long writeAt(long offset, ByteBuffer... sources) throws IOException {
+    checkUsable(false, true);
+    long length = countRemaining(sources);
+    if (length == 0) {
+      return 0;
+    }
+    long count =
+        file.writeBytes(isAppending ? file.getInode().readSize() : offset, sources, length);
+    if (isSynchronous) {
+      file.syncInode(syncsMetadata);
+    }
+    return count;
+  }
+
+  private long writeNext(ByteBuffer... sources) throws IOException {
+    long length = countRemaining(sources);
+    try {
+      return writeAt(position, sources);
+    } finally {
+      position += length - countRemaining(sources);
+    }
+  }
+
+  @Override
+  public int read(ByteBuffer target) throws IOException {
+    return (int) readNext(target);
+  }
+
+  @Override
+  public long read(ByteBuffer[] targets, int offset, int length) throws IOException {
+    return readNext(selectBuffers(targets, offset, length));
+  }
+
+  @Override
+  public int read(ByteBuffer target, long offset) throws IOException {
+    return (int) readAt(checkNotNegative("position", offset), target);
+  }
+
+  @Override
+  public int write(ByteBuffer source) throws IOException {
+    return (int) writeNext(source);
+  }
+
+  @Override
+  public long write(ByteBuffer[] sources, int offset, int length) throws IOException {
+    return writeNext(selectBuffers(sources, offset, length));
+  }
+
+  @Override
+  public int write(ByteBuffer source, long offset) throws IOException {
+    return (int) writeAt(checkNotNegative("position", offset), source);
+  }
+
+  @Override
+  public long position() throws IOException {
+    checkUsable(false, false);
+    return isAppending ? file.getInode().readSize() : position;
+  }
+
+  @Override
+  public FileChannel position(long newPosition) throws IOException {
+    checkUsable(false, false);
+    position = checkNotNegative("newPosition", newPosition);
+    return this;
+  }
+
+  @Override
+  public long size() throws IOException {
+    checkUsable(false, false);
+    return file.statSize();
+  }
+
+  @Override
+  public FileChannel truncate(long size) throws IOException {
+    checkUsable(false, true);
+    file.truncateTo(checkNotNegative("size", size));
+    position = Math.min(position, size);
+    return this;
+  }
+
+  @Override
+  public void force(boolean includesMetadata) throws IOException {
+    checkUsable(false, false);
+    file.syncInode(includesMetadata);
+  }
+
+  @Override
+  public long transferTo(long offset, long count, WritableByteChannel target) throws IOException {
+    checkUsable(true, false);
+    checkNotNegative("position", offset);
+    long length = Math.min(checkNotNegative("count", count), Math.max(0, size() - offset));
+    ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(length, TRANSFER_SIZE));
+    long total = 0;
+    while (total < length) {
+      buffer.clear().limit((int) Math.min(length - total, buffer.capacity()));
+      readAt(offset + total, buffer);
+      int writtenCount = target.write(buffer.flip());
+      if (writtenCount == 0) {
+        break;
+      }
+      total += writtenCount;
+    }
+    return total;
+  }
+
+  @Override
+  public long transferFrom(ReadableByteChannel source, long offset, long count) throws IOException {
+    checkUsable(false, true);
+    checkNotNegative("count", count);
+    if (checkNotNegative("position", offset) > size()) {
+      return 0;
+    }
+    ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(count, TRANSFER_SIZE));
+    long total = 0;
+    while (total < count) {
+      buffer.clear().limit((int) Math.min(count - total, buffer.capacity()));
+      if (source.read(buffer) <= 0) {
+        break;
+      }
+      buffer.flip();
+      while (buffer.hasRemaining()) {
+        total += writeAt(offset + total, buffer);
+      }
+    }
+    return total;
+  }
+
+  @Override
+  public FileLock lock(long offset, long size, boolean isShared) throws IOException {
+    checkUsable(isShared, !isShared);
+    return SimulatedLock.acquireLock(this, offset, size, isShared, file.getLocks());
+  }
+
+  @Override
+  public FileLock tryLock(long offset, long size, boolean isShared) throws IOException {
+    return lock(offset, size, isShared);
+  }
+
+  @Override
+  public MappedByteBuffer map(MapMode mode, long offset, long size) {
+    throw Unsupported.createException("FileChannel.map");
+  }
+
+  @Override
+  protected void implCloseChannel() {
+    file.getLocks().removeIf(lock -> lock.channel() == this);
+    file.closeFile();
+  }
+}

@@ -1,0 +1,87 @@
+package io.crashpoint.disk.internal.nio;
+
+import io.crashpoint.disk.internal.live.DirectoryCalls;
+import io.crashpoint.disk.internal.live.Volume;
+import java.nio.file.FileStore;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.nio.file.WatchService;
+import java.nio.file.attribute.UserPrincipalLookupService;
+import java.util.List;
+import java.util.Set;
+
+/** The {@code FileSystem} of one volume. Its root is "/", which is also the working directory. */
+public final class SimulatedFileSystem extends FileSystem {
+  private final SimulatedProvider provider;
+
+  public SimulatedFileSystem(Volume volume) {
+    provider = new SimulatedProvider(new DirectoryCalls(volume));
+  }
+
+  @Override
+  public SimulatedProvider provider() {
+    return provider;
+  }
+
+  @Override
+  public Path getPath(String first, String... more) {
+    String text = first;
+    for (String name : more) {
+      text = text.isEmpty() ? name : text + "/" + name;
+    }
+    return SimulatedPath.parsePath(this, text);
+  }
+
+  @Override
+  public PathMatcher getPathMatcher(String syntaxAndPattern) {
+    PathMatcher matcher = FileSystems.getDefault().getPathMatcher(syntaxAndPattern);
+    return path -> matcher.matches(Path.of(path.toString()));
+  }
+
+  @Override
+  public boolean isOpen() {
+    return true;
+  }
+
+  @Override
+  public boolean isReadOnly() {
+    return false;
+  }
+
+  @Override
+  public String getSeparator() {
+    return "/";
+  }
+
+  @Override
+  public Iterable<Path> getRootDirectories() {
+    return List.of(getPath("/"));
+  }
+
+  @Override
+  public Set<String> supportedFileAttributeViews() {
+    return Set.of("basic");
+  }
+
+  @Override
+  public void close() {
+    throw Unsupported.createException("FileSystem.close");
+  }
+
+  @Override
+  public Iterable<FileStore> getFileStores() {
+    throw Unsupported.createException("FileSystem.getFileStores");
+  }
+
+  @Override
+  public UserPrincipalLookupService getUserPrincipalLookupService() {
+    throw Unsupported.createException("FileSystem.getUserPrincipalLookupService");
+  }
+
+  @Override
+  public WatchService newWatchService() {
+    throw Unsupported.createException("FileSystem.newWatchService");
+  }
+}

@@ -1,0 +1,252 @@
+package io.crashpoint.disk.internal.nio;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.crashpoint.disk.internal.live.DirectoryCalls;
+import io.crashpoint.disk.internal.live.Inode;
+import io.crashpoint.disk.internal.live.Location;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.channels.AsynchronousFileChannel;
+import java.nio.channels.FileChannel;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.AccessMode;
+import java.nio.file.CopyOption;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileStore;
+import java.nio.file.FileSystem;
+import java.nio.file.LinkOption;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.ProviderMismatchException;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributeView;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.FileAttributeView;
+import java.nio.file.spi.FileSystemProvider;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/** The provider of one volume. */
+public final class SimulatedProvider extends FileSystemProvider {
+  private final DirectoryCalls calls;
+
+  SimulatedProvider(DirectoryCalls calls) {
+    this.calls = calls;
+  }
+
+  private Location resolvePath(Path path) throws IOException {
+    SimulatedPath simulated = SimulatedPath.castPath(path);
+    if (simulated.getFileSystem().provider() != this) {
+      throw new ProviderMismatchException(path + " is on another simulated disk");
+    }
+    return calls.resolvePath(simulated.getNames(), simulated.toString());
+  }
+
+  private static void refuseAttributes(FileAttribute<?>[] attributes) {
+    if (attributes.length > 0) {
+      throw Unsupported.createException("the initial attribute '" + attributes[0].name() + "'");
+    }
+  }
+
+  @Override
+  public FileChannel newFileChannel(
+      Path path, Set<? extends OpenOption> options, FileAttribute<?>... attributes)
+      throws IOException {
+    refuseAttributes(attributes);
+    OpenMode mode = new OpenMode(options);
+    return new SimulatedChannel(mode.openFile(calls, resolvePath(path)), mode);
+  }
+
+  @Override
+  public SeekableByteChannel newByteChannel(
+      Path path, Set<? extends OpenOption> options, FileAttribute<?>... attributes)
+      throws IOException {
+    return newFileChannel(path, options, attributes);
+  }
+
+  @Override
+  public InputStream newInputStream(Path path, OpenOption... options) throws IOException {
+    if (Arrays.asList(options).contains(WRITE) || Arrays.asList(options).contains(APPEND)) {
+      throw Unsupported.createException("WRITE or APPEND on an input stream");
+    }
+    return new ChannelInputStream(FileChannel.open(path, options));
+  }
+
+  @Override
+  public DirectoryStream<Path> newDirectoryStream(
+      Path directory, DirectoryStream.Filter<? super Path> filter) throws IOException {
+    List<Path> entries = new ArrayList<>();
+    for (String name : calls.listNames(resolvePath(directory))) {
+      Path entry = directory.resolve(name);
+      if (filter.accept(entry)) {
+        entries.add(entry);
+      }
+    }
+    return new SimulatedDirectoryStream(entries);
+  }
+
+  @Override
+  public void createDirectory(Path directory, FileAttribute<?>... attributes) throws IOException {
+    refuseAttributes(attributes);
+    calls.createDirectory(resolvePath(directory));
+  }
+
+  @Override
+  public void delete(Path path) throws IOException {
+    calls.deleteEntry(resolvePath(path));
+  }
+
+  @Override
+  public void copy(Path source, Path target, CopyOption... options) throws IOException {
+    if (Arrays.asList(options).contains(StandardCopyOption.ATOMIC_MOVE)) {
+      throw Unsupported.createException("ATOMIC_MOVE in Files.copy");
+    }
+    Inode inode = resolvePath(source).requireInode();
+    if (!clearTarget(inode, target, options)) {
+      return;
+    }
+    if (inode.isDirectory()) {
+      createDirectory(target);
+      return;
+    }
+    try (FileChannel input = FileChannel.open(source);
+        FileChannel output = FileChannel.open(target, WRITE, CREATE_NEW)) {
+      input.transferTo(0, Long.MAX_VALUE, output);
+    }
+  }
+
+  /** Without {@code ATOMIC_MOVE}, the JDK deletes an existing target and then renames. */
+  @Override
+  public void move(Path source, Path target, CopyOption... options) throws IOException {
+    if (Arrays.asList(options).contains(StandardCopyOption.COPY_ATTRIBUTES)) {
+      throw Unsupported.createException("COPY_ATTRIBUTES in Files.move");
+    }
+    if (Arrays.asList(options).contains(StandardCopyOption.ATOMIC_MOVE)
+        || clearTarget(resolvePath(source).requireInode(), target, options)) {
+      calls.renameEntry(resolvePath(source), resolvePath(target));
+    }
+  }
+
+  /** Deletes {@code target} if the options allow it; returns false if it is {@code source}. */
+  private boolean clearTarget(Inode source, Path target, CopyOption[] options) throws IOException {
+    Location location = resolvePath(target);
+    if (location.inode() == source) {
+      return false;
+    } else if (location.inode() != null) {
+      if (!Arrays.asList(options).contains(StandardCopyOption.REPLACE_EXISTING)) {
+        throw new FileAlreadyExistsException(location.text());
+      }
+      calls.deleteEntry(location);
+    }
+    return true;
+  }
+
+  @Override
+  public boolean isSameFile(Path first, Path second) throws IOException {
+    return first.equals(second)
+        || (second.getFileSystem().provider() == this
+            && calls.statInode(resolvePath(first)) == calls.statInode(resolvePath(second)));
+  }
+
+  @Override
+  public boolean isHidden(Path path) {
+    return String.valueOf(path.getFileName()).startsWith(".");
+  }
+
+  @Override
+  public void checkAccess(Path path, AccessMode... modes) throws IOException {
+    Inode inode = calls.statInode(resolvePath(path));
+    if (!inode.isDirectory() && Arrays.asList(modes).contains(AccessMode.EXECUTE)) {
+      throw new AccessDeniedException(path.toString());
+    }
+  }
+
+  @Override
+  public <V extends FileAttributeView> @Nullable V getFileAttributeView(
+      Path path, Class<V> type, LinkOption... options) {
+    return type == BasicFileAttributeView.class
+        ? type.cast(new SimulatedAttributeView(path))
+        : null;
+  }
+
+  @Override
+  public <A extends BasicFileAttributes> A readAttributes(
+      Path path, Class<A> type, LinkOption... options) throws IOException {
+    if (type != BasicFileAttributes.class) {
+      throw Unsupported.createException(type.getSimpleName());
+    }
+    return type.cast(new SimulatedAttributes(calls.statInode(resolvePath(path))));
+  }
+
+  @Override
+  public Map<String, Object> readAttributes(Path path, String attributes, LinkOption... options)
+      throws IOException {
+    return new SimulatedAttributes(calls.statInode(resolvePath(path))).selectAttributes(attributes);
+  }
+
+  @Override
+  public String getScheme() {
+    return "crashpoint";
+  }
+
+  @Override
+  public void setAttribute(Path path, String attribute, Object value, LinkOption... options) {
+    throw Unsupported.createException("Files.setAttribute");
+  }
+
+  @Override
+  public FileStore getFileStore(Path path) {
+    throw Unsupported.createException("Files.getFileStore");
+  }
+
+  @Override
+  public void createLink(Path link, Path existing) {
+    throw Unsupported.createException("Files.createLink");
+  }
+
+  @Override
+  public void createSymbolicLink(Path link, Path target, FileAttribute<?>... attributes) {
+    throw Unsupported.createException("Files.createSymbolicLink");
+  }
+
+  @Override
+  public Path readSymbolicLink(Path link) {
+    throw Unsupported.createException("Files.readSymbolicLink");
+  }
+
+  @Override
+  public AsynchronousFileChannel newAsynchronousFileChannel(
+      Path path,
+      Set<? extends OpenOption> options,
+      @Nullable ExecutorService executor,
+      FileAttribute<?>... attributes) {
+    throw Unsupported.createException("AsynchronousFileChannel.open");
+  }
+
+  @Override
+  public FileSystem newFileSystem(URI uri, Map<String, ?> environment) {
+    throw Unsupported.createException("FileSystemProvider.newFileSystem");
+  }
+
+  @Override
+  public FileSystem getFileSystem(URI uri) {
+    throw Unsupported.createException("FileSystemProvider.getFileSystem");
+  }
+
+  @Override
+  public Path getPath(URI uri) {
+    throw Unsupported.createException("FileSystemProvider.getPath");
+  }
+}

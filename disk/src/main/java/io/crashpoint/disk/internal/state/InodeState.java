@@ -1,0 +1,129 @@
+package io.crashpoint.disk.internal.state;
+
+import io.crashpoint.disk.internal.content.Content;
+import io.crashpoint.disk.internal.content.Hashes;
+import io.crashpoint.disk.internal.content.Range;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One immutable version of a file or directory.
+ *
+ * @param durable the content as of the last successful sync
+ * @param current the content that the next successful sync makes durable
+ * @param visible the content that reads see; it is {@code current} unless a sync has failed
+ * @param damageLimit the offset from which damage would look like a torn write; -1 after a
+ *     truncation, which makes the start of the last batch unknown
+ */
+public record InodeState(
+    int id,
+    boolean isDirectory,
+    Content durable,
+    Content current,
+    Content visible,
+    @Nullable Change lastChange,
+    long damageLimit) {
+
+  public static InodeState createEmpty(int id, boolean isDirectory) {
+    return new InodeState(id, isDirectory, Content.EMPTY, Content.EMPTY, Content.EMPTY, null, 0);
+  }
+
+  public List<Change> listChanges() {
+    return lastChange == null ? List.of() : lastChange.listHistory();
+  }
+
+  /** Returns the state after a write to the given range made {@code written} visible. */
+  public InodeState addWrite(Content written, long start, long end, long transaction) {
+    Change.Kind kind = Change.Kind.APPEND;
+    if (end <= current.getSize()) {
+      kind =
+          current.hasUnallocatedBlock(start, end) ? Change.Kind.FILL_HOLE : Change.Kind.OVERWRITE;
+    }
+    if (visible == current) {
+      return addChange(new Change(lastChange, kind, start, end, written, transaction), written);
+    }
+    // Write-back covers whole blocks, so it also stores bytes there that a failed sync discarded.
+    long blockStart = Range.alignDown(start, Range.BLOCK_SIZE);
+    long blockEnd = Math.min(Range.alignUp(end, Range.BLOCK_SIZE), written.getSize());
+    Content result = current.copyRange(written, blockStart, blockEnd);
+    Change change = new Change(lastChange, kind, blockStart, blockEnd, result, transaction);
+    return addChange(change, written);
+  }
+
+  public InodeState addTruncation(long size, long transaction) {
+    Content result = current.setSize(size);
+    return addChange(
+        new Change(lastChange, Change.Kind.TRUNCATE, size, size, result, transaction),
+        visible == current ? result : visible.setSize(size));
+  }
+
+  private InodeState addChange(Change change, Content newVisible) {
+    return new InodeState(id, isDirectory, durable, change.result, newVisible, change, damageLimit);
+  }
+
+  public InodeState completeSync() {
+    if (lastChange == null) {
+      return this;
+    }
+    long limit = lastChange.writeCount == 0 ? -1 : lastChange.lowestOffset;
+    return new InodeState(id, isDirectory, current, current, visible, null, limit);
+  }
+
+  /** Returns the state after a failed sync: size changes stay pending, but written bytes do not. */
+  public InodeState failSync() {
+    Content content = durable;
+    Change last = null;
+    for (Change change : listChanges()) {
+      long size = change.result.getSize();
+      boolean isTruncation = change.kind == Change.Kind.TRUNCATE;
+      if (isTruncation || size > content.getSize()) {
+        long start = isTruncation ? size : content.getSize();
+        content = content.setSize(size);
+        last = new Change(last, change.kind, start, size, content, change.transaction);
+      }
+    }
+    return new InodeState(id, isDirectory, durable, content, visible, last, damageLimit);
+  }
+
+  /** A file that was synced in one batch and then renamed has no tail that could be torn. */
+  public InodeState recordRename() {
+    return lastChange != null || damageLimit != 0
+        ? this
+        : new InodeState(id, isDirectory, durable, current, visible, null, durable.getSize());
+  }
+
+  /** Returns the state without the cached bytes that a failed sync discarded. */
+  public InodeState evictDiscardedBytes() {
+    return visible == current
+        ? this
+        : new InodeState(id, isDirectory, durable, current, current, lastChange, damageLimit);
+  }
+
+  /** Returns the state of inode {@code newId} after a power loss that left {@code content}. */
+  public InodeState recoverContent(int newId, Content content) {
+    return new InodeState(newId, isDirectory, content, content, content, null, getDamageableSize());
+  }
+
+  /** Returns the size of the prefix in which damage cannot be mistaken for a torn write. */
+  public long getDamageableSize() {
+    if (lastChange == null) {
+      return damageLimit;
+    }
+    return lastChange.hasTruncation ? -1 : Math.min(damageLimit, lastChange.lowestOffset);
+  }
+
+  long getHash() {
+    long contentHash = isDirectory ? 1 : current.getHash();
+    return lastChange == null
+        ? contentHash
+        : Hashes.combineHashes(contentHash, durable.getHash(), lastChange.getHash());
+  }
+
+  public void markPages() {
+    durable.markPages(0, Long.MAX_VALUE);
+    visible.markPages(0, Long.MAX_VALUE);
+    for (Change change : listChanges()) {
+      change.result.markPages(change.start, change.end);
+    }
+  }
+}

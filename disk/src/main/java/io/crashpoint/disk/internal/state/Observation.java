@@ -1,0 +1,55 @@
+package io.crashpoint.disk.internal.state;
+
+import io.crashpoint.disk.internal.content.Range;
+
+/** One fact that a disk's user learned about the disk's initial image. */
+public sealed interface Observation {
+  /** Returns whether the fact is also true of {@code state}. */
+  boolean matches(VolumeState state);
+
+  /** Nothing exists at {@code path}. */
+  record Absence(String path) implements Observation {
+    @Override
+    public boolean matches(VolumeState state) {
+      return state.findInode(path) == null;
+    }
+  }
+
+  /** A file or directory exists at {@code path}. */
+  record Presence(String path, boolean isDirectory) implements Observation {
+    @Override
+    public boolean matches(VolumeState state) {
+      InodeState inode = state.findInode(path);
+      return inode != null && inode.isDirectory() == isDirectory;
+    }
+  }
+
+  /** The directory at {@code path} holds exactly the names with the given hash. */
+  record Listing(String path, long hash) implements Observation {
+    @Override
+    public boolean matches(VolumeState state) {
+      Namespace namespace = state.getJournal().getCurrentNamespace();
+      return namespace.hashListing(namespace.findInode(path)) == hash;
+    }
+  }
+
+  /** The file at {@code path} has the given size. */
+  record Size(String path, long size) implements Observation {
+    @Override
+    public boolean matches(VolumeState state) {
+      InodeState inode = state.findInode(path);
+      return inode != null && inode.current().getSize() == size;
+    }
+  }
+
+  /** The file at {@code path} covers {@code range}, and its bytes there have the given hash. */
+  record Bytes(String path, Range range, long hash) implements Observation {
+    @Override
+    public boolean matches(VolumeState state) {
+      InodeState inode = state.findInode(path);
+      return inode != null
+          && inode.current().getSize() >= range.end()
+          && inode.current().hashRange(range.start(), range.end()) == hash;
+    }
+  }
+}

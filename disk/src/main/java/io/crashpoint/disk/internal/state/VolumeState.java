@@ -1,0 +1,111 @@
+package io.crashpoint.disk.internal.state;
+
+import io.crashpoint.disk.FileSummary;
+import io.crashpoint.disk.internal.content.Hashes;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The immutable state of a whole volume, captured from a running disk or left by a crash. */
+public final class VolumeState {
+  public static final VolumeState EMPTY =
+      new VolumeState(
+          Journal.EMPTY, List.of(InodeState.createEmpty(Namespace.ROOT_INODE, true)), 1, 0);
+
+  private final Journal journal;
+  private final List<InodeState> inodes;
+  private final int nextInodeId;
+  private final long lineageHash;
+  private volatile long fingerprint;
+
+  /**
+   * Creates a state.
+   *
+   * @param inodes every inode that has a name or could regain one, sorted by id
+   * @param lineageHash identifies the history that led here, and seeds the identities of new pages
+   */
+  public VolumeState(Journal journal, List<InodeState> inodes, int nextInodeId, long lineageHash) {
+    this.journal = journal;
+    this.inodes = inodes;
+    this.nextInodeId = nextInodeId;
+    this.lineageHash = lineageHash;
+  }
+
+  public Journal getJournal() {
+    return journal;
+  }
+
+  public List<InodeState> getInodes() {
+    return inodes;
+  }
+
+  public int getNextInodeId() {
+    return nextInodeId;
+  }
+
+  public long getLineageHash() {
+    return lineageHash;
+  }
+
+  public List<Namespace.Link> listLinks() {
+    return journal.getCurrentNamespace().listLinks();
+  }
+
+  public InodeState getInode(int id) {
+    int low = 0;
+    int high = inodes.size() - 1;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (inodes.get(middle).id() < id) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    InodeState inode = inodes.get(low);
+    if (inode.id() != id) {
+      throw new IllegalStateException("Inode " + id + " has a name but no state");
+    }
+    return inode;
+  }
+
+  @Nullable InodeState findInode(String path) {
+    int id = journal.getCurrentNamespace().findInode(path);
+    return id < 0 ? null : getInode(id);
+  }
+
+  public List<FileSummary> listFiles() {
+    List<FileSummary> files = new ArrayList<>();
+    for (Namespace.Link link : listLinks()) {
+      InodeState inode = getInode(link.inode());
+      if (!inode.isDirectory()) {
+        long size = inode.current().getSize();
+        Change change = inode.lastChange();
+        long unsyncedBytes = change == null ? 0 : Math.min(size, change.writtenBytes);
+        files.add(new FileSummary(link.path(), size, unsyncedBytes));
+      }
+    }
+    return files;
+  }
+
+  public long getFingerprint() {
+    if (fingerprint == 0) {
+      long hash = 0;
+      for (Namespace.Link link : listLinks()) {
+        hash += Hashes.combineHashes(link.pathHash(), getInode(link.inode()).getHash());
+      }
+      if (!journal.getOperations().isEmpty()) {
+        hash += journal.getHash();
+        for (InodeState inode : inodes) {
+          hash += Hashes.combineHashes(inode.id(), inode.getHash());
+        }
+      }
+      fingerprint = hash;
+    }
+    return fingerprint;
+  }
+
+  public void markPages() {
+    inodes.forEach(InodeState::markPages);
+  }
+}
