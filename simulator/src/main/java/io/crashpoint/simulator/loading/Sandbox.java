@@ -144,13 +144,12 @@ public final class Sandbox {
     runState = initializerState;
   }
 
+  /** Returns whether {@code frame} belongs to a class of a target. */
+  public static boolean isTargetFrame(StackWalker.StackFrame frame) {
+    return frame.getDeclaringClass().getClassLoader() instanceof TargetClassLoader;
+  }
+
   private static long countTargetFrames() {
-    return STACK_WALKER.walk(
-        frames ->
-            frames
-                .filter(
-                    frame ->
-                        frame.getDeclaringClass().getClassLoader() instanceof TargetClassLoader)
-                .count());
+    return STACK_WALKER.walk(frames -> frames.filter(Sandbox::isTargetFrame).count());
   }
 }

@@ -2,18 +2,24 @@ package io.crashpoint.simulator.loading;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.commons.ClassRemapper;
+import org.objectweb.asm.commons.SimpleRemapper;
 
 /**
  * Defines a target's classes after rewriting them. It ignores the versioned classes of
@@ -27,6 +33,7 @@ final class TargetClassLoader extends URLClassLoader {
   private final List<ZipFile> jars = new ArrayList<>();
   private final Set<String> libraryClassFiles;
   private final Set<String> adapterClassFiles;
+  private final Map<String, String> jdkSuperclasses = new ConcurrentHashMap<>();
   private final InterceptionPolicy policy;
 
   TargetClassLoader(TargetBundle bundle) throws IOException {
@@ -77,13 +84,34 @@ final class TargetClassLoader extends URLClassLoader {
 
   private byte[] rewriteClass(String name, ClassReader reader) {
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
-    ClassVisitor visitor = new StaticInitializerRewriter(writer, name);
+    ClassVisitor visitor =
+        new ClassRemapper(writer, new SimpleRemapper(Opcodes.ASM9, Replacements.RENAMED_CLASSES));
+    visitor = new StaticInitializerRewriter(visitor, name);
+    visitor = HashCodeRewriter.wrapIfNeeded(visitor, reader);
+    visitor = new CallRewriter(visitor, this::findJdkSuperclass, policy.allowsThreads(name));
     // Dependencies fill static caches on first use, so their iteration counts differ between runs.
     if (isLibraryClass(name) || adapterClassFiles.contains(getEntryName(name))) {
       visitor = new LoopRewriter(visitor);
     }
     reader.accept(visitor, ClassReader.EXPAND_FRAMES);
     return writer.toByteArray();
+  }
+
+  /** Returns the first class that the jars lack, from {@code internalName} up its superclasses. */
+  private String findJdkSuperclass(String internalName) {
+    String result = jdkSuperclasses.get(internalName);
+    if (result == null) {
+      try (InputStream classFile = openEntry(internalName + ".class")) {
+        result =
+            classFile == null
+                ? internalName
+                : findJdkSuperclass(new ClassReader(classFile).getSuperName());
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+      jdkSuperclasses.put(internalName, result);
+    }
+    return result;
   }
 
   private @Nullable InputStream openEntry(String entryName) throws IOException {

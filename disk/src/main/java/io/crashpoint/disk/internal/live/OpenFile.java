@@ -28,6 +28,10 @@ public final class OpenFile {
     inode.openCount++;
   }
 
+  public OpenFile duplicateHandle() {
+    return new OpenFile(volume, inode);
+  }
+
   public CallGate getGate() {
     return gate;
   }

@@ -1,5 +1,6 @@
 package io.crashpoint.disk.internal.nio;
 
+import io.crashpoint.disk.DuplicableChannel;
 import io.crashpoint.disk.internal.live.OpenFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -15,10 +16,11 @@ import java.util.Arrays;
 import java.util.Objects;
 
 /** A file channel in which each read, write, truncation or force is one storage call. */
-final class SimulatedChannel extends FileChannel {
+final class SimulatedChannel extends FileChannel implements DuplicableChannel {
   private static final int TRANSFER_SIZE = 64 * 1024;
 
   private final OpenFile file;
+  private final OpenMode mode;
   private final boolean isReadable;
   private final boolean isWritable;
   private final boolean isAppending;
@@ -28,6 +30,7 @@ final class SimulatedChannel extends FileChannel {
 
   SimulatedChannel(OpenFile file, OpenMode mode) {
     this.file = file;
+    this.mode = mode;
     isReadable = mode.isReadable();
     isWritable = mode.isWritable();
     isAppending = mode.isAppending();
@@ -215,6 +218,11 @@ final class SimulatedChannel extends FileChannel {
   @Override
   public FileLock tryLock(long offset, long size, boolean isShared) throws IOException {
     return lock(offset, size, isShared);
+  }
+
+  @Override
+  public FileChannel duplicateChannel() {
+    return new SimulatedChannel(file.duplicateHandle(), mode);
   }
 
   @Override
