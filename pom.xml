@@ -21,6 +21,7 @@
     <module>disk</module>
     <module>target-api</module>
     <module>targets/raft</module>
+    <module>targets/kafka</module>
     <module>simulator</module>
     <module>explorer</module>
     <module>ledger</module>

@@ -1,0 +1,85 @@
+package io.crashpoint.targets.kafka;
+
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.NodeSettings;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.raft.MetadataLogConfig;
+import org.apache.kafka.raft.QuorumConfig;
+import org.apache.kafka.storage.internals.log.LogConfig;
+import org.jspecify.annotations.Nullable;
+
+/** A node's configuration: Kafka's properties and the names of its files. */
+final class KafkaSettings {
+  static final TopicPartition PARTITION = new TopicPartition("__cluster_metadata", 0);
+
+  private static final String BOOTSTRAP_SERVERS_FILE = "bootstrap-servers";
+  private static final int INDEX_BYTES = 4096;
+
+  static {
+    // createLog has no parameter for segment.index.bytes, and two mapped indexes of 10 MB for each
+    // segment would dominate the cost of a recovery. A segment rolls when its index is full.
+    ConfigDef definitions = (ConfigDef) readPrivateField(LogConfig.class, "CONFIG", null);
+    definitions.configKeys().remove(TopicConfig.SEGMENT_INDEX_BYTES_CONFIG);
+    definitions.defineInternal(
+        TopicConfig.SEGMENT_INDEX_BYTES_CONFIG,
+        ConfigDef.Type.INT,
+        INDEX_BYTES,
+        ConfigDef.Importance.LOW);
+  }
+
+  private KafkaSettings() {}
+
+  static Path getLogDirectory(NodeEnvironment environment) {
+    return environment.getDataDirectory().resolve(PARTITION.toString());
+  }
+
+  static void saveBootstrapServers(NodeEnvironment environment, long nodes) throws IOException {
+    Files.writeString(
+        environment.getDataDirectory().resolve(BOOTSTRAP_SERVERS_FILE), Long.toString(nodes));
+  }
+
+  static long loadBootstrapServers(NodeEnvironment environment) throws IOException {
+    return Long.parseLong(
+        Files.readString(environment.getDataDirectory().resolve(BOOTSTRAP_SERVERS_FILE)));
+  }
+
+  static QuorumConfig createQuorumConfig(NodeSettings settings) {
+    int electionTimeoutMillis = Math.toIntExact(settings.electionTimeoutMillis());
+    Map<String, Object> properties = new HashMap<>(settings.library());
+    properties.put(QuorumConfig.QUORUM_ELECTION_TIMEOUT_MS_CONFIG, electionTimeoutMillis);
+    properties.put(QuorumConfig.QUORUM_ELECTION_BACKOFF_MAX_MS_CONFIG, electionTimeoutMillis);
+    // The ratio of Kafka's defaults.
+    properties.put(QuorumConfig.QUORUM_FETCH_TIMEOUT_MS_CONFIG, 2 * electionTimeoutMillis);
+    properties.put(QuorumConfig.QUORUM_REQUEST_TIMEOUT_MS_CONFIG, electionTimeoutMillis);
+    properties.put(
+        QuorumConfig.QUORUM_FETCH_SNAPSHOT_MAX_BYTES_CONFIG, settings.snapshotChunkBytes());
+    return new QuorumConfig(new AbstractConfig(QuorumConfig.CONFIG_DEF, properties, false));
+  }
+
+  static MetadataLogConfig createLogConfig(NodeSettings settings) {
+    Map<String, Object> properties = new HashMap<>(settings.library());
+    // Each cleaning keeps only the latest snapshot and the log after it.
+    properties.put(MetadataLogConfig.METADATA_MAX_RETENTION_BYTES_CONFIG, 0);
+    return new MetadataLogConfig(
+        new AbstractConfig(MetadataLogConfig.CONFIG_DEF, properties, false));
+  }
+
+  static Object readPrivateField(Class<?> owner, String name, @Nullable Object instance) {
+    try {
+      Field field = owner.getDeclaredField(name);
+      field.setAccessible(true);
+      return field.get(instance);
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError("cannot read " + owner.getName() + "." + name, exception);
+    }
+  }
+}

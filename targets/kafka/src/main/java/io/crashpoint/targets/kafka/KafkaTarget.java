@@ -1,0 +1,82 @@
+package io.crashpoint.targets.kafka;
+
+import io.crashpoint.target.Capability;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.Target;
+import io.crashpoint.target.TargetNode;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.ProtocolProfile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.kafka.raft.MetadataLogConfig;
+import org.apache.kafka.raft.QuorumConfig;
+import org.apache.kafka.snapshot.FileRawSnapshotWriter;
+import org.apache.kafka.snapshot.RecordsSnapshotWriter;
+import org.apache.kafka.snapshot.SnapshotWriter;
+import org.apache.kafka.snapshot.Snapshots;
+
+/** Apache Kafka's KRaft, from version 4.4.0. */
+public final class KafkaTarget implements Target {
+  @Override
+  public ProtocolProfile getProtocolProfile() {
+    return new ProtocolProfile(
+        ProtocolProfile.MembershipChange.SINGLE_SERVER,
+        ProtocolProfile.ConfigurationEffect.ON_APPEND,
+        ProtocolProfile.CommitQuorum.MAJORITY,
+        true);
+  }
+
+  @Override
+  public Set<Capability> getCapabilities() {
+    return EnumSet.of(Capability.LEADERSHIP_TRANSFER);
+  }
+
+  @Override
+  public List<String> getDiskModels() {
+    return List.of("process", "linux");
+  }
+
+  @Override
+  public SortedMap<String, List<String>> getSettingChoices() {
+    return new TreeMap<>(
+        Map.of(
+            MetadataLogConfig.METADATA_LOG_SEGMENT_MILLIS_CONFIG,
+                List.of("604800000", "2000", "200"),
+            QuorumConfig.QUORUM_LINGER_MS_CONFIG, List.of("25", "0", "2"),
+            QuorumConfig.QUORUM_FETCH_MAX_BYTES_CONFIG, List.of("1048576", "1024")));
+  }
+
+  /** Does what {@code kafka-storage format} does, with or without initial controllers. */
+  @Override
+  public void formatNode(NodeEnvironment environment, Configuration initialConfiguration)
+      throws IOException {
+    Path logDirectory = Files.createDirectory(KafkaSettings.getLogDirectory(environment));
+    long voters = initialConfiguration.voters();
+    KafkaSettings.saveBootstrapServers(environment, voters);
+    if (NodeSet.contains(voters, environment.getNodeId())) {
+      try (SnapshotWriter<byte[]> writer =
+          new RecordsSnapshotWriter.Builder()
+              .setMaxBatchSizeBytes(RecordCodec.MAX_CONTROL_BATCH_BYTES)
+              .setRawSnapshotWriter(
+                  FileRawSnapshotWriter.create(logDirectory, Snapshots.BOOTSTRAP_SNAPSHOT_ID))
+              .setVoterSet(Optional.of(Replicas.toVoterSet(voters)))
+              .build(RecordCodec.SERDE)) {
+        writer.freeze();
+      }
+    }
+  }
+
+  @Override
+  public TargetNode startNode(NodeEnvironment environment) throws IOException {
+    return new KafkaNode(environment);
+  }
+}
