@@ -1,0 +1,46 @@
+package io.crashpoint.simulator.config;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * A parsed configuration file.
+ *
+ * @param text the file's content, from which {@link ConfigReader#parse} builds an equal configuration
+ * @param target the target that the file names, or null
+ * @param options the options that the file or the command line gives
+ * @param finding in a finding file, the recorded id, rule, seed, build, trace_digest and message; otherwise empty
+ */
+public record CampaignConfig(String text, @Nullable String target, SortedMap<Option, Long> options, List<Profile> profiles, SortedMap<String, String> finding) {
+  /** The version of the file format. */
+  public static final int FORMAT_VERSION = 1;
+
+  public long getLong(Option option) {
+    return options.getOrDefault(option, option.getDefaultValue());
+  }
+
+  public int getInt(Option option) {
+    return Math.toIntExact(getLong(option));
+  }
+
+  public boolean isEnabled(Option option) {
+    return getLong(option) != 0;
+  }
+
+  public Strategy getStrategy() {
+    return isSweep() ? Strategy.EXHAUSTIVE : Strategy.values()[getInt(Option.STRATEGY)];
+  }
+
+  public boolean isSweep() {
+    return isEnabled(Option.SWEEP_NODES);
+  }
+
+  /** Returns this configuration with {@code option} overridden; {@link #text} does not change. */
+  public CampaignConfig withOption(Option option, long value) {
+    SortedMap<Option, Long> changed = new TreeMap<>(options);
+    changed.put(option, value);
+    return new CampaignConfig(text, target, changed, profiles, finding);
+  }
+}

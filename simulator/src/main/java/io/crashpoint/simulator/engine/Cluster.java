@@ -1,0 +1,149 @@
+package io.crashpoint.simulator.engine;
+
+import io.crashpoint.simulator.scenario.FaultEffect;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.crashpoint.trace.NodeSet;
+import org.jspecify.annotations.Nullable;
+import io.crashpoint.simulator.scenario.Phase;
+import io.crashpoint.simulator.scenario.RandomStream;
+import io.crashpoint.simulator.scenario.Setting;
+import io.crashpoint.simulator.scenario.ValueType;
+
+/** The nodes of one run with their network and clients. A spare starts when a voter change first names it. */
+final class Cluster {
+  private final RunContext context;
+  private final Recorder recorder;
+  private final List<ClusterNode> nodes;
+  private final Network network;
+  private final Clients clients;
+  private final FaultInjector faultInjector;
+  private final RandomStream restartRandom;
+  private @Nullable ClusterNode leader;
+  private long highestLeaderTerm;
+  private boolean settling;
+  private @Nullable FailureCause lastFailure;
+
+  Cluster(RunContext context, Recorder recorder) {
+    this.context = context;
+    this.recorder = recorder;
+    nodes = IntStream.range(0, context.scenario().settings().getNodeCount()).mapToObj(id -> new ClusterNode(this, context, recorder, id)).toList();
+    network = new Network(context, packet -> getNode(packet.receiver()).receivePacket(packet));
+    clients = new Clients(context, this);
+    faultInjector = new FaultInjector(context.scenario().faults());
+    restartRandom = context.createRandom("restarts", 0);
+  }
+
+  /** Returns the {@link NodeSet} that {@code selector} denotes now. */
+  long resolveNodes(long selector) {
+    long resolved = selector & ((1L << nodes.size()) - 1);
+    if ((selector & ValueType.Nodes.ALL) != 0) {
+      resolved = (1L << nodes.size()) - 1;
+    }
+    return (selector & ValueType.Nodes.LEADER) != 0 && leader != null ? resolved | NodeSet.createSingleton(leader.getId()) : resolved;
+  }
+
+  /** Returns the nodes that {@code selector} denotes now and that have been started. */
+  List<ClusterNode> selectNodes(long selector) {
+    long resolved = resolveNodes(selector);
+    return nodes.stream().filter(node -> NodeSet.contains(resolved, node.getId()) && node.wasStarted()).toList();
+  }
+
+  void startNewNodes(long nodeSet) {
+    nodes.stream().filter(node -> NodeSet.contains(nodeSet, node.getId()) && !node.wasStarted()).forEach(ClusterNode::start);
+  }
+
+  void crashNodes(long selector, FaultEffect effect) {
+    selectNodes(selector).forEach(node -> node.crash(effect, null, -1));
+  }
+
+  /** Sometimes meets a node that has just restarted with a client call and late messages, which it must not serve early. */
+  void handleRestart(int node) {
+    if (restartRandom.nextBoolean()) {
+      long count = restartRandom.nextInt(4);
+      context.queue().scheduleAfter(restartRandom.nextLong(context.getSetting(Setting.DISK_LATENCY)), () -> {
+        clients.callOnce(getNode(node), true);
+        network.redeliverPackets(node, count, false);
+      });
+    }
+  }
+
+  /** Returns a deposed leader if there is one, and otherwise any node. */
+  ClusterNode drawOtherNode(RandomStream random) {
+    for (ClusterNode node : nodes) {
+      if (node.getLeaderTerm() != 0 && node != leader) {
+        return node;
+      }
+    }
+    return random.drawElement(nodes);
+  }
+
+  void updateLeader() {
+    leader = null;
+    for (ClusterNode node : nodes) {
+      recorder.getStatistics().noteSituation(Situation.TWO_LEADERS, node.getLeaderTerm() != 0 && leader != null);
+      if (node.getLeaderTerm() > (leader == null ? 0 : leader.getLeaderTerm())) {
+        leader = node;
+        highestLeaderTerm = Math.max(highestLeaderTerm, node.getLeaderTerm());
+      }
+    }
+  }
+
+  void reportFault(StruckFault fault) {
+    recorder.getStatistics().noteSituation(Situation.CRASH_OF_SEVERAL_NODES, nodes.stream().filter(node -> node.wasStarted() && !node.isRunning()).count() > 1);
+    recorder.getObserver().onFault(fault);
+  }
+
+  void reportFailure(FailureCause cause) {
+    if (!context.queue().isHalted()) {
+      lastFailure = cause;
+    }
+  }
+
+  /** Turns the random network and disk faults off, or on again. */
+  void setSettling(boolean value) {
+    settling = value;
+    network.setReliable(value);
+  }
+
+  boolean isSettling() {
+    return settling;
+  }
+
+  /** Returns the running node that claims to lead in the highest term, or null. */
+  @Nullable ClusterNode getLeader() {
+    return leader;
+  }
+
+  long getSavedVoters() {
+ return recorder.getValidator().getSavedConfiguration().voters();
+}
+
+  long getHighestLeaderTerm() {
+    return highestLeaderTerm;
+  }
+
+  @Nullable FailureCause getLastFailure() {
+    return lastFailure;
+  }
+
+  ClusterNode getNode(int id) {
+    return nodes.get(id);
+  }
+
+  List<ClusterNode> getNodes() {
+    return nodes;
+  }
+
+  Network getNetwork() {
+    return network;
+  }
+
+  Clients getClients() {
+    return clients;
+  }
+
+  FaultInjector getFaultInjector() {
+    return faultInjector;
+  }
+}

@@ -1,0 +1,261 @@
+package io.crashpoint.simulator.engine;
+
+import io.crashpoint.simulator.scenario.CallAddress;
+import java.util.function.Consumer;
+import io.crashpoint.trace.Event;
+import io.crashpoint.simulator.scenario.FaultEffect;
+import io.crashpoint.simulator.scenario.FaultKind;
+import io.crashpoint.trace.Message;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.crashpoint.simulator.scenario.Phase;
+import io.crashpoint.simulator.scenario.RandomStream;
+import io.crashpoint.simulator.scenario.Setting;
+import io.crashpoint.target.TargetNode;
+
+/** One machine of the cluster: its disk, its current incarnation, and the crashes and restarts between incarnations. */
+final class ClusterNode implements IncarnationHost {
+  private final Cluster cluster;
+  private final RunContext context;
+  private final Recorder recorder;
+  private final int id;
+  private final FileRoles roles;
+  private final RandomStream stalls;
+  private DiskImage image = DiskImage.EMPTY;
+  private DiskImage currentStartImage = DiskImage.EMPTY;
+  private DiskImage previousStartImage = DiskImage.EMPTY;
+  private Event.DiskOrigin diskOrigin = Event.DiskOrigin.RETAINED;
+  private @Nullable Incarnation incarnation;
+  private int incarnationNumber;
+  private long sequence;
+  private @Nullable FaultKind previousFault;
+  private boolean ioErrorInjected;
+  private boolean corrupted;
+  private boolean retired;
+  private boolean recovered;
+  private boolean installing;
+  private boolean installEnding;
+  private long leaderTerm;
+  private long savedSnapshotCount;
+
+  ClusterNode(Cluster cluster, RunContext context, Recorder recorder, int id) {
+    this.cluster = cluster;
+    this.context = context;
+    this.recorder = recorder;
+    this.id = id;
+    roles = new FileRoles(context.target().getTarget());
+    stalls = context.createRandom("stalls", id);
+  }
+
+  /** Starts the node if it is down, and formats its disk before the first start. */
+  void start() {
+    if (isRunning() || retired || context.queue().isHalted()) {
+      return;
+    }
+    if (incarnationNumber == 0) {
+      image = IsolatedNode.formatDisk(context, id);
+    }
+    releaseResources();
+    previousStartImage = incarnationNumber == 0 ? image : currentStartImage;
+    currentStartImage = image;
+    incarnationNumber++;
+    sequence = 0;
+    ioErrorInjected = false;
+    recovered = false;
+    installing = false;
+    installEnding = false;
+    roles.resetCallCounts();
+    Incarnation started = new Incarnation(context, this, id, incarnationNumber, image);
+    incarnation = started;
+    recordEvent(new Event.Started(diskOrigin));
+    diskOrigin = Event.DiskOrigin.RETAINED;
+    started.startNode();
+    if (incarnationNumber > 1) {
+      cluster.handleRestart(id);
+    }
+  }
+
+  /** Crashes the node if it is running; {@code address} is the call that it was about to make, or null. */
+  void crash(FaultEffect effect, @Nullable CallAddress address, int armingStep) {
+    if (incarnation == null || !incarnation.isAlive()) {
+      return;
+    }
+    boolean powerLoss = effect.kind() == FaultKind.POWER_LOSS;
+    DiskModel model = powerLoss ? context.scenario().settings().getDiskModel() : DiskModel.PROCESS;
+    recorder.getStatistics().noteCrash(id, address == null ? getPhase() : address.phase(), effect.kind(), previousFault);
+    DiskState state = incarnation.end();
+    cluster.reportFault(new StruckFault(id, address, effect, armingStep, state));
+    recordEvent(new Event.Crashed(powerLoss));
+    previousFault = effect.kind();
+    corrupted |= model == DiskModel.CORRUPT;
+    scheduleRestart(state.createImage(model, effect.loss()), effect.downtimeMicros());
+  }
+
+  /** Cuts the power, and replaces the disk with an empty one or with the copy from the previous incarnation's start. */
+  void loseDisk(boolean olderCopy) {
+    crash(FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL), null, -1);
+    image = olderCopy ? previousStartImage : DiskImage.EMPTY;
+    diskOrigin = Event.DiskOrigin.REPLACED;
+  }
+
+  private void scheduleRestart(DiskImage nextImage, long downtimeMicros) {
+    image = nextImage;
+    leaderTerm = 0;
+    cluster.updateLeader();
+    int endedNumber = incarnationNumber;
+    context.queue().scheduleAfter(downtimeMicros, () -> {
+      if (incarnationNumber == endedNumber) {
+        start();
+      }
+    });
+  }
+
+  @Override
+  public void handleFailure(Event.FailureKind kind, FailureCause cause) {
+    DiskState state = Objects.requireNonNull(incarnation).end();
+    cluster.reportFailure(cause);
+    recordEvent(new Event.Failed(kind, cause.reason(), ioErrorInjected || corrupted));
+    // A node that stopped on damaged data needs an operator.
+    retired = corrupted && !ioErrorInjected;
+    scheduleRestart(state.createImage(DiskModel.PROCESS, Loss.NONE), FaultEffect.DEFAULT_DOWNTIME_MICROS);
+  }
+
+  @Override
+  public @Nullable IoFault interceptCall(StorageCall call) {
+    Incarnation current = Objects.requireNonNull(incarnation);
+    Phase phase = getPhase();
+    if (installEnding && call.kind().isMutation()) {
+      installing = false;
+      installEnding = false;
+    }
+    FileRoles.Role role = roles.getRole(call.path());
+    CallAddress address = new CallAddress(id, incarnationNumber, phase, role.name(), call.kind(), FileRoles.countCall(role, phase, call.kind()));
+    long callHash = (long) role.hash() << 8 | call.kind().ordinal();
+    FaultInjector injector = cluster.getFaultInjector();
+    boolean allFaultsStruck = injector.getPendingFaultCount() == 0;
+    FaultInjector.Strike strike = injector.findStrike(address);
+    recorder.reportCrashPoint(new CrashPoint(address, call, callHash, current.getCurrentExecutor().exchangeLastCallHash(callHash), previousFault,
+        allFaultsStruck && strike == null, current.getDisk(), roles, recorder.getValidator()));
+    IoFault error = strike == null ? null : strike.effect().kind().getIoFault();
+    if (strike != null && error == null) {
+      crash(strike.effect(), address, strike.armingStep());
+      cluster.crashNodes(strike.effect().peers(), strike.effect());
+      return null;
+    }
+    boolean failed = error != null && error.isApplicableTo(call.kind());
+    if (strike != null && failed) {
+      ioErrorInjected = true;
+      previousFault = strike.effect().kind();
+      recorder.getStatistics().noteSituation(Situation.IO_ERROR, true);
+      cluster.reportFault(new StruckFault(id, address, strike.effect(), strike.armingStep(), current.getDisk().captureState()));
+    }
+    recordEvent(new Event.StorageCalled(call.kind().name(), call.path(), call.offset(), call.length(), failed));
+    return failed ? error : null;
+  }
+
+  @Override
+  public void sendMessage(int receiver, Object payload, Message message, long departureMicros) {
+    Network network = cluster.getNetwork();
+    long messageId = network.createMessageId();
+    recordEvent(new Event.MessageSent(messageId, receiver, message));
+    installEnding |= installing && message.kind() == Message.Kind.VOTE_REQUEST;
+    network.sendPacket(new Packet(messageId, id, receiver, payload, message), departureMicros);
+  }
+
+  void receivePacket(Packet packet) {
+    if (incarnation != null) {
+      Incarnation receiver = incarnation;
+      receiver.submitCall(node -> {
+        if (packet.message().kind() == Message.Kind.SNAPSHOT_CHUNK) {
+          installing = true;
+          installEnding = false;
+        }
+        receiver.recordEvent(new Event.MessageReceived(packet.id(), packet.sender(), packet.message()));
+        node.receiveMessage(packet.sender(), packet.payload());
+      });
+    }
+  }
+
+  @Override
+  public void recordEvent(Event event) {
+    recorder.recordEvent(id, incarnationNumber, sequence++, event);
+    if (event instanceof Event.EntryAppended) {
+      installEnding = installing;
+    } else if (event instanceof Event.BecameLeader elected) {
+      leaderTerm = elected.term();
+      cluster.updateLeader();
+    } else if (event instanceof Event.SteppedDown) {
+      leaderTerm = 0;
+      cluster.updateLeader();
+    } else if (event instanceof Event.SnapshotSaved) {
+      savedSnapshotCount++;
+    } else if (event instanceof Event.Recovered) {
+      recovered = true;
+    }
+  }
+
+  @Override
+  public long drawStall() {
+    return !cluster.isSettling() && stalls.drawPercent(context.getSetting(Setting.DISK_STALL_PERCENT)) ? stalls.nextLong(context.getSetting(Setting.DISK_STALL)) : 0;
+  }
+
+  private Phase getPhase() {
+    if (!recovered) {
+      return Phase.RECOVERY;
+    }
+    if (leaderTerm != 0) {
+      return Phase.LEADER;
+    }
+    return installing ? Phase.INSTALL : Phase.FOLLOWER;
+  }
+
+  /** Releases the native resources of the last incarnation. No task may be running. */
+  void releaseResources() {
+    if (incarnation != null) {
+      incarnation.end();
+      incarnation.releaseResources();
+    }
+  }
+
+  /** Runs {@code action} on the current incarnation, if the node is running. */
+  void withIncarnation(Consumer<Incarnation> action) {
+    if (incarnation != null && incarnation.isAlive()) {
+      action.accept(incarnation);
+    }
+  }
+
+  /** Calls the library on its protocol executor, if the node is running. */
+  void submitCall(Consumer<TargetNode> call) {
+    withIncarnation(current -> current.submitCall(call));
+  }
+
+  /** Returns the index of the last command that the node has applied, or -1 if it is down or recovering. */
+  long getAppliedCommandIndex() {
+    return incarnation != null && incarnation.isAlive() && recovered ? incarnation.getStateMachine().getDigest().lastCommandIndex() : -1;
+  }
+
+  int getId() {
+    return id;
+  }
+
+  boolean isRunning() {
+    return incarnation != null && incarnation.isAlive();
+  }
+
+  boolean wasStarted() {
+    return incarnationNumber > 0;
+  }
+
+  boolean isCorrupted() {
+    return corrupted;
+  }
+
+  /** Returns the term in which the node claims to lead, or 0. */
+  long getLeaderTerm() {
+    return leaderTerm;
+  }
+
+  long getSavedSnapshotCount() {
+    return savedSnapshotCount;
+  }
+}

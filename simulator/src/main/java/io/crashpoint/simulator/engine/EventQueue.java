@@ -1,0 +1,69 @@
+package io.crashpoint.simulator.engine;
+
+import java.util.function.BooleanSupplier;
+import java.util.PriorityQueue;
+
+/** Virtual time in microseconds. Actions due at the same time run in the order in which they were scheduled. */
+final class EventQueue {
+  private record Entry(long timeMicros, long order, Runnable action) implements Comparable<Entry> {
+    @Override
+    public int compareTo(Entry other) {
+      return timeMicros != other.timeMicros ? Long.compare(timeMicros, other.timeMicros) : Long.compare(order, other.order);
+    }
+  }
+
+  private final PriorityQueue<Entry> entries = new PriorityQueue<>();
+  private long nowMicros;
+  private long scheduledCount;
+  private boolean halted;
+
+  long getNowMicros() {
+    return nowMicros;
+  }
+
+  void scheduleAt(long timeMicros, Runnable action) {
+    entries.add(new Entry(Math.max(nowMicros, timeMicros), scheduledCount++, action));
+  }
+
+  void scheduleAfter(long delayMicros, Runnable action) {
+    scheduleAt(nowMicros + delayMicros, action);
+  }
+
+  /** Ends the run: no further action runs, and every wait returns at once. */
+  void halt() {
+    halted = true;
+  }
+
+  boolean isHalted() {
+    return halted;
+  }
+
+  /** Runs actions until {@code condition} holds or {@code timeoutMicros} have passed; returns whether it holds. */
+  boolean runUntil(BooleanSupplier condition, long timeoutMicros) {
+    long deadline = nowMicros + timeoutMicros;
+    while (!condition.getAsBoolean()) {
+      Entry next = entries.peek();
+      if (halted) {
+        return false;
+      }
+      if (next == null || next.timeMicros() > deadline) {
+        nowMicros = deadline;
+        return false;
+      }
+      entries.remove();
+      nowMicros = next.timeMicros();
+      next.action().run();
+    }
+    return true;
+  }
+
+  /** Like {@link #runUntil}, but runs {@code request} first and again after each {@code intervalMicros}. */
+  boolean repeatUntil(Runnable request, long intervalMicros, BooleanSupplier condition, long timeoutMicros) {
+    long deadline = nowMicros + timeoutMicros;
+    while (!halted && nowMicros < deadline && !condition.getAsBoolean()) {
+      request.run();
+      runUntil(condition, intervalMicros);
+    }
+    return condition.getAsBoolean();
+  }
+}

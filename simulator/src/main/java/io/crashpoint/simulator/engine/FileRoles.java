@@ -1,0 +1,48 @@
+package io.crashpoint.simulator.engine;
+
+import java.util.Arrays;
+import io.crashpoint.simulator.scenario.CallAddress;
+import java.util.HashMap;
+import java.util.Map;
+import io.crashpoint.simulator.scenario.Phase;
+import io.crashpoint.target.Target;
+
+/** Maps one node's paths to the roles that the target declares. */
+public final class FileRoles {
+  /** A role, its {@link CallAddress#hashRole}, and the incarnation's calls so far by phase and kind. */
+  record Role(String name, int hash, int[] callCounts) {}
+
+  private static final int KIND_COUNT = CallKind.values().length;
+  private static final int PHASE_COUNT = Phase.values().length;
+
+  private final Target target;
+  private final Map<String, Role> rolesByPath = new HashMap<>();
+  private final Map<String, Role> rolesByName = new HashMap<>();
+
+  public FileRoles(Target target) {
+    this.target = target;
+  }
+
+  public long getRoleHash(String path) {
+    return getRole(path).hash();
+  }
+
+  Role getRole(String path) {
+    Role role = rolesByPath.get(path);
+    if (role == null) {
+      String name = path.isEmpty() ? "data-directory" : target.getFileRole(path);
+      role = rolesByName.computeIfAbsent(name, key -> new Role(key, CallAddress.hashRole(key), new int[KIND_COUNT * PHASE_COUNT]));
+      rolesByPath.put(path, role);
+    }
+    return role;
+  }
+
+  /** Counts a call and returns its occurrence. */
+  static int countCall(Role role, Phase phase, CallKind kind) {
+    return ++role.callCounts()[phase.ordinal() * KIND_COUNT + kind.ordinal()];
+  }
+
+  void resetCallCounts() {
+    rolesByName.values().forEach(role -> Arrays.fill(role.callCounts(), 0));
+  }
+}

@@ -1,0 +1,296 @@
+package io.crashpoint.simulator.engine;
+
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import io.crashpoint.trace.Event;
+import java.io.IOException;
+import io.crashpoint.target.KeyValueStateMachine;
+import java.util.List;
+import io.crashpoint.trace.Message;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.NodeObserver;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.target.NodeSettings;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.nio.file.Path;
+import java.util.Random;
+import io.crashpoint.simulator.scenario.RandomStream;
+import io.crashpoint.trace.RecoveredState;
+import io.crashpoint.simulator.loading.Sandbox;
+import io.crashpoint.simulator.scenario.Setting;
+import io.crashpoint.simulator.scenario.Settings;
+import io.crashpoint.target.TargetNode;
+import io.crashpoint.target.TaskExecutor;
+import io.crashpoint.simulator.scenario.ValueType;
+
+/** One life of a node's process: the environment that the adapter sees. Once it has ended, nothing that it does has an effect. */
+final class Incarnation implements NodeEnvironment, NodeObserver {
+  static final Event TIMER_FIRED = new Event.TimerFired();
+
+  /** Tasks in a row without any event, after which a library that only reposts tasks counts as hung. */
+  private static final int MAX_SILENT_TASK_COUNT = 1_000_000;
+
+  private static final long MAX_TIMER_MILLIS = 1L << 40;
+  private static final FailureCause HANG = new FailureCause("a task exceeded its loop budget", "loop budget");
+
+  private final RunContext context;
+  private final IncarnationHost host;
+  private final int nodeId;
+  private final RandomStream timing;
+  private final Random libraryRandom;
+  private final long clockOffsetMillis;
+  private final long clockRatePercent;
+  private final SimulatedDisk disk;
+  private final KeyValueStateMachine stateMachine;
+  private final NodeSettings settings;
+  private final SimulatedExecutor protocolExecutor;
+  private final List<SimulatedExecutor> backgroundExecutors = new ArrayList<>();
+  private SimulatedExecutor currentExecutor;
+  private @Nullable TargetNode targetNode;
+  private long taskElapsedMicros;
+  private int silentTaskCount;
+  private boolean alive = true;
+
+  /** {@code number} counts the node's starts; formatting and probes use 0. */
+  Incarnation(RunContext context, IncarnationHost host, int nodeId, int number, DiskImage image) {
+    this.context = context;
+    this.host = host;
+    this.nodeId = nodeId;
+    long index = (long) number * NodeSet.MAX_NODE_COUNT + nodeId;
+    timing = context.createRandom("timing", index);
+    libraryRandom = new Random(RandomStream.deriveSeed(context.scenario().seed(), "library", index));
+    RandomStream clock = context.createRandom("clock", nodeId);
+    long skewPercent = context.getSetting(Setting.CLOCK_SKEW_PERCENT);
+    clockOffsetMillis = clock.drawBetween(1_000_000, 1_000_000_000);
+    clockRatePercent = 100 + clock.drawBetween(-skewPercent, skewPercent);
+    disk = new SimulatedDisk(image, this::interceptCall);
+    stateMachine = new KeyValueStateMachine(context.getSetting(Setting.SNAPSHOT_BYTES), this::recordEvent);
+    Settings values = context.scenario().settings();
+    settings = new NodeSettings(values.getLong(Setting.ELECTION_TIMEOUT) / ValueType.MILLISECOND, values.getLong(Setting.HEARTBEAT_INTERVAL) / ValueType.MILLISECOND,
+        values.getInt(Setting.SNAPSHOT_CHUNK_BYTES), values.getInt(Setting.SNAPSHOT_INTERVAL), context.scenario().library());
+    protocolExecutor = new SimulatedExecutor(this, context.queue(), () -> 1);
+    currentExecutor = protocolExecutor;
+  }
+
+  /** A call into the adapter that may fail with an I/O error. */
+  interface AdapterCall {
+    void run() throws IOException;
+  }
+
+  /** Runs {@code call} now, as a task of the protocol executor. */
+  void runAdapterCall(AdapterCall call) {
+    protocolExecutor.submitFromOutside(() -> {
+      try {
+        call.run();
+      } catch (IOException exception) {
+        reportFailure(exception);
+      }
+    });
+  }
+
+  void startNode() {
+    runAdapterCall(() -> targetNode = context.target().getTarget().startNode(this));
+  }
+
+  /** Calls the node on its protocol executor, unless the incarnation ends first. */
+  void submitCall(Consumer<TargetNode> call) {
+    protocolExecutor.submitFromOutside(() -> call.accept(Objects.requireNonNull(targetNode)));
+  }
+
+  /** Runs {@code task} and returns the time at which it ends. */
+  long runTask(SimulatedExecutor executor, Runnable task) {
+    if (!alive) {
+      return 0;
+    }
+    Sandbox sandbox = context.sandbox();
+    currentExecutor = executor;
+    sandbox.enter(this);
+    sandbox.extendBudget(2 * context.getSetting(Setting.SNAPSHOT_BYTES));
+    try {
+      task.run();
+    } catch (Throwable exception) {
+      reportException(Event.FailureKind.THREW, exception);
+    } finally {
+      if (sandbox.isBudgetExceeded() || ++silentTaskCount > MAX_SILENT_TASK_COUNT) {
+        reportHang();
+      }
+      sandbox.exit();
+    }
+    if (!alive && targetNode != null) {
+      releaseResources();
+    }
+    long endMicros = getTaskTimeMicros();
+    taskElapsedMicros = 0;
+    return endMicros;
+  }
+
+  /** Fences the incarnation, and returns its disk at this instant. */
+  DiskState end() {
+    DiskState state = disk.captureState();
+    alive = false;
+    disk.fence();
+    return state;
+  }
+
+  /** Lets the adapter of an ended incarnation release native resources. No task may be running. */
+  void releaseResources() {
+    TargetNode node = targetNode;
+    targetNode = null;
+    if (node != null) {
+      context.sandbox().enter(this);
+      try {
+        node.releaseResources();
+      } finally {
+        context.sandbox().exit();
+      }
+    }
+  }
+
+  boolean isAlive() {
+    return alive;
+  }
+
+  SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  SimulatedExecutor getCurrentExecutor() {
+    return currentExecutor;
+  }
+
+  /** Returns virtual time plus the time that the running task has spent in syncs. */
+  long getTaskTimeMicros() {
+    return context.queue().getNowMicros() + taskElapsedMicros;
+  }
+
+  /** Returns the virtual time in which this node's clock advances by {@code delayMillis}. */
+  long convertDelay(long delayMillis) {
+    return Math.max(0, Math.min(delayMillis, MAX_TIMER_MILLIS)) * ValueType.MILLISECOND * 100 / clockRatePercent + 1;
+  }
+
+  /** Blocks background executor {@code number}, counted from 1, or all of them for 0. */
+  void stallExecutors(long number, long untilMicros) {
+    for (int index = 0; index < backgroundExecutors.size(); index++) {
+      if (number == 0 || (number - 1) % backgroundExecutors.size() == index) {
+        backgroundExecutors.get(index).blockUntil(untilMicros);
+      }
+    }
+  }
+
+  void pauseUntil(long untilMicros) {
+    protocolExecutor.blockUntil(untilMicros);
+    stallExecutors(0, untilMicros);
+  }
+
+  void recordEvent(Event event) {
+    if (alive) {
+      context.sandbox().chargeEvent();
+      silentTaskCount = 0;
+      host.recordEvent(event);
+    }
+  }
+
+  private @Nullable IoFault interceptCall(StorageCall call) {
+    context.sandbox().chargeEvent();
+    silentTaskCount = 0;
+    IoFault fault = host.interceptCall(call);
+    if (!alive) {
+      throw new CrashSignal();
+    }
+    if (call.kind() == CallKind.SYNC || call.kind() == CallKind.DATA_SYNC || call.kind() == CallKind.SYNC_DIRECTORY) {
+      taskElapsedMicros += timing.nextLong(context.getSetting(Setting.DISK_LATENCY) + 1);
+    }
+    return fault;
+  }
+
+  private void reportException(Event.FailureKind kind, Throwable exception) {
+    if (exception instanceof OutOfMemoryError error) {
+      throw error;
+    }
+    if (exception instanceof StackOverflowError || context.sandbox().isBudgetExceeded()) {
+      reportHang();
+    } else if (alive) {
+      host.handleFailure(kind, FailureCause.describeException(exception, context.target()));
+    }
+  }
+
+  private void reportHang() {
+    if (alive) {
+      host.handleFailure(Event.FailureKind.HUNG, HANG);
+    }
+  }
+
+  @Override
+  public int getNodeId() {
+    return nodeId;
+  }
+
+  @Override
+  public NodeSettings getSettings() {
+    return settings;
+  }
+
+  @Override
+  public Path getDataDirectory() {
+    return disk.getRoot();
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return clockOffsetMillis + context.queue().getNowMicros() * clockRatePercent / (100 * ValueType.MILLISECOND);
+  }
+
+  @Override
+  public Random getRandom() {
+    return libraryRandom;
+  }
+
+  @Override
+  public TaskExecutor getProtocolExecutor() {
+    return protocolExecutor;
+  }
+
+  @Override
+  public TaskExecutor createBackgroundExecutor(String name) {
+    // Executors differ in speed, so that over many seeds each of them falls behind the others.
+    long maximumDelay = context.getSetting(Setting.DISK_LATENCY) >> timing.nextInt(6);
+    SimulatedExecutor executor = new SimulatedExecutor(this, context.queue(), () -> 1 + timing.nextLong(maximumDelay + 1) + host.drawStall());
+    backgroundExecutors.add(executor);
+    return executor;
+  }
+
+  @Override
+  public void sendMessage(int receiver, Object payload, Message message) {
+    if (alive) {
+      context.sandbox().chargeEvent();
+      silentTaskCount = 0;
+      host.sendMessage(receiver, payload, message, getTaskTimeMicros());
+    }
+  }
+
+  @Override
+  public KeyValueStateMachine getStateMachine() {
+    return stateMachine;
+  }
+
+  @Override
+  public NodeObserver getObserver() {
+    return this;
+  }
+
+  @Override
+  public void reportClaim(Event.Claim claim) {
+    recordEvent(claim);
+  }
+
+  @Override
+  public void reportRecovered(RecoveredState state) {
+    recordEvent(new Event.Recovered(state));
+  }
+
+  @Override
+  public void reportFailure(Throwable cause) {
+    reportException(Event.FailureKind.STOPPED, cause);
+  }
+}

@@ -1,0 +1,41 @@
+package io.crashpoint.simulator.engine;
+
+import io.crashpoint.simulator.loading.LoadedTarget;
+import io.crashpoint.simulator.scenario.RandomStream;
+import io.crashpoint.simulator.loading.Sandbox;
+import io.crashpoint.simulator.scenario.Scenario;
+import io.crashpoint.simulator.scenario.Setting;
+
+/** What all incarnations of one run, or of one probe, share. */
+record RunContext(LoadedTarget target, Scenario scenario, EventQueue queue, Sandbox sandbox) {
+  /** Starts virtual time and the sandbox's counters from zero. */
+  static RunContext create(LoadedTarget target, Scenario scenario) {
+    Sandbox sandbox = Sandbox.getCurrent();
+    sandbox.resetRun();
+    return new RunContext(target, scenario, new EventQueue(), sandbox);
+  }
+
+  long getSetting(Setting setting) {
+    return scenario.settings().getLong(setting);
+  }
+
+  RandomStream createRandom(String purpose, long index) {
+    return new RandomStream(scenario.seed(), purpose, index);
+  }
+
+  /** Returns {@code count} election timeouts in microseconds. */
+  long getElectionTimeouts(long count) {
+    return count * getSetting(Setting.ELECTION_TIMEOUT);
+  }
+
+  /** Returns a generous bound on the virtual time in which one snapshot is written, sent or loaded without faults. */
+  long getSnapshotTimeMicros() {
+    long blockCount = scenario.settings().getSnapshotChunkCount() + getSetting(Setting.SNAPSHOT_BYTES) / 65_536;
+    return 10 * blockCount * (getSetting(Setting.NETWORK_DELAY) + getSetting(Setting.DISK_LATENCY));
+  }
+
+  /** Returns the virtual time within which a cluster without faults must recover and catch up. */
+  long getLivenessBoundMicros() {
+    return getElectionTimeouts(300) + getSetting(Setting.DISK_STALL) + scenario.settings().getNodeCount() * getSnapshotTimeMicros();
+  }
+}

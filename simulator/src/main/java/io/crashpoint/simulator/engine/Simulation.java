@@ -1,0 +1,65 @@
+package io.crashpoint.simulator.engine;
+
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Event;
+import io.crashpoint.simulator.loading.LoadedTarget;
+import io.crashpoint.simulator.scenario.Scenario;
+import io.crashpoint.simulator.scenario.Setting;
+
+/** Runs scenarios. A trace is a function of the scenario and the build alone. */
+public final class Simulation {
+  private Simulation() {}
+
+  public static Configuration getInitialConfiguration(Scenario scenario) {
+    return new Configuration(scenario.settings().getInitialVoters(), 0, 0);
+  }
+
+  /**
+   * Runs {@code scenario} on the calling thread, until its end or its first violation.
+   *
+   * @throws IllegalStateException if the target cannot be formatted, or escapes the simulation
+   */
+  public static RunOutcome runScenario(LoadedTarget target, Scenario scenario, RunObserver observer) {
+    RunContext context = RunContext.create(target, scenario);
+    TraceValidator validator = new TraceValidator(target.getTarget().getProtocolProfile(), getInitialConfiguration(scenario), true);
+    Recorder recorder = new Recorder(context, validator, observer);
+    Cluster cluster = new Cluster(context, recorder);
+    try {
+      cluster.startNewNodes(scenario.settings().getInitialVoters());
+      StepRunner runner = new StepRunner(context, cluster, recorder);
+      for (int index = 0; index < scenario.steps().size() && !context.queue().isHalted(); index++) {
+        observer.onStep(index, context.queue().getNowMicros());
+        runner.runStep(scenario.steps().get(index), index);
+      }
+    } finally {
+      cluster.getNodes().forEach(ClusterNode::releaseResources);
+    }
+    recorder.throwCheckerError();
+    checkEscape(context);
+    return createOutcome(scenario, cluster, recorder);
+  }
+
+  static void checkEscape(RunContext context) {
+    String escape = context.sandbox().getEscape();
+    if (escape != null) {
+      throw new IllegalStateException("the target escaped the simulation: " + escape);
+    }
+  }
+
+  private static RunOutcome createOutcome(Scenario scenario, Cluster cluster, Recorder recorder) {
+    TraceValidator validator = recorder.getValidator();
+    RunStatistics statistics = recorder.getStatistics();
+    statistics.noteSituation(Situation.FIVE_VOTERS, scenario.settings().getInt(Setting.VOTERS) == 5);
+    statistics.noteSituation(Situation.VOTERS_CHANGED, cluster.getSavedVoters() != scenario.settings().getInitialVoters());
+    boolean failureViolation = validator.getFirstViolation() != null && recorder.getLastEvent() instanceof Event.Failed;
+    Verdict verdict = validator.finish().verdict();
+    String message = verdict == Verdict.INCONCLUSIVE ? "the model could not decide the trace" : "";
+    if (verdict == Verdict.PASS && recorder.isEventLimitReached()) {
+      verdict = Verdict.INCONCLUSIVE;
+      message = "the run reached its limit of " + statistics.getEventCount() + " events";
+    }
+    FailureCause failure = cluster.getLastFailure();
+    return new RunOutcome(verdict, validator.getFirstViolation(), failureViolation && failure != null ? failure.site() : "", message, recorder.getDigest(),
+        statistics.isFullSize(scenario.settings()), cluster.getFaultInjector().getPendingFaultCount(), statistics);
+  }
+}

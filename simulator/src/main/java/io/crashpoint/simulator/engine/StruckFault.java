@@ -1,0 +1,14 @@
+package io.crashpoint.simulator.engine;
+
+import io.crashpoint.simulator.scenario.CallAddress;
+import io.crashpoint.simulator.scenario.FaultEffect;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fault that happened.
+ *
+ * @param address the call that it struck, or null for a crash between tasks
+ * @param armingStep the index of the step that armed it, or -1
+ * @param disk the node's disk at that instant
+ */
+public record StruckFault(int node, @Nullable CallAddress address, FaultEffect effect, int armingStep, DiskState disk) {}

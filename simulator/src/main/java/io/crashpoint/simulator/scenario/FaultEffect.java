@@ -1,0 +1,21 @@
+package io.crashpoint.simulator.scenario;
+
+/**
+ * What a fault does.
+ *
+ * @param loss what a power loss does to unsynced data
+ * @param downtimeMicros the time until a crashed or stopped node restarts
+ * @param peers the {@link NodeSet} or selector of other nodes that crash at the same instant
+ */
+public record FaultEffect(FaultKind kind, Loss loss, long downtimeMicros, long peers) {
+  public static final long DEFAULT_DOWNTIME_MICROS = 20 * ValueType.MILLISECOND;
+
+  public static FaultEffect create(FaultKind kind, Loss loss) {
+    return new FaultEffect(kind, loss, DEFAULT_DOWNTIME_MICROS, 0);
+  }
+
+  @Override
+  public String toString() {
+    return ValueType.formatName(kind) + (kind == FaultKind.POWER_LOSS ? " (loss: " + loss + ")" : "");
+  }
+}

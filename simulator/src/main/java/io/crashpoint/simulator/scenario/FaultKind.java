@@ -1,0 +1,24 @@
+package io.crashpoint.simulator.scenario;
+
+import org.jspecify.annotations.Nullable;
+
+/** What happens to a storage call. */
+public enum FaultKind {
+  /** The process dies before the call; the operating system keeps unsynced data. */
+  PROCESS_KILL,
+  /** The machine dies before the call, and loses unsynced data as the disk model allows. */
+  POWER_LOSS,
+  EIO,
+  ENOSPC,
+  SHORT_WRITE;
+
+  /** Returns the error that the call returns, or null for a crash. */
+  public @Nullable IoFault getIoFault() {
+    return switch (this) {
+      case PROCESS_KILL, POWER_LOSS -> null;
+      case EIO -> IoFault.EIO;
+      case ENOSPC -> IoFault.ENOSPC;
+      case SHORT_WRITE -> IoFault.SHORT_WRITE;
+    };
+  }
+}

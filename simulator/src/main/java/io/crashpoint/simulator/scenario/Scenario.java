@@ -1,0 +1,18 @@
+package io.crashpoint.simulator.scenario;
+
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * Everything that determines a run's trace, besides the build.
+ *
+ * @param seed drives delays, message loss, client commands and the library's randomness
+ * @param library a value for each of the target's library settings
+ * @param steps run in order; the last is {@link Action#SETTLE}
+ * @param faults strike whenever their storage call is reached
+ */
+public record Scenario(long seed, Settings settings, SortedMap<String, String> library, List<Step> steps, List<Fault> faults) {
+  public Scenario withSettings(Settings otherSettings) {
+    return new Scenario(seed, otherSettings, library, steps, faults);
+  }
+}

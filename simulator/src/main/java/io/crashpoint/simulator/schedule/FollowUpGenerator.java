@@ -1,0 +1,83 @@
+package io.crashpoint.simulator.schedule;
+
+import io.crashpoint.simulator.scenario.Action;
+import java.util.ArrayList;
+import io.crashpoint.trace.Digests;
+import io.crashpoint.simulator.scenario.FaultEffect;
+import java.util.List;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.simulator.scenario.RandomStream;
+import io.crashpoint.simulator.scenario.Setting;
+import io.crashpoint.simulator.scenario.Settings;
+import io.crashpoint.simulator.scenario.Step;
+
+import static io.crashpoint.simulator.schedule.StepList.ALL;
+import static io.crashpoint.simulator.schedule.StepList.LEADER;
+
+/**
+ * Generates the steps that follow a guided fault. A first recovery often looks right, so they make the recovered node use what it recovered: it appends, votes, snapshots, installs, leads a lagging peer and restarts.
+ */
+final class FollowUpGenerator {
+  private final RandomStream random;
+  private final StepList steps;
+  private final long node;
+  private final long peers;
+  private final boolean fullSize;
+
+  FollowUpGenerator(Settings settings, long seed, Branch branch) {
+    random = new RandomStream(Digests.combine(seed, branch.stepCount()), "follow-up", branch.variant());
+    steps = new StepList(settings, random);
+    node = NodeSet.createSingleton(branch.node());
+    peers = settings.getInitialVoters() & ~node;
+    fullSize = settings.getLong(Setting.FULL_SIZE) != 0;
+  }
+
+  List<Step> generateSteps() {
+    if (random.drawPercent(25)) {
+      // The recovered node's vote and log matter before any leader has repaired them.
+      steps.addStep(Action.ELECT, random.nextBoolean() ? node : ALL);
+    }
+    // Other isolated nodes stay behind, so that the recovered node can serve them later.
+    steps.addStep(Action.HEAL, node);
+    steps.addStep(Action.CATCH_UP, node);
+    steps.addWrites(6, true);
+    List<Runnable> episodes = new ArrayList<>(List.of(this::addRestart, this::addSnapshot, this::addLeadership, this::addLeadership, this::addInstall));
+    for (int count = fullSize ? 1 : 1 + random.nextInt(3); count > 0; count--) {
+      episodes.remove(random.nextInt(episodes.size())).run();
+    }
+    addRestart();
+    return steps.getSteps();
+  }
+
+  private void addRestart() {
+    steps.addCrash(node, FaultEffect.DEFAULT_DOWNTIME_MICROS);
+    steps.addWrites(4, true);
+    steps.addStep(Action.CATCH_UP, node);
+  }
+
+  private void addSnapshot() {
+    steps.addStep(Action.SNAPSHOT, node);
+    steps.addWrites(6, true);
+  }
+
+  private void addLeadership() {
+    steps.addStep(Action.ELECT, node);
+    if (peers != 0 && random.nextBoolean()) {
+      steps.addStep(Action.ISOLATE, random.drawNodes(peers, 1));
+      steps.addWrites(16, true);
+      steps.addStepSometimes(50, Action.SNAPSHOT, node);
+    }
+    steps.addStep(Action.HEAL, ALL);
+    steps.addWrites(4, true);
+    steps.addStep(Action.CATCH_UP, ALL);
+  }
+
+  private void addInstall() {
+    steps.addStep(Action.HEAL, ALL);
+    steps.addStep(Action.ISOLATE, node);
+    steps.addStep(Action.WRITE, random.drawBetween(4, 20));
+    steps.addStep(Action.SNAPSHOT, LEADER);
+    steps.addStep(Action.HEAL, node);
+    steps.addStep(Action.CATCH_UP, node);
+  }
+}
