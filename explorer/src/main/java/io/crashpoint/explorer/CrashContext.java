@@ -1,0 +1,62 @@
+package io.crashpoint.explorer;
+
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.simulator.engine.CrashPoint;
+import io.crashpoint.trace.Digests;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.model.NodeView;
+import io.crashpoint.simulator.scenario.Phase;
+import io.crashpoint.model.TraceValidator;
+
+/** Hashes that say, without running a recovery, how a crash point differs from others. None holds a raw index, term, name or payload. */
+final class CrashContext {
+  private CrashContext() {}
+
+  /** Returns a hash of the protocol phase, the call and the call before it. */
+  static long hashSite(CrashPoint point) {
+    return Digests.combine(point.callHash() * Phase.ANY + point.address().phase().ordinal(), point.previousCallHash());
+  }
+
+  /** Returns bits that describe what the node has promised and where it stands in a membership change. */
+  static long describeNode(NodeView view, int node) {
+    Configuration configuration = view.configuration();
+    return packBits(
+        view.lastIndex() > view.durableIndex(),
+        view.acknowledgedIndex() > view.durableIndex(),
+        view.acknowledgedIndex() > view.snapshotIndex(),
+        view.snapshotIndex() > 0,
+        view.diverged(),
+        view.installing(),
+        view.truncationPending(),
+        configuration.outgoingVoters() != 0,
+        view.configurationIndex() > view.commitIndex(),
+        view.configurationIndex() > view.snapshotIndex(),
+        NodeSet.contains(configuration.voters(), node),
+        view.term() > view.lastTerm(),
+        view.term() > view.lastTerm() && view.votedFor() != NodeSet.NO_NODE);
+  }
+
+  /** Returns bits that describe how the node's peers and the saved history relate to it. */
+  static long describePeers(TraceValidator validator, int node) {
+    NodeView own = validator.getNodeView(node);
+    Configuration saved = validator.getSavedConfiguration();
+    boolean lagging = false;
+    boolean diverged = false;
+    boolean laterTerm = false;
+    for (int peer : NodeSet.toArray((saved.voters() | saved.outgoingVoters()) & ~NodeSet.createSingleton(node))) {
+      NodeView view = validator.getNodeView(peer);
+      lagging |= view.commitIndex() + 2 < validator.getSavedIndex() && view.lastIndex() + 2 < validator.getSavedIndex();
+      diverged |= view.diverged();
+      laterTerm |= view.term() > own.term();
+    }
+    return packBits(lagging, diverged, laterTerm, saved.voters() != own.configuration().voters());
+  }
+
+  private static long packBits(boolean... bits) {
+    long packed = 0;
+    for (boolean bit : bits) {
+      packed = packed << 1 | (bit ? 1 : 0);
+    }
+    return packed;
+  }
+}

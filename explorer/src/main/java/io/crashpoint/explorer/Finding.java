@@ -1,0 +1,29 @@
+package io.crashpoint.explorer;
+
+import io.crashpoint.simulator.scenario.Scenario;
+import io.crashpoint.simulator.config.ScenarioWriter;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import io.crashpoint.model.Violation;
+
+/**
+ * A group of violations with its shrunk example.
+ *
+ * @param seed replays the shrunk scenario
+ * @param violation what the shrunk scenario shows
+ * @param mildestModel the mildest disk model under which it was seen
+ * @param crashCount the crashes and I/O errors in the shrunk run
+ */
+public record Finding(FindingGroup group, String seed, Scenario scenario, Violation violation, long traceDigest, DiskModel mildestModel, int crashCount) {
+  /** Returns the content of the finding's self-contained file. */
+  public String formatFile(Campaign campaign) {
+    SortedMap<String, String> fields = new TreeMap<>();
+    fields.put("id", group.id());
+    fields.put("rule", violation.rule().getId());
+    fields.put("message", violation.message());
+    fields.put("seed", seed);
+    fields.put("build", campaign.buildId());
+    fields.put("trace_digest", RunResult.formatDigest(traceDigest));
+    return ScenarioWriter.formatScenario(campaign.target(), scenario, fields);
+  }
+}
