@@ -1,23 +1,30 @@
 package io.crashpoint.explorer;
 
-import io.crashpoint.trace.Configuration;
+import io.crashpoint.model.NodeView;
+import io.crashpoint.model.TraceValidator;
 import io.crashpoint.simulator.engine.CrashPoint;
+import io.crashpoint.simulator.scenario.Phase;
+import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.NodeSet;
-import io.crashpoint.model.NodeView;
-import io.crashpoint.simulator.scenario.Phase;
-import io.crashpoint.model.TraceValidator;
 
-/** Hashes that say, without running a recovery, how a crash point differs from others. None holds a raw index, term, name or payload. */
+/**
+ * Hashes that say, without running a recovery, how a crash point differs from others. None holds a
+ * raw index, term, name or payload.
+ */
 final class CrashContext {
   private CrashContext() {}
 
   /** Returns a hash of the protocol phase, the call and the call before it. */
   static long hashSite(CrashPoint point) {
-    return Digests.combine(point.callHash() * Phase.ANY + point.address().phase().ordinal(), point.previousCallHash());
+    return Digests.combine(
+        point.callHash() * Phase.ANY + point.address().phase().ordinal(), point.previousCallHash());
   }
 
-  /** Returns bits that describe what the node has promised and where it stands in a membership change. */
+  /**
+   * Returns bits that describe what the node has promised and where it stands in a membership
+   * change.
+   */
   static long describeNode(NodeView view, int node) {
     Configuration configuration = view.configuration();
     return packBits(
@@ -43,9 +50,13 @@ final class CrashContext {
     boolean lagging = false;
     boolean diverged = false;
     boolean laterTerm = false;
-    for (int peer : NodeSet.toArray((saved.voters() | saved.outgoingVoters()) & ~NodeSet.createSingleton(node))) {
+    for (int peer :
+        NodeSet.toArray(
+            (saved.voters() | saved.outgoingVoters()) & ~NodeSet.createSingleton(node))) {
       NodeView view = validator.getNodeView(peer);
-      lagging |= view.commitIndex() + 2 < validator.getSavedIndex() && view.lastIndex() + 2 < validator.getSavedIndex();
+      lagging |=
+          view.commitIndex() + 2 < validator.getSavedIndex()
+              && view.lastIndex() + 2 < validator.getSavedIndex();
       diverged |= view.diverged();
       laterTerm |= view.term() > own.term();
     }

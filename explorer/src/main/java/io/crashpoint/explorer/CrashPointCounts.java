@@ -4,17 +4,30 @@ package io.crashpoint.explorer;
  * What became of a run's crash points.
  *
  * @param seen storage calls, each of which is a crash point
- * @param probed crash points at which at least one recovery was checked, by a probe or by a real crash
+ * @param probed crash points at which at least one recovery was checked, by a probe or by a real
+ *     crash
  * @param recoveries recoveries that probes executed
  * @param reusedRecoveries probes that reused a recovery of an equal disk
  * @param audited probes of points that the context filter had skipped
  * @param auditDifferences those of them that gave a new signature or a violation
  */
-public record CrashPointCounts(long seen, long probed, long recoveries, long reusedRecoveries, long audited, long auditDifferences) {
+public record CrashPointCounts(
+    long seen,
+    long probed,
+    long recoveries,
+    long reusedRecoveries,
+    long audited,
+    long auditDifferences) {
   public static final CrashPointCounts ZERO = new CrashPointCounts(0, 0, 0, 0, 0, 0);
 
   public CrashPointCounts add(CrashPointCounts other) {
-    return new CrashPointCounts(seen + other.seen, probed + other.probed, recoveries + other.recoveries, reusedRecoveries + other.reusedRecoveries, audited + other.audited, auditDifferences + other.auditDifferences);
+    return new CrashPointCounts(
+        seen + other.seen,
+        probed + other.probed,
+        recoveries + other.recoveries,
+        reusedRecoveries + other.reusedRecoveries,
+        audited + other.audited,
+        auditDifferences + other.auditDifferences);
   }
 
   public long countSkipped() {

@@ -1,26 +1,29 @@
 package io.crashpoint.explorer;
 
-import java.util.ArrayList;
-import io.crashpoint.simulator.scenario.CallAddress;
+import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.simulator.config.CampaignConfig;
+import io.crashpoint.simulator.config.Option;
+import io.crashpoint.simulator.config.ScenarioWriter;
 import io.crashpoint.simulator.engine.CrashPoint;
+import io.crashpoint.simulator.engine.StruckFault;
+import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Fault;
 import io.crashpoint.simulator.scenario.FaultEffect;
-import java.util.List;
-import io.crashpoint.trace.NodeSet;
-import org.jspecify.annotations.Nullable;
-import io.crashpoint.simulator.config.Option;
 import io.crashpoint.simulator.scenario.Phase;
 import io.crashpoint.simulator.scenario.RandomStream;
-import io.crashpoint.trace.RecoveredState;
-import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.simulator.scenario.Scenario;
-import io.crashpoint.simulator.config.ScenarioWriter;
-import io.crashpoint.simulator.schedule.Schedule;
-import io.crashpoint.simulator.engine.StruckFault;
 import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.simulator.schedule.Schedule;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.RecoveredState;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Asks for a run at every crash point and class of loss: of a whole scenario, or of the nodes and phase that a sweep names. */
+/**
+ * Asks for a run at every crash point and class of loss: of a whole scenario, or of the nodes and
+ * phase that a sweep names.
+ */
 final class ExhaustiveSurvey extends Survey {
   private final CampaignConfig config;
   private final List<Fault> faults;
@@ -34,7 +37,11 @@ final class ExhaustiveSurvey extends Survey {
     this.config = config;
     faults = schedule.faults();
     model = scenario.settings().getDiskModel();
-    sample = new RandomStream(scenario.seed(), "sample", faults.stream().map(ScenarioWriter::formatFault).toList().hashCode());
+    sample =
+        new RandomStream(
+            scenario.seed(),
+            "sample",
+            faults.stream().map(ScenarioWriter::formatFault).toList().hashCode());
   }
 
   @Override
@@ -42,7 +49,8 @@ final class ExhaustiveSurvey extends Survey {
     if (isInScope(point.address())) {
       for (FaultEffect effect : listCrashes(point.disk().captureState(), model)) {
         if (sample.drawPercent(config.getLong(Option.SWEEP_SAMPLE_PERCENT))) {
-          discoveries.add(new Discovery(new long[0], new Fault(point.address(), effect), getStepIndex()));
+          discoveries.add(
+              new Discovery(new long[0], new Fault(point.address(), effect), getStepIndex()));
         }
       }
     }
@@ -51,24 +59,40 @@ final class ExhaustiveSurvey extends Survey {
   private boolean isInScope(CallAddress address) {
     if (faults.isEmpty()) {
       long nodes = config.getLong(Option.SWEEP_NODES);
-      boolean selected = !config.isSweep() || (nodes & ValueType.Nodes.ALL) != 0 || NodeSet.contains(nodes, address.node())
-          || ((nodes & ValueType.Nodes.LEADER) != 0 && address.phase() == Phase.LEADER);
+      boolean selected =
+          !config.isSweep()
+              || (nodes & ValueType.Nodes.ALL) != 0
+              || NodeSet.contains(nodes, address.node())
+              || ((nodes & ValueType.Nodes.LEADER) != 0 && address.phase() == Phase.LEADER);
       return selected && address.phase().matchesFilter(config.getLong(Option.SWEEP_PHASE));
     }
     CallAddress first = faults.get(0).address();
-    return faults.size() == 1 && config.isEnabled(Option.SWEEP_RECOVERY) && address.phase() == Phase.RECOVERY && address.node() == first.node() && address.incarnation() == first.incarnation() + 1;
+    return faults.size() == 1
+        && config.isEnabled(Option.SWEEP_RECOVERY)
+        && address.phase() == Phase.RECOVERY
+        && address.node() == first.node()
+        && address.incarnation() == first.incarnation() + 1;
   }
 
   @Override
   public void onFault(StruckFault fault) {
     super.onFault(fault);
-    lastFaultStruck |= !faults.isEmpty() && faults.get(faults.size() - 1).address().equals(fault.address());
+    lastFaultStruck |=
+        !faults.isEmpty() && faults.get(faults.size() - 1).address().equals(fault.address());
   }
 
   @Override
   public void onRecovery(int node, RecoveredState state, RecoveryCheck check) {
-    if (config.isSweep() && lastFaultStruck && recovery == null && node == faults.get(0).address().node()) {
-      recovery = new RecoveryAnswer(check.data(), check.voters(), check.installedHistory(), state.configuration().toString());
+    if (config.isSweep()
+        && lastFaultStruck
+        && recovery == null
+        && node == faults.get(0).address().node()) {
+      recovery =
+          new RecoveryAnswer(
+              check.data(),
+              check.voters(),
+              check.installedHistory(),
+              state.configuration().toString());
     }
   }
 

@@ -1,10 +1,10 @@
 package io.crashpoint.explorer;
 
-import io.crashpoint.simulator.scenario.Scenario;
+import io.crashpoint.model.Violation;
 import io.crashpoint.simulator.config.ScenarioWriter;
+import io.crashpoint.simulator.scenario.Scenario;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import io.crashpoint.model.Violation;
 
 /**
  * A group of violations with its shrunk example.
@@ -14,7 +14,14 @@ import io.crashpoint.model.Violation;
  * @param mildestModel the mildest disk model under which it was seen
  * @param crashCount the crashes and I/O errors in the shrunk run
  */
-public record Finding(FindingGroup group, String seed, Scenario scenario, Violation violation, long traceDigest, DiskModel mildestModel, int crashCount) {
+public record Finding(
+    FindingGroup group,
+    String seed,
+    Scenario scenario,
+    Violation violation,
+    long traceDigest,
+    DiskModel mildestModel,
+    int crashCount) {
   /** Returns the content of the finding's self-contained file. */
   public String formatFile(Campaign campaign) {
     SortedMap<String, String> fields = new TreeMap<>();

@@ -1,8 +1,8 @@
 package io.crashpoint.explorer;
 
+import io.crashpoint.model.Violation;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import io.crashpoint.model.Violation;
 
 /**
  * The runs that share one {@link FindingId}.
@@ -11,11 +11,18 @@ import io.crashpoint.model.Violation;
  * @param firstRunId the first run that showed it
  * @param profiles the names of the profiles that it affects
  */
-public record FindingGroup(String id, Violation violation, RunResult example, long firstRunId, long runCount, SortedSet<String> profiles) {
+public record FindingGroup(
+    String id,
+    Violation violation,
+    RunResult example,
+    long firstRunId,
+    long runCount,
+    SortedSet<String> profiles) {
   FindingGroup merge(FindingGroup later) {
     FindingGroup smaller = later.example.eventCount() < example.eventCount() ? later : this;
     SortedSet<String> allProfiles = new TreeSet<>(profiles);
     allProfiles.addAll(later.profiles);
-    return new FindingGroup(id, smaller.violation, smaller.example, firstRunId, runCount + later.runCount, allProfiles);
+    return new FindingGroup(
+        id, smaller.violation, smaller.example, firstRunId, runCount + later.runCount, allProfiles);
   }
 }

@@ -1,14 +1,19 @@
 package io.crashpoint.explorer;
 
-import io.crashpoint.trace.Digests;
-import io.crashpoint.simulator.engine.RunOutcome;
 import io.crashpoint.model.Violation;
+import io.crashpoint.simulator.engine.RunOutcome;
+import io.crashpoint.trace.Digests;
 
-/** Groups violations by cause. An id holds nothing of a seed, node, index or line number, so it stays the same from night to night. */
+/**
+ * Groups violations by cause. An id holds nothing of a seed, node, index or line number, so it
+ * stays the same from night to night.
+ */
 public final class FindingId {
   private FindingId() {}
 
-  /** Returns the id of {@code violation}; {@code failureSite} is that of a node's failure, or empty. */
+  /**
+   * Returns the id of {@code violation}; {@code failureSite} is that of a node's failure, or empty.
+   */
   public static String compute(Violation violation, String failureSite) {
     long hash = Digests.combine(violation.cause().hashCode(), failureSite.hashCode());
     return violation.rule().getId() + "-" + RunResult.formatDigest(hash).substring(0, 6);

@@ -1,12 +1,15 @@
 package io.crashpoint.explorer;
 
+import io.crashpoint.simulator.schedule.Schedule;
 import java.util.ArrayDeque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.crashpoint.simulator.schedule.Schedule;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The guided runs of one profile that wait for their turn: coarser novelty first, and oldest first within a level. */
+/**
+ * The guided runs of one profile that wait for their turn: coarser novelty first, and oldest first
+ * within a level.
+ */
 final class Frontier {
   /** Bounds memory; a level that is full drops new runs, unless they are required. */
   private static final int MAX_LEVEL_SIZE = 200_000;
@@ -14,7 +17,8 @@ final class Frontier {
   /** A run that waits. */
   record Entry(Schedule schedule, long signature) {}
 
-  private final List<ArrayDeque<Entry>> levels = Stream.generate(ArrayDeque<Entry>::new).limit(Discovery.LEVEL_COUNT + 1L).toList();
+  private final List<ArrayDeque<Entry>> levels =
+      Stream.generate(ArrayDeque<Entry>::new).limit(Discovery.LEVEL_COUNT + 1L).toList();
 
   /** Adds a run that precedes all optional ones. */
   void addRequired(Entry entry) {

@@ -1,12 +1,18 @@
 package io.crashpoint.explorer;
 
 /**
- * The crash contexts, signatures and findings that a campaign has seen, as 64-bit keys, each with the first round that may use it. A run sees exactly the keys of its own round and earlier ones, however far the campaign has moved on.
+ * The crash contexts, signatures and findings that a campaign has seen, as 64-bit keys, each with
+ * the first round that may use it. A run sees exactly the keys of its own round and earlier ones,
+ * however far the campaign has moved on.
  *
- * <p>One thread adds keys while others read. A reader must learn of its round after that round's keys were added.
+ * <p>One thread adds keys while others read. A reader must learn of its round after that round's
+ * keys were added.
  */
 public final class Knowledge {
-  /** Open addressing. A round is stored plus 1, so that a slot that is being written reads as empty or as a later round. */
+  /**
+   * Open addressing. A round is stored plus 1, so that a slot that is being written reads as empty
+   * or as a later round.
+   */
   private record Table(long[] keys, int[] rounds) {
     int findSlot(long key) {
       int slot = (int) key & (keys.length - 1);

@@ -1,23 +1,25 @@
 package io.crashpoint.explorer;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.TimeUnit;
-
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a campaign on the threads of this process. */
 public final class LocalRunner {
-  /** Wall-clock time after which one run counts as an error: it blocks, or loops where no budget counts. */
+  /**
+   * Wall-clock time after which one run counts as an error: it blocks, or loops where no budget
+   * counts.
+   */
   private static final Duration RUN_TIMEOUT = Duration.ofMinutes(30);
 
   /** Is told of each closed round, in order, on the calling thread. */
@@ -26,7 +28,8 @@ public final class LocalRunner {
     boolean onRoundClosed(Tally tally, Round round, List<RunResult> results);
   }
 
-  private record OpenRound(Round round, Map<Long, RunResult> stored, List<Future<RunResult>> futures) {}
+  private record OpenRound(
+      Round round, Map<Long, RunResult> stored, List<Future<RunResult>> futures) {}
 
   private final Campaign campaign;
   private final RunExecutor executor;
@@ -38,15 +41,23 @@ public final class LocalRunner {
     this.store = store;
   }
 
-  /** Runs until the campaign is finished, {@code listener} stops it or {@code timeLimit} has passed; returns the tally of its closed rounds. */
-  public Tally runCampaign(int threadCount, @Nullable Duration timeLimit, RoundListener listener) throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + (timeLimit == null ? Long.MAX_VALUE / 2 : timeLimit.toNanos());
+  /**
+   * Runs until the campaign is finished, {@code listener} stops it or {@code timeLimit} has passed;
+   * returns the tally of its closed rounds.
+   */
+  public Tally runCampaign(int threadCount, @Nullable Duration timeLimit, RoundListener listener)
+      throws InterruptedException {
+    long deadlineNanos =
+        System.nanoTime() + (timeLimit == null ? Long.MAX_VALUE / 2 : timeLimit.toNanos());
     Planner planner = new Planner(campaign);
-    ExecutorService pool = Executors.newFixedThreadPool(threadCount, task -> {
-      Thread thread = new Thread(task, "simulation");
-      thread.setDaemon(true);
-      return thread;
-    });
+    ExecutorService pool =
+        Executors.newFixedThreadPool(
+            threadCount,
+            task -> {
+              Thread thread = new Thread(task, "simulation");
+              thread.setDaemon(true);
+              return thread;
+            });
     ArrayDeque<OpenRound> openRounds = new ArrayDeque<>();
     try {
       planner.getOpenRounds().forEach(round -> openRounds.add(startRound(round, planner, pool)));
@@ -57,7 +68,11 @@ public final class LocalRunner {
           break;
         }
         openRounds.remove();
-        store.saveResults(oldest.round(), results.stream().filter(result -> !oldest.stored().containsKey(result.runId())).toList());
+        store.saveResults(
+            oldest.round(),
+            results.stream()
+                .filter(result -> !oldest.stored().containsKey(result.runId()))
+                .toList());
         openRounds.add(startRound(planner.closeRound(results), planner, pool));
         if (!listener.onRoundClosed(planner.getTally(), oldest.round(), results)) {
           break;
@@ -76,13 +91,17 @@ public final class LocalRunner {
     List<Future<RunResult>> futures = new ArrayList<>();
     for (RunTask task : round.tasks()) {
       RunResult result = stored.get(task.runId());
-      futures.add(result != null ? CompletableFuture.completedFuture(result) : pool.submit(() -> executor.executeRun(task, planner.getKnowledge())));
+      futures.add(
+          result != null
+              ? CompletableFuture.completedFuture(result)
+              : pool.submit(() -> executor.executeRun(task, planner.getKnowledge())));
     }
     return new OpenRound(round, stored, futures);
   }
 
   /** Returns the round's results, or null if the deadline passes first. */
-  private @Nullable List<RunResult> waitForResults(OpenRound open, long deadlineNanos) throws InterruptedException {
+  private @Nullable List<RunResult> waitForResults(OpenRound open, long deadlineNanos)
+      throws InterruptedException {
     List<RunResult> results = new ArrayList<>();
     for (RunTask task : open.round().tasks()) {
       long remainingNanos = deadlineNanos - System.nanoTime();
@@ -90,12 +109,17 @@ public final class LocalRunner {
         return null;
       }
       try {
-        results.add(open.futures().get(results.size()).get(Math.min(remainingNanos, RUN_TIMEOUT.toNanos()), TimeUnit.NANOSECONDS));
+        results.add(
+            open.futures()
+                .get(results.size())
+                .get(Math.min(remainingNanos, RUN_TIMEOUT.toNanos()), TimeUnit.NANOSECONDS));
       } catch (TimeoutException exception) {
         if (remainingNanos <= RUN_TIMEOUT.toNanos()) {
           return null;
         }
-        results.add(createError(task, "the run did not end within " + RUN_TIMEOUT.toMinutes() + " minutes"));
+        results.add(
+            createError(
+                task, "the run did not end within " + RUN_TIMEOUT.toMinutes() + " minutes"));
       } catch (ExecutionException exception) {
         results.add(createError(task, String.valueOf(exception.getCause())));
       }
@@ -104,6 +128,7 @@ public final class LocalRunner {
   }
 
   private RunResult createError(RunTask task, String message) {
-    return RunResult.createError(task.runId(), executor.getScenarioFactory().formatSeed(task.schedule()), message);
+    return RunResult.createError(
+        task.runId(), executor.getScenarioFactory().formatSeed(task.schedule()), message);
   }
 }

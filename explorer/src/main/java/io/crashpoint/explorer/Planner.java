@@ -1,25 +1,26 @@
 package io.crashpoint.explorer;
 
+import io.crashpoint.simulator.config.CampaignConfig;
+import io.crashpoint.simulator.config.Option;
+import io.crashpoint.simulator.scenario.Fault;
+import io.crashpoint.simulator.scenario.FaultEffect;
+import io.crashpoint.simulator.scenario.RandomStream;
+import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.simulator.schedule.Branch;
+import io.crashpoint.simulator.schedule.Schedule;
+import io.crashpoint.trace.Digests;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import io.crashpoint.simulator.schedule.Branch;
-import io.crashpoint.simulator.config.CampaignConfig;
-import io.crashpoint.trace.Digests;
-import io.crashpoint.model.Entry;
-import io.crashpoint.simulator.scenario.Fault;
-import io.crashpoint.simulator.scenario.FaultEffect;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import io.crashpoint.simulator.config.Option;
-import io.crashpoint.simulator.scenario.RandomStream;
-import io.crashpoint.simulator.schedule.Schedule;
-import io.crashpoint.simulator.scenario.ValueType;
 
 /**
- * Plans a campaign in rounds. A fixed number of rounds, the lag, is open at any time; closing the oldest plans the next. So the plan is a function of the campaign and the results alone, whatever order they arrive in, and feeding stored results to a new planner rebuilds it.
+ * Plans a campaign in rounds. A fixed number of rounds, the lag, is open at any time; closing the
+ * oldest plans the next. So the plan is a function of the campaign and the results alone, whatever
+ * order they arrive in, and feeding stored results to a new planner rebuilds it.
  */
 public final class Planner {
   /** Rounds grow so that this fraction of the runs planned so far is open at once. */
@@ -68,11 +69,22 @@ public final class Planner {
     return tally;
   }
 
-  /** Closes the oldest open round with its {@code results}, in run id order, and returns the round that this plans. */
+  /**
+   * Closes the oldest open round with its {@code results}, in run id order, and returns the round
+   * that this plans.
+   */
   public Round closeRound(List<RunResult> results) {
     Round closed = openRounds.element();
-    if (!results.stream().map(RunResult::runId).toList().equals(closed.tasks().stream().map(RunTask::runId).toList())) {
-      throw new IllegalArgumentException("results must hold exactly the " + closed.tasks().size() + " runs of round " + closed.index() + ", in order");
+    if (!results.stream()
+        .map(RunResult::runId)
+        .toList()
+        .equals(closed.tasks().stream().map(RunTask::runId).toList())) {
+      throw new IllegalArgumentException(
+          "results must hold exactly the "
+              + closed.tasks().size()
+              + " runs of round "
+              + closed.index()
+              + ", in order");
     }
     openRounds.remove();
     LongStream.Builder newKeys = LongStream.builder();
@@ -92,7 +104,12 @@ public final class Planner {
       tally.addResult(task, result, newStateCount);
     }
     Round planned = planRound(newKeys.build().toArray());
-    tally.setProgress(plannedCount, isFinished() && (!config.isSweep() || (frontiers.stream().noneMatch(Frontier::hasRequired) && Arrays.stream(freshCounts).allMatch(count -> count > 0))));
+    tally.setProgress(
+        plannedCount,
+        isFinished()
+            && (!config.isSweep()
+                || (frontiers.stream().noneMatch(Frontier::hasRequired)
+                    && Arrays.stream(freshCounts).allMatch(count -> count > 0))));
     return planned;
   }
 
@@ -104,7 +121,9 @@ public final class Planner {
     return added;
   }
 
-  /** Queues the runs that {@code discovery} earns, and returns whether it is a new recovered state. */
+  /**
+   * Queues the runs that {@code discovery} earns, and returns whether it is a new recovered state.
+   */
   private boolean addDiscovery(Schedule parent, Discovery discovery, LongConsumer newKeys) {
     Frontier frontier = frontiers.get(parent.profileIndex());
     if (discovery.signatures().length == 0) {
@@ -116,29 +135,44 @@ public final class Planner {
     boolean added = false;
     for (int level = 0; level < discovery.signatures().length; level++) {
       if (learnKey(discovery.signatures()[level], newKeys)) {
-        frontier.addOptional(level, new Frontier.Entry(createChild(parent, discovery), discovery.signatures()[0]));
+        frontier.addOptional(
+            level, new Frontier.Entry(createChild(parent, discovery), discovery.signatures()[0]));
         added = true;
       }
     }
     return added && discovery.fault().effect().kind().getIoFault() == null;
   }
 
-  /** Varies how long the node stays down, whether all nodes crash with it, and whether the parent's later steps are kept. */
+  /**
+   * Varies how long the node stays down, whether all nodes crash with it, and whether the parent's
+   * later steps are kept.
+   */
   private Schedule createChild(Schedule parent, Discovery discovery) {
     FaultEffect effect = discovery.fault().effect();
-    long downtimeMicros = random.drawPercent(25) ? random.drawBetween(1, 600) * ValueType.MILLISECOND : effect.downtimeMicros();
-    long peers = effect.kind().getIoFault() == null && random.drawPercent(10) ? ValueType.Nodes.ALL : 0;
-    Fault fault = new Fault(discovery.fault().address(), new FaultEffect(effect.kind(), effect.loss(), downtimeMicros, peers));
+    long downtimeMicros =
+        random.drawPercent(25)
+            ? random.drawBetween(1, 600) * ValueType.MILLISECOND
+            : effect.downtimeMicros();
+    long peers =
+        effect.kind().getIoFault() == null && random.drawPercent(10) ? ValueType.Nodes.ALL : 0;
+    Fault fault =
+        new Fault(
+            discovery.fault().address(),
+            new FaultEffect(effect.kind(), effect.loss(), downtimeMicros, peers));
     return parent.withFault(fault, random.drawPercent(20) ? null : createBranch(discovery));
   }
 
   private Branch createBranch(Discovery discovery) {
-    return new Branch(discovery.stepIndex() + 1, discovery.fault().address().node(), random.nextInt(1 << 14));
+    return new Branch(
+        discovery.stepIndex() + 1, discovery.fault().address().node(), random.nextInt(1 << 14));
   }
 
   private Round planRound(long[] newKeys) {
     long grownSize = plannedCount / (OPEN_FRACTION_DIVISOR * config.getLong(Option.ROUND_LAG));
-    long size = Math.max(config.getLong(Option.MIN_ROUND_SIZE), Math.min(grownSize, config.getLong(Option.MAX_ROUND_SIZE)));
+    long size =
+        Math.max(
+            config.getLong(Option.MIN_ROUND_SIZE),
+            Math.min(grownSize, config.getLong(Option.MAX_ROUND_SIZE)));
     List<RunTask> tasks = new ArrayList<>();
     while (tasks.size() < size && plannedCount < config.getLong(Option.RUNS)) {
       Frontier.Entry entry = chooseRun();
@@ -158,14 +192,23 @@ public final class Planner {
       int profileIndex = (first + offset) % frontiers.size();
       Frontier frontier = frontiers.get(profileIndex);
       // A sweep and a fixed scenario seed have one fresh run; another would repeat it.
-      boolean freshAllowed = freshCounts[profileIndex] == 0 || !(config.isSweep() || config.profiles().get(profileIndex).scenarioSeed() != null);
-      boolean guided = frontier.hasRequired() || !freshAllowed || random.drawPercent(config.getLong(Option.GUIDED_PERCENT));
+      boolean freshAllowed =
+          freshCounts[profileIndex] == 0
+              || !(config.isSweep() || config.profiles().get(profileIndex).scenarioSeed() != null);
+      boolean guided =
+          frontier.hasRequired()
+              || !freshAllowed
+              || random.drawPercent(config.getLong(Option.GUIDED_PERCENT));
       Frontier.Entry entry = guided ? frontier.pollEntry() : null;
       if (entry != null) {
         return entry;
       }
       if (freshAllowed) {
-        long seed = RandomStream.deriveSeed(Digests.combine(config.getLong(Option.SEED), profileIndex), "fresh", freshCounts[profileIndex]++);
+        long seed =
+            RandomStream.deriveSeed(
+                Digests.combine(config.getLong(Option.SEED), profileIndex),
+                "fresh",
+                freshCounts[profileIndex]++);
         return new Frontier.Entry(Schedule.createFresh(profileIndex, seed >>> 15), 0);
       }
     }

@@ -1,23 +1,25 @@
 package io.crashpoint.explorer;
 
-import java.util.ArrayDeque;
-import io.crashpoint.trace.Digests;
-import io.crashpoint.trace.Event;
-import io.crashpoint.simulator.scenario.FaultEffect;
-import io.crashpoint.simulator.scenario.FaultKind;
+import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.simulator.engine.FileRoles;
 import io.crashpoint.simulator.engine.IsolatedNode;
-import java.util.List;
 import io.crashpoint.simulator.loading.LoadedTarget;
+import io.crashpoint.simulator.scenario.FaultEffect;
+import io.crashpoint.simulator.scenario.FaultKind;
+import io.crashpoint.simulator.scenario.Scenario;
+import io.crashpoint.trace.Digests;
+import io.crashpoint.trace.Event;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import io.crashpoint.model.RecoveryCheck;
-import io.crashpoint.simulator.scenario.Scenario;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Runs the library's recovery alone on the disk of a crash point, and checks it against what the node had promised there. A recovery is reused for a disk that is equal in all that it read; its check never is.
+ * Runs the library's recovery alone on the disk of a crash point, and checks it against what the
+ * node had promised there. A recovery is reused for a disk that is equal in all that it read; its
+ * check never is.
  */
 final class Prober {
   private static final int CACHED_RECOVERY_COUNT = 8;
@@ -31,7 +33,8 @@ final class Prober {
    */
   record Probe(String findingId, long shape, long leftovers) {}
 
-  private record CachedRecovery(int node, FaultKind kind, long fingerprint, IsolatedNode.Recovery recovery) {}
+  private record CachedRecovery(
+      int node, FaultKind kind, long fingerprint, IsolatedNode.Recovery recovery) {}
 
   private final LoadedTarget target;
   private final Scenario scenario;
@@ -47,30 +50,47 @@ final class Prober {
   }
 
   Probe probeCrash(Candidate candidate, FaultEffect effect) {
-    DiskModel model = effect.kind() == FaultKind.POWER_LOSS ? scenario.settings().getDiskModel() : DiskModel.PROCESS;
-    IsolatedNode.Recovery recovery = recoverImage(candidate, effect.kind(), candidate.disk().createImage(model, effect.loss()));
-    long leftovers = Digests.combine(recovery.repairHash(), hashFiles(recovery.files(), candidate.roles()));
+    DiskModel model =
+        effect.kind() == FaultKind.POWER_LOSS
+            ? scenario.settings().getDiskModel()
+            : DiskModel.PROCESS;
+    IsolatedNode.Recovery recovery =
+        recoverImage(candidate, effect.kind(), candidate.disk().createImage(model, effect.loss()));
+    long leftovers =
+        Digests.combine(recovery.repairHash(), hashFiles(recovery.files(), candidate.roles()));
     if (recovery.state() == null) {
       Event.Failed failure = Objects.requireNonNull(recovery.failure());
-      String findingId = failure.faultInjected() ? "" : FindingId.compute(candidate.validator().createRecoveryFailure(candidate.obligation(), failure), recovery.failureSite());
+      String findingId =
+          failure.faultInjected()
+              ? ""
+              : FindingId.compute(
+                  candidate.validator().createRecoveryFailure(candidate.obligation(), failure),
+                  recovery.failureSite());
       return new Probe(findingId, failure.kind().ordinal(), leftovers);
     }
-    RecoveryCheck check = candidate.validator().checkRecovery(candidate.obligation(), recovery.state());
-    return new Probe(check.violation() == null ? "" : FindingId.compute(check.violation(), ""), check.shape(), leftovers);
+    RecoveryCheck check =
+        candidate.validator().checkRecovery(candidate.obligation(), recovery.state());
+    return new Probe(
+        check.violation() == null ? "" : FindingId.compute(check.violation(), ""),
+        check.shape(),
+        leftovers);
   }
 
   private IsolatedNode.Recovery recoverImage(Candidate candidate, FaultKind kind, DiskImage image) {
     int node = candidate.address().node();
     for (CachedRecovery cached : cache) {
       // After a process kill, equal reads do not imply equal unsynced leftovers.
-      if (cached.node() == node && cached.kind() == kind
-          && (cached.fingerprint() == image.getFingerprint() || (kind == FaultKind.POWER_LOSS && image.matches(cached.recovery().readSet())))) {
+      if (cached.node() == node
+          && cached.kind() == kind
+          && (cached.fingerprint() == image.getFingerprint()
+              || (kind == FaultKind.POWER_LOSS && image.matches(cached.recovery().readSet())))) {
         reuseCount++;
         return cached.recovery();
       }
     }
     recoveryCount++;
-    IsolatedNode.Recovery recovery = IsolatedNode.probeRecovery(target, scenario, node, image, candidate.roles());
+    IsolatedNode.Recovery recovery =
+        IsolatedNode.probeRecovery(target, scenario, node, image, candidate.roles());
     if (reuseRecoveries) {
       if (cache.size() == CACHED_RECOVERY_COUNT) {
         cache.removeLast();
@@ -80,12 +100,15 @@ final class Prober {
     return recovery;
   }
 
-  /** Hashes, for each file role, whether it has one file or more, an empty file, and unsynced bytes. */
+  /**
+   * Hashes, for each file role, whether it has one file or more, an empty file, and unsynced bytes.
+   */
   private static long hashFiles(List<FileSummary> files, FileRoles roles) {
     SortedMap<Long, Integer> flagsByRole = new TreeMap<>();
     for (FileSummary file : files) {
       int flags = (file.size() == 0 ? 2 : 0) | (file.unsyncedBytes() > 0 ? 4 : 0);
-      flagsByRole.merge(roles.getRoleHash(file.path()), flags, (first, second) -> first | second | 1);
+      flagsByRole.merge(
+          roles.getRoleHash(file.path()), flags, (first, second) -> first | second | 1);
     }
     long hash = 0;
     for (Map.Entry<Long, Integer> entry : flagsByRole.entrySet()) {

@@ -5,7 +5,9 @@ import io.crashpoint.model.Answer;
 /**
  * The judgement of the first finished recovery after a run's last addressed fault.
  *
- * @param installedHistory whether the node returned with the history of the snapshot that it was installing
+ * @param installedHistory whether the node returned with the history of the snapshot that it was
+ *     installing
  * @param configuration the recovered voters, as text
  */
-public record RecoveryAnswer(Answer data, Answer voters, boolean installedHistory, String configuration) {}
+public record RecoveryAnswer(
+    Answer data, Answer voters, boolean installedHistory, String configuration) {}

@@ -1,21 +1,24 @@
 package io.crashpoint.explorer;
 
-import java.util.ArrayList;
-import io.crashpoint.simulator.scenario.CallAddress;
-import java.util.Comparator;
 import io.crashpoint.simulator.engine.CrashPoint;
-import io.crashpoint.simulator.scenario.Fault;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.crashpoint.simulator.engine.RunOutcome;
 import io.crashpoint.simulator.engine.RunStatistics;
-import io.crashpoint.simulator.scenario.Scenario;
-import io.crashpoint.simulator.schedule.Schedule;
-import io.crashpoint.simulator.scenario.Setting;
 import io.crashpoint.simulator.engine.Simulation;
 import io.crashpoint.simulator.engine.StruckFault;
+import io.crashpoint.simulator.scenario.CallAddress;
+import io.crashpoint.simulator.scenario.Fault;
+import io.crashpoint.simulator.scenario.Scenario;
+import io.crashpoint.simulator.scenario.Setting;
+import io.crashpoint.simulator.schedule.Schedule;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Runs edited schedules for the shrinker, within a counted budget, and says whether they still show one finding. */
+/**
+ * Runs edited schedules for the shrinker, within a counted budget, and says whether they still show
+ * one finding.
+ */
 final class Reproducer {
   /** Events, plus one for every 500 snapshot bytes, that shrinking one finding may execute. */
   private static final long WORK_BUDGET = 4_000_000;
@@ -28,7 +31,12 @@ final class Reproducer {
    *
    * @param lastStepIndex the step in which it ended
    */
-  record Trial(Schedule schedule, Scenario scenario, RunOutcome outcome, List<StruckFault> struckFaults, int lastStepIndex) {}
+  record Trial(
+      Schedule schedule,
+      Scenario scenario,
+      RunOutcome outcome,
+      List<StruckFault> struckFaults,
+      int lastStepIndex) {}
 
   private final RunExecutor executor;
   private final String findingId;
@@ -48,7 +56,8 @@ final class Reproducer {
   }
 
   /**
-   * Returns a run that shows the finding, or null. An edit shifts storage calls, so if {@code schedule} does not show it, its last fault is tried at other calls of the same kind.
+   * Returns a run that shows the finding, or null. An edit shifts storage calls, so if {@code
+   * schedule} does not show it, its last fault is tried at other calls of the same kind.
    */
   @Nullable Trial reproduceFinding(Schedule schedule) {
     if (work > WORK_BUDGET) {
@@ -74,43 +83,71 @@ final class Reproducer {
     return null;
   }
 
-  /** Returns a point whose probe shows the finding, or else those whose occurrence is nearest to that of {@code fault}. */
-  private List<Candidate> chooseCandidates(Scenario scenario, List<Candidate> candidates, Fault fault) {
+  /**
+   * Returns a point whose probe shows the finding, or else those whose occurrence is nearest to
+   * that of {@code fault}.
+   */
+  private List<Candidate> chooseCandidates(
+      Scenario scenario, List<Candidate> candidates, Fault fault) {
     if (fault.effect().kind().getIoFault() == null) {
       Prober prober = new Prober(executor.getTarget(), scenario, true);
       int stride = candidates.size() / MAX_PROBED_POINT_COUNT + 1;
       for (int index = 0; index < candidates.size(); index += stride) {
         work += 100 + scenario.settings().getLong(Setting.SNAPSHOT_BYTES) / 500;
-        if (prober.probeCrash(candidates.get(index), fault.effect()).findingId().equals(findingId)) {
+        if (prober
+            .probeCrash(candidates.get(index), fault.effect())
+            .findingId()
+            .equals(findingId)) {
           return List.of(candidates.get(index));
         }
       }
     }
-    return candidates.stream().filter(candidate -> candidate.address().node() == fault.address().node() && !candidate.address().equals(fault.address()))
-        .sorted(Comparator.comparingInt(candidate -> Math.abs(candidate.address().occurrence() - fault.address().occurrence()))).limit(MAX_RERUN_POINT_COUNT).toList();
+    return candidates.stream()
+        .filter(
+            candidate ->
+                candidate.address().node() == fault.address().node()
+                    && !candidate.address().equals(fault.address()))
+        .sorted(
+            Comparator.comparingInt(
+                candidate ->
+                    Math.abs(candidate.address().occurrence() - fault.address().occurrence())))
+        .limit(MAX_RERUN_POINT_COUNT)
+        .toList();
   }
 
-  /** Runs {@code schedule}, and adds to {@code candidates} each call with the phase, role and kind of {@code site}. */
-  private Trial runSchedule(Schedule schedule, @Nullable CallAddress site, List<Candidate> candidates) {
+  /**
+   * Runs {@code schedule}, and adds to {@code candidates} each call with the phase, role and kind
+   * of {@code site}.
+   */
+  private Trial runSchedule(
+      Schedule schedule, @Nullable CallAddress site, List<Candidate> candidates) {
     Scenario scenario = executor.getScenarioFactory().createScenario(schedule);
     List<StruckFault> struckFaults = new ArrayList<>();
-    Survey survey = new Survey() {
-      @Override
-      void surveyPoint(CrashPoint point) {
-        CallAddress address = point.address();
-        if (site != null && address.phase() == site.phase() && address.call() == site.call() && address.role().equals(site.role())) {
-          candidates.add(Candidate.capture(point, getStepIndex()));
-        }
-      }
+    Survey survey =
+        new Survey() {
+          @Override
+          void surveyPoint(CrashPoint point) {
+            CallAddress address = point.address();
+            if (site != null
+                && address.phase() == site.phase()
+                && address.call() == site.call()
+                && address.role().equals(site.role())) {
+              candidates.add(Candidate.capture(point, getStepIndex()));
+            }
+          }
 
-      @Override
-      public void onFault(StruckFault fault) {
-        struckFaults.add(fault);
-      }
-    };
+          @Override
+          public void onFault(StruckFault fault) {
+            struckFaults.add(fault);
+          }
+        };
     RunOutcome outcome = Simulation.runScenario(executor.getTarget(), scenario, survey);
     RunStatistics statistics = outcome.statistics();
-    work += statistics.getEventCount() + (statistics.getSavedSnapshotCount() + statistics.getRestoreCount()) * scenario.settings().getLong(Setting.SNAPSHOT_BYTES) / 500;
+    work +=
+        statistics.getEventCount()
+            + (statistics.getSavedSnapshotCount() + statistics.getRestoreCount())
+                * scenario.settings().getLong(Setting.SNAPSHOT_BYTES)
+                / 500;
     return new Trial(schedule, scenario, outcome, struckFaults, survey.getStepIndex());
   }
 }

@@ -6,15 +6,16 @@ import java.util.Map;
 /** Keeps one campaign's results, so that it can resume. */
 public interface ResultStore {
   /** Keeps nothing. */
-  ResultStore NONE = new ResultStore() {
-    @Override
-    public Map<Long, RunResult> loadResults(Round round) {
-      return Map.of();
-    }
+  ResultStore NONE =
+      new ResultStore() {
+        @Override
+        public Map<Long, RunResult> loadResults(Round round) {
+          return Map.of();
+        }
 
-    @Override
-    public void saveResults(Round round, List<RunResult> results) {}
-  };
+        @Override
+        public void saveResults(Round round, List<RunResult> results) {}
+      };
 
   /** Returns the stored results of {@code round} by run id. */
   Map<Long, RunResult> loadResults(Round round);

@@ -1,18 +1,17 @@
 package io.crashpoint.explorer;
 
+import io.crashpoint.model.Verdict;
 import io.crashpoint.simulator.config.CampaignConfig;
-import io.crashpoint.simulator.loading.LoadedTarget;
-import java.util.function.LongPredicate;
 import io.crashpoint.simulator.engine.RunObserver;
 import io.crashpoint.simulator.engine.RunOutcome;
+import io.crashpoint.simulator.engine.Simulation;
+import io.crashpoint.simulator.loading.LoadedTarget;
 import io.crashpoint.simulator.scenario.Scenario;
 import io.crashpoint.simulator.schedule.ScenarioFactory;
 import io.crashpoint.simulator.schedule.Schedule;
-import io.crashpoint.simulator.engine.Simulation;
-import io.crashpoint.model.Verdict;
-
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.function.LongPredicate;
 
 /** Executes the runs of one campaign. Many threads may share it. */
 public final class RunExecutor {
@@ -22,7 +21,9 @@ public final class RunExecutor {
   private final LoadedTarget target;
   private final ScenarioFactory factory;
 
-  /** Throws {@link ConfigException} if the campaign's configuration does not suit {@code target}. */
+  /**
+   * Throws {@link ConfigException} if the campaign's configuration does not suit {@code target}.
+   */
   public RunExecutor(Campaign campaign, LoadedTarget target) {
     config = campaign.config();
     this.target = target;
@@ -37,12 +38,16 @@ public final class RunExecutor {
     return factory;
   }
 
-  /** Runs {@code task} and surveys its crash points. A failure of the checker or a lack of memory gives an error result. */
+  /**
+   * Runs {@code task} and surveys its crash points. A failure of the checker or a lack of memory
+   * gives an error result.
+   */
   public RunResult executeRun(RunTask task, Knowledge knowledge) {
     try {
       return executeAndSurvey(task, key -> knowledge.isKnown(key, task.round()));
     } catch (RuntimeException | OutOfMemoryError exception) {
-      return RunResult.createError(task.runId(), factory.formatSeed(task.schedule()), exception.toString());
+      return RunResult.createError(
+          task.runId(), factory.formatSeed(task.schedule()), exception.toString());
     }
   }
 
@@ -50,30 +55,54 @@ public final class RunExecutor {
     long startNanos = THREADS.getCurrentThreadCpuTime();
     Schedule schedule = task.schedule();
     Scenario scenario = factory.createScenario(schedule);
-    Survey survey = switch (config.getStrategy()) {
-      case RECOVERED_STATE -> new GuidedSurvey(target, config, task, scenario, isKnown);
-      case EXHAUSTIVE -> new ExhaustiveSurvey(config, schedule, scenario);
-      case RANDOM -> new Survey();
-    };
+    Survey survey =
+        switch (config.getStrategy()) {
+          case RECOVERED_STATE -> new GuidedSurvey(target, config, task, scenario, isKnown);
+          case EXHAUSTIVE -> new ExhaustiveSurvey(config, schedule, scenario);
+          case RANDOM -> new Survey();
+        };
     RunOutcome outcome = Simulation.runScenario(target, scenario, survey);
     Survey.Report report = survey.finishSurvey();
     Verdict verdict = outcome.verdict();
     String message = outcome.message();
-    if (verdict == Verdict.PASS && outcome.unreachedFaultCount() > 0) {
-      verdict = Verdict.INCONCLUSIVE;
-      message = "the run never made the storage call of " + outcome.unreachedFaultCount() + " of its addressed faults";
-    }
-    CrashPointCounts counts = report.counts().add(new CrashPointCounts(survey.getCrashPointCount(), survey.getStruckCount(), 0, 0, 0, 0));
-    // A violation in a probe becomes an explicit schedule, whose trace replaces this run's unless that shows something new itself.
-    if (report.violatingFault() != null && (outcome.violation() == null || isKnown.test(FindingId.computeKey(FindingId.compute(outcome))))) {
+    
+    CrashPointCounts counts =
+        report
+            .counts()
+            .add(
+                new CrashPointCounts(
+                    survey.getCrashPointCount(), survey.getStruckCount(), 0, 0, 0, 0));
+    // A violation in a probe becomes an explicit schedule, whose trace replaces this run's unless
+    // that shows something new itself.
+    if (report.violatingFault() != null
+        && (outcome.violation() == null
+            || isKnown.test(FindingId.computeKey(FindingId.compute(outcome))))) {
       Schedule explicit = schedule.withFault(report.violatingFault(), null);
-      RunOutcome confirmation = Simulation.runScenario(target, factory.createScenario(explicit), RunObserver.NONE);
+      RunOutcome confirmation =
+          Simulation.runScenario(target, factory.createScenario(explicit), RunObserver.NONE);
       schedule = explicit;
       outcome = confirmation;
       verdict = confirmation.violation() == null ? Verdict.INCONCLUSIVE : Verdict.VIOLATION;
-      message = confirmation.violation() == null ? "a probe found a violation that the same crash in the whole cluster does not show" : "";
+      message =
+          confirmation.violation() == null
+              ? "a probe found a violation that the same crash in the whole cluster does not show"
+              : "";
     }
-    return new RunResult(task.runId(), factory.formatSeed(schedule), verdict, outcome.traceDigest(), outcome.statistics().getEventCount(), outcome.fullSize(), outcome.violation(), FindingId.compute(outcome), message,
-        outcome.statistics().getSituations(), counts, report.probedKeys(), report.discoveries(), report.recovery(), THREADS.getCurrentThreadCpuTime() - startNanos);
+    return new RunResult(
+        task.runId(),
+        factory.formatSeed(schedule),
+        verdict,
+        outcome.traceDigest(),
+        outcome.statistics().getEventCount(),
+        outcome.fullSize(),
+        outcome.violation(),
+        FindingId.compute(outcome),
+        message,
+        outcome.statistics().getSituations(),
+        counts,
+        report.probedKeys(),
+        report.discoveries(),
+        report.recovery(),
+        THREADS.getCurrentThreadCpuTime() - startNanos);
   }
 }

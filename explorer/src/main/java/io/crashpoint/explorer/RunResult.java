@@ -1,16 +1,17 @@
 package io.crashpoint.explorer;
 
-import java.util.Arrays;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.model.Violation;
 import io.crashpoint.trace.Digests;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import io.crashpoint.model.Verdict;
-import io.crashpoint.model.Violation;
 
 /**
- * The result of one run: a function of its task and its round's knowledge, except for {@code cpuNanos} and {@code message}.
+ * The result of one run: a function of its task and its round's knowledge, except for {@code
+ * cpuNanos} and {@code message}.
  *
  * @param seed replays the trace; if a probe found a new violation, it includes that probe's crash
  * @param findingId the group of {@code violation}; empty without one
@@ -19,17 +20,63 @@ import io.crashpoint.model.Violation;
  * @param probedKeys the keys of the crash contexts that it probed
  * @param recovery set only in a sweep
  */
-public record RunResult(long runId, String seed, Verdict verdict, long traceDigest, long eventCount, boolean fullSize, @Nullable Violation violation, String findingId, String message, long situations, CrashPointCounts crashPoints, long[] probedKeys, List<Discovery> discoveries, @Nullable RecoveryAnswer recovery, long cpuNanos) {
-  /** Returns the result of a run that could not be executed. It carries no signatures, and yields to a real result. */
+public record RunResult(
+    long runId,
+    String seed,
+    Verdict verdict,
+    long traceDigest,
+    long eventCount,
+    boolean fullSize,
+    @Nullable Violation violation,
+    String findingId,
+    String message,
+    long situations,
+    CrashPointCounts crashPoints,
+    long[] probedKeys,
+    List<Discovery> discoveries,
+    @Nullable RecoveryAnswer recovery,
+    long cpuNanos) {
+  /**
+   * Returns the result of a run that could not be executed. It carries no signatures, and yields to
+   * a real result.
+   */
   public static RunResult createError(long runId, String seed, String message) {
-    return new RunResult(runId, seed, Verdict.ERROR, 0, 0, false, null, "", message, 0, CrashPointCounts.ZERO, new long[0], List.of(), null, 0);
+    return new RunResult(
+        runId,
+        seed,
+        Verdict.ERROR,
+        0,
+        0,
+        false,
+        null,
+        "",
+        message,
+        0,
+        CrashPointCounts.ZERO,
+        new long[0],
+        List.of(),
+        null,
+        0);
   }
 
   /** Returns a hash of what every execution of the run must agree on. */
   public long computeDigest() {
-    long[] fields = {runId, seed.hashCode(), verdict.ordinal(), traceDigest, eventCount, findingId.hashCode(), situations, crashPoints.probed(), discoveries.size()};
-    LongStream signatures = discoveries.stream().flatMapToLong(discovery -> Arrays.stream(discovery.signatures()));
-    return LongStream.concat(LongStream.concat(Arrays.stream(fields), Arrays.stream(probedKeys)), signatures).reduce(0, Digests::combine);
+    long[] fields = {
+      runId,
+      seed.hashCode(),
+      verdict.ordinal(),
+      traceDigest,
+      eventCount,
+      findingId.hashCode(),
+      situations,
+      crashPoints.probed(),
+      discoveries.size()
+    };
+    LongStream signatures =
+        discoveries.stream().flatMapToLong(discovery -> Arrays.stream(discovery.signatures()));
+    return LongStream.concat(
+            LongStream.concat(Arrays.stream(fields), Arrays.stream(probedKeys)), signatures)
+        .reduce(0, Digests::combine);
   }
 
   /** Returns {@code digest} as reports print it. */

@@ -1,24 +1,27 @@
 package io.crashpoint.explorer;
 
+import io.crashpoint.simulator.engine.StruckFault;
 import io.crashpoint.simulator.scenario.Action;
-import java.util.ArrayList;
 import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Fault;
 import io.crashpoint.simulator.scenario.FaultEffect;
 import io.crashpoint.simulator.scenario.FaultKind;
-import java.util.List;
-import java.util.Objects;
 import io.crashpoint.simulator.scenario.Parameter;
+import io.crashpoint.simulator.scenario.Setting;
+import io.crashpoint.simulator.scenario.Settings;
+import io.crashpoint.simulator.scenario.Step;
 import io.crashpoint.simulator.schedule.Reduction;
 import io.crashpoint.simulator.schedule.ScenarioFactory;
 import io.crashpoint.simulator.schedule.Schedule;
 import io.crashpoint.simulator.schedule.SeedToken;
-import io.crashpoint.simulator.scenario.Setting;
-import io.crashpoint.simulator.scenario.Settings;
-import io.crashpoint.simulator.scenario.Step;
-import io.crashpoint.simulator.engine.StruckFault;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 
-/** Shrinks a violating run greedily: its faults, steps, settings, operation counts and lost writes. The result is a function of the run alone. */
+/**
+ * Shrinks a violating run greedily: its faults, steps, settings, operation counts and lost writes.
+ * The result is a function of the run alone.
+ */
 public final class Shrinker {
   private static final int MAX_PASS_COUNT = 4;
   private static final int KILL_LEVEL = 3;
@@ -41,19 +44,35 @@ public final class Shrinker {
     ScenarioFactory factory = executor.getScenarioFactory();
     Schedule schedule = factory.getSchedule(SeedToken.parse(group.example().seed()));
     Reproducer reproducer = new Reproducer(executor, group.id());
-    Reproducer.Trial original = reproducer.runSchedule(schedule.withReduction(Reduction.createIdentity(factory.createScenario(schedule))));
+    Reproducer.Trial original =
+        reproducer.runSchedule(
+            schedule.withReduction(Reduction.createIdentity(factory.createScenario(schedule))));
     if (original.outcome().traceDigest() != group.example().traceDigest()) {
-      throw new IllegalStateException("seed " + group.example().seed() + " did not replay to trace digest " + RunResult.formatDigest(group.example().traceDigest()) + "; the target is not deterministic");
+      throw new IllegalStateException(
+          "seed "
+              + group.example().seed()
+              + " did not replay to trace digest "
+              + RunResult.formatDigest(group.example().traceDigest())
+              + "; the target is not deterministic");
     }
     Reproducer.Trial shrunk = new Shrinker(reproducer, original).shrinkTrial();
-    boolean powerLost = shrunk.struckFaults().stream().anyMatch(fault -> fault.effect().kind() == FaultKind.POWER_LOSS);
-    return new Finding(group, factory.formatSeed(shrunk.schedule()), shrunk.scenario(), Objects.requireNonNull(shrunk.outcome().violation()), shrunk.outcome().traceDigest(),
-        powerLost ? shrunk.scenario().settings().getDiskModel() : DiskModel.PROCESS, shrunk.struckFaults().size());
+    boolean powerLost =
+        shrunk.struckFaults().stream()
+            .anyMatch(fault -> fault.effect().kind() == FaultKind.POWER_LOSS);
+    return new Finding(
+        group,
+        factory.formatSeed(shrunk.schedule()),
+        shrunk.scenario(),
+        Objects.requireNonNull(shrunk.outcome().violation()),
+        shrunk.outcome().traceDigest(),
+        powerLost ? shrunk.scenario().settings().getDiskModel() : DiskModel.PROCESS,
+        shrunk.struckFaults().size());
   }
 
   private Reproducer.Trial shrinkTrial() {
     pinFaults();
-    trySettings(1L << Setting.SNAPSHOT_BYTES.ordinal() | 1L << Setting.SNAPSHOT_CHUNK_BYTES.ordinal(), 0);
+    trySettings(
+        1L << Setting.SNAPSHOT_BYTES.ordinal() | 1L << Setting.SNAPSHOT_CHUNK_BYTES.ordinal(), 0);
     long previousCount = -1;
     for (int pass = 0; pass < MAX_PASS_COUNT && previousCount != acceptedCount; pass++) {
       previousCount = acceptedCount;
@@ -66,13 +85,20 @@ public final class Shrinker {
     return best;
   }
 
-  /** Replaces the steps that count down to a storage call with addressed faults, which survive edits better; drops what the run never reached. */
+  /**
+   * Replaces the steps that count down to a storage call with addressed faults, which survive edits
+   * better; drops what the run never reached.
+   */
   private void pinFaults() {
-    List<Fault> scripted = best.scenario().faults().subList(0, best.scenario().faults().size() - best.schedule().faults().size());
+    List<Fault> scripted =
+        best.scenario()
+            .faults()
+            .subList(0, best.scenario().faults().size() - best.schedule().faults().size());
     List<Fault> faults = new ArrayList<>();
     for (StruckFault struck : best.struckFaults()) {
       CallAddress address = struck.address();
-      if (address != null && scripted.stream().noneMatch(fault -> fault.address().equals(address))) {
+      if (address != null
+          && scripted.stream().noneMatch(fault -> fault.address().equals(address))) {
         faults.add(new Fault(address, struck.effect()));
       }
     }
@@ -83,7 +109,9 @@ public final class Shrinker {
         steps.add(getSteps().get(index));
       }
     }
-    Reproducer.Trial pinned = reproducer.runSchedule(best.schedule().withFaults(faults).withReduction(getReduction().withKeptSteps(steps)));
+    Reproducer.Trial pinned =
+        reproducer.runSchedule(
+            best.schedule().withFaults(faults).withReduction(getReduction().withKeptSteps(steps)));
     if (reproducer.isReproduced(pinned)) {
       best = pinned;
     }
@@ -100,7 +128,9 @@ public final class Shrinker {
   }
 
   private void removeSteps() {
-    for (int length = Math.max(1, Integer.highestOneBit(getSteps().size()) / 2); length > 0; length /= 2) {
+    for (int length = Math.max(1, Integer.highestOneBit(getSteps().size()) / 2);
+        length > 0;
+        length /= 2) {
       for (int end = getSteps().size(); end > 0; end -= length) {
         List<Reduction.KeptStep> steps = new ArrayList<>(getSteps());
         if (end <= steps.size()) {
@@ -114,10 +144,21 @@ public final class Shrinker {
   private void simplifySettings() {
     long differing = 0;
     for (Setting setting : Setting.values()) {
-      // Steps name nodes, so the cluster keeps its size; timing and a milder disk model stay as configured.
-      boolean fixed = setting.isGeneratorInput() || List.of(Setting.VOTERS, Setting.SPARES, Setting.ELECTION_TIMEOUT, Setting.HEARTBEAT_INTERVAL, Setting.SNAPSHOT_CHUNK_BYTES).contains(setting)
-          || (setting == Setting.DISK_MODEL && best.scenario().settings().getDiskModel() == DiskModel.PROCESS);
-      if (!fixed && best.scenario().settings().getLong(setting) != Settings.SIMPLEST.getLong(setting)) {
+      // Steps name nodes, so the cluster keeps its size; timing and a milder disk model stay as
+      // configured.
+      boolean fixed =
+          setting.isGeneratorInput()
+              || List.of(
+                      Setting.VOTERS,
+                      Setting.SPARES,
+                      Setting.ELECTION_TIMEOUT,
+                      Setting.HEARTBEAT_INTERVAL,
+                      Setting.SNAPSHOT_CHUNK_BYTES)
+                  .contains(setting)
+              || (setting == Setting.DISK_MODEL
+                  && best.scenario().settings().getDiskModel() == DiskModel.PROCESS);
+      if (!fixed
+          && best.scenario().settings().getLong(setting) != Settings.SIMPLEST.getLong(setting)) {
         differing |= 1L << setting.ordinal();
       }
     }
@@ -134,10 +175,14 @@ public final class Shrinker {
   private void simplifySteps() {
     for (int index = 0; index < getSteps().size(); index++) {
       boolean crash = best.scenario().steps().get(index).action() == Action.CRASH;
-      for (int level = crash ? KILL_LEVEL : Reduction.MAX_LEVEL; index < getSteps().size() && level > getSteps().get(index).level(); level--) {
+      for (int level = crash ? KILL_LEVEL : Reduction.MAX_LEVEL;
+          index < getSteps().size() && level > getSteps().get(index).level();
+          level--) {
         Step step = best.scenario().steps().get(index);
         // A level that halves a count to below 1 repeats a lower level.
-        boolean counted = step.action().getParameters().contains(Parameter.COUNT) && step.getArgument(Parameter.COUNT) >> (level - getSteps().get(index).level()) > 0;
+        boolean counted =
+            step.action().getParameters().contains(Parameter.COUNT)
+                && step.getArgument(Parameter.COUNT) >> (level - getSteps().get(index).level()) > 0;
         if (crash || counted) {
           List<Reduction.KeptStep> steps = new ArrayList<>(getSteps());
           steps.set(index, new Reduction.KeptStep(steps.get(index).index(), level));
@@ -147,12 +192,20 @@ public final class Shrinker {
     }
   }
 
-  /** Tries, for each crash, a process kill, then a power loss that loses everything, then its own loss; always without peers. */
+  /**
+   * Tries, for each crash, a process kill, then a power loss that loses everything, then its own
+   * loss; always without peers.
+   */
   private void simplifyFaults() {
     for (int index = 0; index < best.schedule().faults().size(); index++) {
       Fault fault = best.schedule().faults().get(index);
-      List<FaultEffect> effects = List.of(FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL), FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL), FaultEffect.create(fault.effect().kind(), fault.effect().loss()));
-      for (FaultEffect effect : fault.effect().kind() == FaultKind.POWER_LOSS ? effects : effects.subList(2, 3)) {
+      List<FaultEffect> effects =
+          List.of(
+              FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL),
+              FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL),
+              FaultEffect.create(fault.effect().kind(), fault.effect().loss()));
+      for (FaultEffect effect :
+          fault.effect().kind() == FaultKind.POWER_LOSS ? effects : effects.subList(2, 3)) {
         List<Fault> faults = new ArrayList<>(best.schedule().faults());
         faults.set(index, new Fault(fault.address(), effect));
         if (effect.equals(fault.effect()) || trySchedule(best.schedule().withFaults(faults))) {
@@ -164,7 +217,11 @@ public final class Shrinker {
 
   private boolean trySettings(long settings, long library) {
     Reduction reduction = getReduction();
-    Reduction changed = new Reduction(reduction.simplifiedSettings() | settings, reduction.simplifiedLibrary() | library, reduction.keptSteps());
+    Reduction changed =
+        new Reduction(
+            reduction.simplifiedSettings() | settings,
+            reduction.simplifiedLibrary() | library,
+            reduction.keptSteps());
     return !changed.equals(reduction) && trySchedule(best.schedule().withReduction(changed));
   }
 
@@ -179,7 +236,8 @@ public final class Shrinker {
     }
     best = trial;
     acceptedCount++;
-    if (trial.outcome().unreachedFaultCount() > 0 || trial.lastStepIndex() + 1 < getSteps().size()) {
+    if (trial.outcome().unreachedFaultCount() > 0
+        || trial.lastStepIndex() + 1 < getSteps().size()) {
       pinFaults();
     }
     return true;

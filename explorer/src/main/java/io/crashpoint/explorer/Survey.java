@@ -1,23 +1,32 @@
 package io.crashpoint.explorer;
 
-import java.util.ArrayList;
 import io.crashpoint.simulator.engine.CrashPoint;
+import io.crashpoint.simulator.engine.RunObserver;
+import io.crashpoint.simulator.engine.StruckFault;
 import io.crashpoint.simulator.scenario.Fault;
 import io.crashpoint.simulator.scenario.FaultEffect;
 import io.crashpoint.simulator.scenario.FaultKind;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.crashpoint.simulator.engine.RunObserver;
-import io.crashpoint.simulator.engine.StruckFault;
 
-/** Watches a run's crash points. This base only counts them, which is all that the random strategy does. */
+/**
+ * Watches a run's crash points. This base only counts them, which is all that the random strategy
+ * does.
+ */
 class Survey implements RunObserver {
   /**
    * What a survey adds to its run's result.
    *
-   * @param violatingFault a crash whose probe showed a violation that the campaign does not know, or null
+   * @param violatingFault a crash whose probe showed a violation that the campaign does not know,
+   *     or null
    */
-  record Report(CrashPointCounts counts, long[] probedKeys, List<Discovery> discoveries, @Nullable Fault violatingFault, @Nullable RecoveryAnswer recovery) {}
+  record Report(
+      CrashPointCounts counts,
+      long[] probedKeys,
+      List<Discovery> discoveries,
+      @Nullable Fault violatingFault,
+      @Nullable RecoveryAnswer recovery) {}
 
   private int stepIndex;
   private long crashPointCount;
@@ -49,11 +58,16 @@ class Survey implements RunObserver {
     return new Report(CrashPointCounts.ZERO, new long[0], List.of(), null, null);
   }
 
-  /** Returns the crashes worth trying on {@code state}: a power loss for each class of loss, and a process kill. */
+  /**
+   * Returns the crashes worth trying on {@code state}: a power loss for each class of loss, and a
+   * process kill.
+   */
   static List<FaultEffect> listCrashes(DiskState state, DiskModel model) {
     List<FaultEffect> effects = new ArrayList<>();
     if (model != DiskModel.PROCESS) {
-      state.listLosses(model).forEach(loss -> effects.add(FaultEffect.create(FaultKind.POWER_LOSS, loss)));
+      state
+          .listLosses(model)
+          .forEach(loss -> effects.add(FaultEffect.create(FaultKind.POWER_LOSS, loss)));
     }
     effects.add(FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL));
     return effects;

@@ -1,10 +1,10 @@
 package io.crashpoint.explorer;
 
 import io.crashpoint.model.Answer;
+import io.crashpoint.model.Violation;
 import io.crashpoint.simulator.scenario.CallAddress;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import io.crashpoint.model.Violation;
 
 /**
  * All runs of a sweep whose first crash is at one storage call.
@@ -13,7 +13,15 @@ import io.crashpoint.model.Violation;
  * @param histories "old", "new" or both
  * @param configurations the voter sets that were recovered
  */
-public record SweepRow(String profile, CallAddress address, long runCount, long violationCount, Answer data, Answer voters, SortedSet<String> histories, SortedSet<String> configurations) {
+public record SweepRow(
+    String profile,
+    CallAddress address,
+    long runCount,
+    long violationCount,
+    Answer data,
+    Answer voters,
+    SortedSet<String> histories,
+    SortedSet<String> configurations) {
   static SweepRow create(String profile, CallAddress address, RunResult result) {
     RecoveryAnswer recovery = result.recovery();
     Violation violation = result.violation();
@@ -31,11 +39,20 @@ public record SweepRow(String profile, CallAddress address, long runCount, long 
       data = violation.data();
       voters = violation.voters();
     }
-    return new SweepRow(profile, address, 1, violation == null ? 0 : 1, data, voters, histories, configurations);
+    return new SweepRow(
+        profile, address, 1, violation == null ? 0 : 1, data, voters, histories, configurations);
   }
 
   SweepRow merge(SweepRow other) {
-    return new SweepRow(profile, address, runCount + other.runCount, violationCount + other.violationCount, chooseWorse(data, other.data), chooseWorse(voters, other.voters), unite(histories, other.histories), unite(configurations, other.configurations));
+    return new SweepRow(
+        profile,
+        address,
+        runCount + other.runCount,
+        violationCount + other.violationCount,
+        chooseWorse(data, other.data),
+        chooseWorse(voters, other.voters),
+        unite(histories, other.histories),
+        unite(configurations, other.configurations));
   }
 
   private static Answer chooseWorse(Answer first, Answer second) {

@@ -1,24 +1,27 @@
 package io.crashpoint.explorer;
 
-import java.util.ArrayList;
-import io.crashpoint.simulator.scenario.CallAddress;
+import io.crashpoint.model.Verdict;
 import io.crashpoint.simulator.config.CampaignConfig;
-import java.util.Comparator;
+import io.crashpoint.simulator.config.Option;
+import io.crashpoint.simulator.engine.Situation;
+import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.trace.Digests;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.crashpoint.simulator.config.Option;
-import io.crashpoint.simulator.engine.Situation;
 import java.util.TreeSet;
-import io.crashpoint.model.Verdict;
 
 /** The totals of a campaign's closed rounds. Every count derives from results, in run id order. */
 public final class Tally {
   private static final int MAX_UNDECIDED_EXAMPLE_COUNT = 20;
   private static final int GROWTH_POINT_COUNT = 200;
 
-  /** After {@code runCount} runs, {@code recoveredStateCount} states were known, and {@code productiveRunCount} runs had found a new one. */
+  /**
+   * After {@code runCount} runs, {@code recoveredStateCount} states were known, and {@code
+   * productiveRunCount} runs had found a new one.
+   */
   public record GrowthPoint(long runCount, long recoveredStateCount, long productiveRunCount) {}
 
   private record SweepKey(int profileIndex, CallAddress address) {}
@@ -63,18 +66,37 @@ public final class Tally {
     for (int index = 0; index < situationCounts.length; index++) {
       situationCounts[index] += result.situations() >>> index & 1;
     }
-    if (completedCount % Math.max(1, Math.min(config.getLong(Option.RUNS) / GROWTH_POINT_COUNT, Long.highestOneBit(completedCount) / 16)) == 0) {
+    if (completedCount
+            % Math.max(
+                1,
+                Math.min(
+                    config.getLong(Option.RUNS) / GROWTH_POINT_COUNT,
+                    Long.highestOneBit(completedCount) / 16))
+        == 0) {
       growth.add(new GrowthPoint(completedCount, recoveredStateCount, productiveRunCount));
     }
     String profile = config.profiles().get(task.schedule().profileIndex()).name();
     if (result.violation() != null) {
-      groups.merge(result.findingId(), new FindingGroup(result.findingId(), result.violation(), result, result.runId(), 1, new TreeSet<>(List.of(profile))), FindingGroup::merge);
-    } else if (result.verdict() != Verdict.PASS && undecidedExamples.size() < MAX_UNDECIDED_EXAMPLE_COUNT) {
+      groups.merge(
+          result.findingId(),
+          new FindingGroup(
+              result.findingId(),
+              result.violation(),
+              result,
+              result.runId(),
+              1,
+              new TreeSet<>(List.of(profile))),
+          FindingGroup::merge);
+    } else if (result.verdict() != Verdict.PASS
+        && undecidedExamples.size() < MAX_UNDECIDED_EXAMPLE_COUNT) {
       undecidedExamples.add(result);
     }
     if (config.isSweep() && !task.schedule().faults().isEmpty()) {
       CallAddress address = task.schedule().faults().get(0).address();
-      sweepRows.merge(new SweepKey(task.schedule().profileIndex(), address), SweepRow.create(profile, address, result), SweepRow::merge);
+      sweepRows.merge(
+          new SweepKey(task.schedule().profileIndex(), address),
+          SweepRow.create(profile, address, result),
+          SweepRow::merge);
     }
   }
 
@@ -86,12 +108,22 @@ public final class Tally {
   /** Returns the reasons why the campaign does not count as fully run; empty if it does. */
   public List<String> listGaps() {
     List<String> gaps = new ArrayList<>();
-    if (!finished) {
-      gaps.add(config.isSweep() ? "the sweep stopped after " + completedCount + " runs, with crash points left" : "only " + completedCount + " of " + config.getLong(Option.RUNS) + " runs were completed");
+    if (!finished && !(config.isOpenEnded() && completedCount > 0)) {
+      gaps.add(
+          config.isSweep()
+              ? "the sweep stopped after " + completedCount + " runs, with crash points left"
+              : "only "
+                  + completedCount
+                  + " of "
+                  + config.getLong(Option.RUNS)
+                  + " runs were completed");
     }
     for (int index = 0; finished && config.isSweep() && index < profileRunCounts.length; index++) {
       if (profileRunCounts[index] < 2) {
-        gaps.add("the sweep found no crash point in profile '" + config.profiles().get(index).name() + "'");
+        gaps.add(
+            "the sweep found no crash point in profile '"
+                + config.profiles().get(index).name()
+                + "'");
       }
     }
     return gaps;
@@ -114,7 +146,10 @@ public final class Tally {
 
   /** Returns the table of a sweep by profile, each in the order of its storage calls. */
   public List<SweepRow> getSweepRows() {
-    return sweepRows.entrySet().stream().sorted(Comparator.comparingInt(entry -> entry.getKey().profileIndex())).map(Map.Entry::getValue).toList();
+    return sweepRows.entrySet().stream()
+        .sorted(Comparator.comparingInt(entry -> entry.getKey().profileIndex()))
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
   /** Returns the first runs that were inconclusive or ended in an error. */
@@ -167,7 +202,10 @@ public final class Tally {
     return recoveredStateCount;
   }
 
-  /** Returns the CPU time of the threads that executed the runs, without compilation and garbage collection. */
+  /**
+   * Returns the CPU time of the threads that executed the runs, without compilation and garbage
+   * collection.
+   */
   public long getRunCpuNanos() {
     return runCpuNanos;
   }

@@ -1,23 +1,33 @@
 package io.crashpoint.simulator.config;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A parsed configuration file.
  *
- * @param text the file's content, from which {@link ConfigReader#parse} builds an equal configuration
+ * @param text the file's content, from which {@link ConfigReader#parse} builds an equal
+ *     configuration
  * @param target the target that the file names, or null
  * @param options the options that the file or the command line gives
- * @param finding in a finding file, the recorded id, rule, seed, build, trace_digest and message; otherwise empty
+ * @param finding in a finding file, the recorded id, rule, seed, build, trace_digest and message;
+ *     otherwise empty
  */
-public record CampaignConfig(String text, @Nullable String target, SortedMap<Option, Long> options, List<Profile> profiles, SortedMap<String, String> finding) {
+public record CampaignConfig(
+    String text,
+    @Nullable String target,
+    SortedMap<Option, Long> options,
+    List<Profile> profiles,
+    SortedMap<String, String> finding) {
   /** The version of the file format. */
   public static final int FORMAT_VERSION = 1;
 
-  public long getLong(Option option) {
+  /** The largest run count, which stands for no limit. */
+ static final long OPEN_END_RUN_COUNT = 1_000_000_000;
+
+ public long getLong(Option option) {
     return options.getOrDefault(option, option.getDefaultValue());
   }
 
@@ -31,6 +41,16 @@ public record CampaignConfig(String text, @Nullable String target, SortedMap<Opt
 
   public Strategy getStrategy() {
     return isSweep() ? Strategy.EXHAUSTIVE : Strategy.values()[getInt(Option.STRATEGY)];
+  }
+
+  /** Returns this configuration with as many runs as its time limit allows, unless it sets a run count. */
+  public CampaignConfig withOpenEnd() {
+    return options.containsKey(Option.RUNS) ? this : withOption(Option.RUNS, OPEN_END_RUN_COUNT);
+  }
+
+  /** Returns whether only a time limit ends the campaign. */
+  public boolean isOpenEnded() {
+    return getLong(Option.RUNS) == OPEN_END_RUN_COUNT && !isSweep();
   }
 
   public boolean isSweep() {

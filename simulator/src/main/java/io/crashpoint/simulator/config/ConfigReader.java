@@ -1,20 +1,19 @@
 package io.crashpoint.simulator.config;
 
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.nio.file.Files;
-import java.util.function.Function;
-import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.util.SortedMap;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-
-import java.nio.charset.CharacterCodingException;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Reads configuration files. Keys ignore letter case; an unknown key is an error with its line. */
 public final class ConfigReader {
@@ -22,8 +21,12 @@ public final class ConfigReader {
   private static final int MAX_PROFILE_COUNT = 1_000;
   private static final List<String> OWN_KEYS = List.of("version", "target", "profiles", "finding");
 
-  /** Most runs are small, because they find more in a CPU second; full-size runs check what only size shows. */
-  private static final String DEFAULT_CAMPAIGN = """
+  /**
+   * Most runs are small, because they find more in a CPU second; full-size runs check what only
+   * size shows.
+   */
+  private static final String DEFAULT_CAMPAIGN =
+      """
       profiles:
         - {name: small, weight: 99}
         - {name: full-size, weight: 1, full_size: true}
@@ -39,7 +42,8 @@ public final class ConfigReader {
   public static CampaignConfig read(Path file) {
     try {
       if (Files.size(file) > MAX_FILE_BYTES) {
-        throw new ConfigException(file + ": the file is larger than the limit of " + MAX_FILE_BYTES + " bytes");
+        throw new ConfigException(
+            file + ": the file is larger than the limit of " + MAX_FILE_BYTES + " bytes");
       }
       return parse(file.toString(), Files.readString(file));
     } catch (NoSuchFileException exception) {
@@ -54,8 +58,16 @@ public final class ConfigReader {
   /** Parses {@code text}; errors name {@code fileName}. */
   public static CampaignConfig parse(String fileName, String text) {
     YamlValue root = YamlValue.parseDocument(fileName, text);
-    root.getEntries("").stream().filter(entry -> entry.key().equals("version")).forEach(ConfigReader::checkVersion);
-    List<String> keys = Stream.of(OWN_KEYS.stream(), Arrays.stream(Option.values()).map(Option::getKey), ProfileReader.listKeys()).flatMap(Function.identity()).toList();
+    root.getEntries("").stream()
+        .filter(entry -> entry.key().equals("version"))
+        .forEach(ConfigReader::checkVersion);
+    List<String> keys =
+        Stream.of(
+                OWN_KEYS.stream(),
+                Arrays.stream(Option.values()).map(Option::getKey),
+                ProfileReader.listKeys())
+            .flatMap(Function.identity())
+            .toList();
     String target = null;
     SortedMap<Option, Long> options = new TreeMap<>();
     SortedMap<String, String> finding = new TreeMap<>();
@@ -66,18 +78,27 @@ public final class ConfigReader {
         case "version" -> {}
         case "target" -> target = entry.getText();
         case "profiles" -> profileValues = entry.getChoices(Function.identity());
-        case "finding" -> entry.getEntries("").forEach(field -> finding.put(field.key(), field.getText()));
-        default -> Arrays.stream(Option.values()).filter(option -> option.getKey().equals(entry.key())).findFirst()
-            .ifPresentOrElse(option -> options.put(option, entry.getValue(option.getType())), () -> inherited.add(entry));
+        case "finding" ->
+            entry.getEntries("").forEach(field -> finding.put(field.key(), field.getText()));
+        default ->
+            Arrays.stream(Option.values())
+                .filter(option -> option.getKey().equals(entry.key()))
+                .findFirst()
+                .ifPresentOrElse(
+                    option -> options.put(option, entry.getValue(option.getType())),
+                    () -> inherited.add(entry));
       }
     }
-    if (!options.containsKey(Option.SWEEP_NODES) && options.keySet().stream().anyMatch(option -> option.getKey().startsWith("sweep."))) {
+    if (!options.containsKey(Option.SWEEP_NODES)
+        && options.keySet().stream().anyMatch(option -> option.getKey().startsWith("sweep."))) {
       throw root.createError("sweep needs the key nodes");
     }
-    return new CampaignConfig(text, target, options, readProfiles(root, inherited, profileValues), finding);
+    return new CampaignConfig(
+        text, target, options, readProfiles(root, inherited, profileValues), finding);
   }
 
-  private static List<Profile> readProfiles(YamlValue root, List<YamlValue> inherited, List<YamlValue> profileValues) {
+  private static List<Profile> readProfiles(
+      YamlValue root, List<YamlValue> inherited, List<YamlValue> profileValues) {
     if (profileValues.isEmpty()) {
       return List.of(readProfile(root, inherited, List.of()));
     }
@@ -86,7 +107,9 @@ public final class ConfigReader {
     }
     Map<String, Profile> profiles = new LinkedHashMap<>();
     for (YamlValue value : profileValues) {
-      Profile profile = readProfile(value, inherited, flattenSections(value, "", ProfileReader.listKeys().toList()));
+      Profile profile =
+          readProfile(
+              value, inherited, flattenSections(value, "", ProfileReader.listKeys().toList()));
       if (profiles.put(profile.name(), profile) != null) {
         throw value.createError("two profiles have the name '" + profile.name() + "'");
       }
@@ -94,15 +117,20 @@ public final class ConfigReader {
     return List.copyOf(profiles.values());
   }
 
-  private static Profile readProfile(YamlValue source, List<YamlValue> inherited, List<YamlValue> own) {
+  private static Profile readProfile(
+      YamlValue source, List<YamlValue> inherited, List<YamlValue> own) {
     ProfileReader reader = new ProfileReader();
     inherited.forEach(reader::readEntry);
     own.forEach(reader::readEntry);
     return reader.buildProfile(source);
   }
 
-  /** Returns the entries of {@code mapping} and of its sections, each under one of the dotted {@code keys}. */
-  private static List<YamlValue> flattenSections(YamlValue mapping, String prefix, List<String> keys) {
+  /**
+   * Returns the entries of {@code mapping} and of its sections, each under one of the dotted {@code
+   * keys}.
+   */
+  private static List<YamlValue> flattenSections(
+      YamlValue mapping, String prefix, List<String> keys) {
     List<YamlValue> entries = new ArrayList<>();
     for (YamlValue entry : mapping.getEntries(prefix)) {
       if (keys.contains(entry.key())) {
@@ -110,7 +138,10 @@ public final class ConfigReader {
       } else if (keys.stream().anyMatch(key -> key.startsWith(entry.key() + "."))) {
         entries.addAll(flattenSections(entry, entry.key() + ".", keys));
       } else {
-        throw entry.createUnknownKeyError(keys.stream().filter(key -> key.startsWith(prefix)).map(key -> key.substring(prefix.length()).replaceFirst("\\..*", "")));
+        throw entry.createUnknownKeyError(
+            keys.stream()
+                .filter(key -> key.startsWith(prefix))
+                .map(key -> key.substring(prefix.length()).replaceFirst("\\..*", "")));
       }
     }
     return entries;
@@ -118,7 +149,12 @@ public final class ConfigReader {
 
   private static void checkVersion(YamlValue entry) {
     if (!entry.getText().equals(String.valueOf(CampaignConfig.FORMAT_VERSION))) {
-      throw entry.createError("this release reads version " + CampaignConfig.FORMAT_VERSION + ", but the file has version '" + entry.getText() + "'");
+      throw entry.createError(
+          "this release reads version "
+              + CampaignConfig.FORMAT_VERSION
+              + ", but the file has version '"
+              + entry.getText()
+              + "'");
     }
   }
 }

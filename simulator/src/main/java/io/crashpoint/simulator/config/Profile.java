@@ -1,12 +1,12 @@
 package io.crashpoint.simulator.config;
 
-import java.util.Collections;
 import io.crashpoint.simulator.scenario.Fault;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.crashpoint.simulator.scenario.Setting;
-import java.util.SortedMap;
 import io.crashpoint.simulator.scenario.Step;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A family of scenarios, as a configuration file describes it.
@@ -17,14 +17,34 @@ import io.crashpoint.simulator.scenario.Step;
  * @param steps the script, or null if steps are generated from each run's seed
  * @param scenarioSeed the seed of every run, or null if each has its own
  */
-public record Profile(String name, int weight, SortedMap<Setting, List<Long>> choices, SortedMap<String, List<String>> libraryChoices, @Nullable List<Step> steps, List<Fault> faults, @Nullable Long scenarioSeed) {
+public record Profile(
+    String name,
+    int weight,
+    SortedMap<Setting, List<Long>> choices,
+    SortedMap<String, List<String>> libraryChoices,
+    @Nullable List<Step> steps,
+    List<Fault> faults,
+    @Nullable Long scenarioSeed) {
   /** The profile of a file that sets nothing. */
-  static final Profile DEFAULT = new Profile("default", 1, Collections.emptySortedMap(), Collections.emptySortedMap(), null, List.of(), null);
+  static final Profile DEFAULT =
+      new Profile(
+          "default",
+          1,
+          Collections.emptySortedMap(),
+          Collections.emptySortedMap(),
+          null,
+          List.of(),
+          null);
 
-  /** Returns the choices for {@code setting}: the file's, or else the defaults for this kind of scenario. */
+  /**
+   * Returns the choices for {@code setting}: the file's, or else the defaults for this kind of
+   * scenario.
+   */
   public List<Long> getChoices(Setting setting) {
-    Setting.Defaults defaults = isFullSize() ? Setting.Defaults.FULL_SIZE : Setting.Defaults.GENERATED;
-    return choices.getOrDefault(setting, setting.getDefaultChoices(steps == null ? defaults : Setting.Defaults.SIMPLEST));
+    Setting.Defaults defaults =
+        isFullSize() ? Setting.Defaults.FULL_SIZE : Setting.Defaults.GENERATED;
+    return choices.getOrDefault(
+        setting, setting.getDefaultChoices(steps == null ? defaults : Setting.Defaults.SIMPLEST));
   }
 
   public boolean isFullSize() {

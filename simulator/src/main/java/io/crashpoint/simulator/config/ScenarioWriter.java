@@ -1,45 +1,58 @@
 package io.crashpoint.simulator.config;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.crashpoint.simulator.scenario.CallAddress;
-import java.util.stream.Collectors;
 import io.crashpoint.simulator.scenario.Fault;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import io.crashpoint.trace.NodeSet;
 import io.crashpoint.simulator.scenario.Parameter;
 import io.crashpoint.simulator.scenario.Scenario;
 import io.crashpoint.simulator.scenario.Setting;
-import java.util.SortedMap;
 import io.crashpoint.simulator.scenario.Step;
-import java.util.function.UnaryOperator;
 import io.crashpoint.simulator.scenario.ValueType;
-
-import com.fasterxml.jackson.databind.node.TextNode;
+import io.crashpoint.trace.NodeSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** Writes a scenario as a self-contained configuration file. */
 public final class ScenarioWriter {
   private ScenarioWriter() {}
 
-  /** Returns a file that reproduces {@code scenario} on {@code target}; {@code finding} may be empty. */
-  public static String formatScenario(String target, Scenario scenario, SortedMap<String, String> finding) {
+  /**
+   * Returns a file that reproduces {@code scenario} on {@code target}; {@code finding} may be
+   * empty.
+   */
+  public static String formatScenario(
+      String target, Scenario scenario, SortedMap<String, String> finding) {
     StringBuilder text = new StringBuilder("version: " + CampaignConfig.FORMAT_VERSION + "\n");
     appendSection(text, "finding", finding, ScenarioWriter::quoteText);
-    text.append("target: ").append(quoteText(target)).append("\nscenario_seed: ").append(scenario.seed()).append('\n');
+    text.append("target: ")
+        .append(quoteText(target))
+        .append("\nscenario_seed: ")
+        .append(scenario.seed())
+        .append('\n');
     Map<String, Map<String, String>> sections = new LinkedHashMap<>();
     for (Setting setting : Setting.values()) {
       if (!setting.isGeneratorInput()) {
         String[] path = setting.getKey().split("\\.", 2);
-        sections.computeIfAbsent(path[0], section -> new LinkedHashMap<>()).put(path[1], setting.getType().format(scenario.settings().getLong(setting)));
+        sections
+            .computeIfAbsent(path[0], section -> new LinkedHashMap<>())
+            .put(path[1], setting.getType().format(scenario.settings().getLong(setting)));
       }
     }
-    sections.forEach((name, values) -> text.append(name).append(": ").append(formatMapping(values)).append('\n'));
+    sections.forEach(
+        (name, values) ->
+            text.append(name).append(": ").append(formatMapping(values)).append('\n'));
     appendSection(text, "library", scenario.library(), ScenarioWriter::quoteText);
     text.append("steps:\n");
     scenario.steps().forEach(step -> text.append("  - ").append(step).append('\n'));
     if (!scenario.faults().isEmpty()) {
       text.append("addressed_faults:\n");
-      scenario.faults().forEach(fault -> text.append("  - ").append(formatFault(fault)).append('\n'));
+      scenario
+          .faults()
+          .forEach(fault -> text.append("  - ").append(formatFault(fault)).append('\n'));
     }
     return text.toString();
   }
@@ -55,8 +68,10 @@ public final class ScenarioWriter {
     fields.put("call", ValueType.formatName(address.call()));
     fields.put("occurrence", String.valueOf(address.occurrence()));
     Step effect = Step.createCrash(0, fault.effect());
-    for (Parameter parameter : List.of(Parameter.KIND, Parameter.LOSS, Parameter.DOWNTIME, Parameter.PEERS)) {
-      if (parameter == Parameter.KIND || effect.getArgument(parameter) != parameter.getDefaultValue()) {
+    for (Parameter parameter :
+        List.of(Parameter.KIND, Parameter.LOSS, Parameter.DOWNTIME, Parameter.PEERS)) {
+      if (parameter == Parameter.KIND
+          || effect.getArgument(parameter) != parameter.getDefaultValue()) {
         fields.put(parameter.getKey(), effect.formatArgument(parameter));
       }
     }
@@ -64,13 +79,25 @@ public final class ScenarioWriter {
   }
 
   private static String formatMapping(Map<String, String> values) {
-    return values.entrySet().stream().map(entry -> entry.getKey() + ": " + entry.getValue()).collect(Collectors.joining(", ", "{", "}"));
+    return values.entrySet().stream()
+        .map(entry -> entry.getKey() + ": " + entry.getValue())
+        .collect(Collectors.joining(", ", "{", "}"));
   }
 
-  private static void appendSection(StringBuilder text, String name, Map<String, String> values, UnaryOperator<String> formatter) {
+  private static void appendSection(
+      StringBuilder text,
+      String name,
+      Map<String, String> values,
+      UnaryOperator<String> formatter) {
     if (!values.isEmpty()) {
       text.append(name).append(":\n");
-      values.forEach((key, value) -> text.append("  ").append(key).append(": ").append(formatter.apply(value)).append('\n'));
+      values.forEach(
+          (key, value) ->
+              text.append("  ")
+                  .append(key)
+                  .append(": ")
+                  .append(formatter.apply(value))
+                  .append('\n'));
     }
   }
 

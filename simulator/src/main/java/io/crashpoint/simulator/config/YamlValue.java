@@ -1,15 +1,14 @@
 package io.crashpoint.simulator.config;
 
-import java.util.stream.Collectors;
-import java.util.function.Function;
+import io.crashpoint.simulator.scenario.ValueType;
+import java.io.StringReader;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import io.crashpoint.simulator.scenario.ValueType;
-
-import java.io.StringReader;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
 import org.yaml.snakeyaml.error.Mark;
@@ -37,25 +36,37 @@ record YamlValue(String fileName, int line, String key, Node node) {
     } catch (MarkedYAMLException exception) {
       Mark mark = exception.getProblemMark();
       String context = exception.getContext() == null ? "" : " " + exception.getContext();
-      throw new ConfigException(fileName + ":" + (mark == null ? 1 : mark.getLine() + 1) + ": invalid YAML" + context + ": " + exception.getProblem());
+      throw new ConfigException(
+          fileName
+              + ":"
+              + (mark == null ? 1 : mark.getLine() + 1)
+              + ": invalid YAML"
+              + context
+              + ": "
+              + exception.getProblem());
     } catch (YAMLException exception) {
       throw new ConfigException(fileName + ": invalid YAML: " + exception.getMessage());
     }
   }
 
   ConfigException createError(String problem) {
-    return new ConfigException(fileName + ":" + line + ": " + (key.isEmpty() ? "" : key + ": ") + problem);
+    return new ConfigException(
+        fileName + ":" + line + ": " + (key.isEmpty() ? "" : key + ": ") + problem);
   }
 
   ConfigException createUnknownKeyError(Stream<String> knownKeys) {
-    return createError("unknown key; expected one of " + knownKeys.distinct().collect(Collectors.joining(", ")));
+    return createError(
+        "unknown key; expected one of " + knownKeys.distinct().collect(Collectors.joining(", ")));
   }
 
   boolean isMapping() {
     return node instanceof MappingNode;
   }
 
-  /** Returns the entries of a mapping; each key is {@code keyPrefix} plus its own name in lower case with underscores. */
+  /**
+   * Returns the entries of a mapping; each key is {@code keyPrefix} plus its own name in lower case
+   * with underscores.
+   */
   List<YamlValue> getEntries(String keyPrefix) {
     if (!(node instanceof MappingNode mapping)) {
       throw createError("expected a mapping of keys to values");
@@ -63,7 +74,8 @@ record YamlValue(String fileName, int line, String key, Node node) {
     Map<String, YamlValue> entries = new LinkedHashMap<>();
     for (NodeTuple tuple : mapping.getValue()) {
       int keyLine = tuple.getKeyNode().getStartMark().getLine() + 1;
-      String name = normalizeKey(new YamlValue(fileName, keyLine, key, tuple.getKeyNode()).getText());
+      String name =
+          normalizeKey(new YamlValue(fileName, keyLine, key, tuple.getKeyNode()).getText());
       YamlValue entry = new YamlValue(fileName, keyLine, keyPrefix + name, tuple.getValueNode());
       if (entries.put(name, entry) != null) {
         throw entry.createError("duplicate key");
@@ -81,7 +93,9 @@ record YamlValue(String fileName, int line, String key, Node node) {
     if (!(node instanceof SequenceNode sequence)) {
       return List.of(this);
     }
-    return sequence.getValue().stream().map(element -> new YamlValue(fileName, element.getStartMark().getLine() + 1, key, element)).toList();
+    return sequence.getValue().stream()
+        .map(element -> new YamlValue(fileName, element.getStartMark().getLine() + 1, key, element))
+        .toList();
   }
 
   String getText() {
@@ -93,7 +107,10 @@ record YamlValue(String fileName, int line, String key, Node node) {
 
   /** Returns the value as {@code type}; a set of nodes may be written as a list. */
   long getValue(ValueType type) {
-    String text = type instanceof ValueType.Nodes ? getElements().stream().map(YamlValue::getText).collect(Collectors.joining(",")) : getText();
+    String text =
+        type instanceof ValueType.Nodes
+            ? getElements().stream().map(YamlValue::getText).collect(Collectors.joining(","))
+            : getText();
     try {
       return type.parse(text);
     } catch (IllegalArgumentException exception) {

@@ -1,15 +1,18 @@
 package io.crashpoint.simulator.engine;
 
-import io.crashpoint.target.Capability;
-import io.crashpoint.target.Command;
-import java.util.function.Consumer;
-import io.crashpoint.trace.Digests;
-import io.crashpoint.trace.Event;
-import io.crashpoint.target.OperationCallback;
 import io.crashpoint.simulator.scenario.RandomStream;
 import io.crashpoint.simulator.scenario.Setting;
+import io.crashpoint.target.Capability;
+import io.crashpoint.target.Command;
+import io.crashpoint.target.OperationCallback;
+import io.crashpoint.trace.Digests;
+import io.crashpoint.trace.Event;
+import java.util.function.Consumer;
 
-/** Closed-loop clients with skewed keys. They call the leader, and sometimes any other node, and retry a failed operation with a new command. */
+/**
+ * Closed-loop clients with skewed keys. They call the leader, and sometimes any other node, and
+ * retry a failed operation with a new command.
+ */
 final class Clients {
   private static final int OTHER_NODE_PERCENT = 5;
   private static final int PROGRESS_ELECTION_TIMEOUTS = 8;
@@ -28,10 +31,14 @@ final class Clients {
     this.context = context;
     this.cluster = cluster;
     random = context.createRandom("clients", 0);
-    readsSupported = context.target().getTarget().getCapabilities().contains(Capability.LINEARIZABLE_READS);
+    readsSupported =
+        context.target().getTarget().getCapabilities().contains(Capability.LINEARIZABLE_READS);
   }
 
-  /** Adds {@code count} operations to the backlog, which is dropped if no operation succeeds for some election timeouts. */
+  /**
+   * Adds {@code count} operations to the backlog, which is dropped if no operation succeeds for
+   * some election timeouts.
+   */
   void addOperations(long count) {
     backlog += count;
     lastProgressMicros = context.queue().getNowMicros();
@@ -43,11 +50,11 @@ final class Clients {
 
   /** Makes one write on the leader, if there is one, without a retry. */
   void addWrite() {
- ClusterNode leader = cluster.getLeader();
- if (leader != null) {
- callOnce(leader, false);
-}
-}
+    ClusterNode leader = cluster.getLeader();
+    if (leader != null) {
+      callOnce(leader, false);
+    }
+  }
 
   void dropBacklog() {
     backlog = 0;
@@ -68,7 +75,8 @@ final class Clients {
 
   private void runClient() {
     EventQueue queue = context.queue();
-    if (queue.getNowMicros() - lastProgressMicros > context.getElectionTimeouts(PROGRESS_ELECTION_TIMEOUTS)) {
+    if (queue.getNowMicros() - lastProgressMicros
+        > context.getElectionTimeouts(PROGRESS_ELECTION_TIMEOUTS)) {
       dropBacklog();
     }
     if (backlog < activeClientCount) {
@@ -102,7 +110,13 @@ final class Clients {
         backlog = Math.max(0, backlog - 1);
         lastProgressMicros = context.queue().getNowMicros();
       }
-      context.queue().scheduleAfter(success ? random.nextLong(context.getSetting(Setting.NETWORK_DELAY) + 1) : context.getSetting(Setting.HEARTBEAT_INTERVAL) / 2, Clients.this::runClient);
+      context
+          .queue()
+          .scheduleAfter(
+              success
+                  ? random.nextLong(context.getSetting(Setting.NETWORK_DELAY) + 1)
+                  : context.getSetting(Setting.HEARTBEAT_INTERVAL) / 2,
+              Clients.this::runClient);
     }
   }
 
@@ -110,15 +124,18 @@ final class Clients {
     long callId = ++callCount;
     byte[] command = read && readsSupported ? null : createCommand(callId);
     long commandHash = command == null ? 0 : Digests.hashCommand(command);
-    node.withIncarnation(incarnation -> incarnation.submitCall(library -> {
-      incarnation.recordEvent(new Event.ClientCalled(callId, commandHash));
-      Reply reply = new Reply(incarnation, callId, commandHash, completion);
-      if (command == null) {
-        library.requestRead(reply);
-      } else {
-        library.proposeCommand(command, reply);
-      }
-    }));
+    node.withIncarnation(
+        incarnation ->
+            incarnation.submitCall(
+                library -> {
+                  incarnation.recordEvent(new Event.ClientCalled(callId, commandHash));
+                  Reply reply = new Reply(incarnation, callId, commandHash, completion);
+                  if (command == null) {
+                    library.requestRead(reply);
+                  } else {
+                    library.proposeCommand(command, reply);
+                  }
+                }));
   }
 
   /** Records a reply, unless its incarnation has crashed. */
@@ -141,7 +158,8 @@ final class Clients {
         return;
       }
       if (commandHash == 0) {
-        incarnation.recordEvent(new Event.ReadAnswered(callId, incarnation.getStateMachine().getDigest()));
+        incarnation.recordEvent(
+            new Event.ReadAnswered(callId, incarnation.getStateMachine().getDigest()));
       } else {
         incarnation.recordEvent(new Event.WriteAcknowledged(callId, commandHash, index));
         highestAcknowledgedIndex = Math.max(highestAcknowledgedIndex, index);
@@ -160,14 +178,23 @@ final class Clients {
 
   private byte[] createCommand(long callId) {
     long keyCount = context.getSetting(Setting.KEYS);
-    String key = "key" + random.nextLong(random.drawPercent(context.getSetting(Setting.HOT_KEY_PERCENT)) ? (keyCount + 99) / 100 : keyCount);
+    String key =
+        "key"
+            + random.nextLong(
+                random.drawPercent(context.getSetting(Setting.HOT_KEY_PERCENT))
+                    ? (keyCount + 99) / 100
+                    : keyCount);
     Command.Operation operation = Command.Operation.PUT;
     if (random.drawPercent(context.getSetting(Setting.DELETE_PERCENT))) {
       operation = Command.Operation.DELETE;
     } else if (random.drawPercent(context.getSetting(Setting.COMPARE_AND_SET_PERCENT))) {
       operation = Command.Operation.COMPARE_AND_SET;
     }
-    byte[] value = new byte[operation == Command.Operation.DELETE ? 0 : (int) random.drawBetween(1, context.getSetting(Setting.VALUE_BYTES))];
+    byte[] value =
+        new byte
+            [operation == Command.Operation.DELETE
+                ? 0
+                : (int) random.drawBetween(1, context.getSetting(Setting.VALUE_BYTES))];
     random.nextBytes(value);
     return new Command(callId, operation, key, new byte[0], value).encode();
   }

@@ -1,16 +1,18 @@
 package io.crashpoint.simulator.engine;
 
 import io.crashpoint.simulator.scenario.FaultEffect;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.crashpoint.trace.NodeSet;
-import org.jspecify.annotations.Nullable;
-import io.crashpoint.simulator.scenario.Phase;
 import io.crashpoint.simulator.scenario.RandomStream;
 import io.crashpoint.simulator.scenario.Setting;
 import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.trace.NodeSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The nodes of one run with their network and clients. A spare starts when a voter change first names it. */
+/**
+ * The nodes of one run with their network and clients. A spare starts when a voter change first
+ * names it.
+ */
 final class Cluster {
   private final RunContext context;
   private final Recorder recorder;
@@ -27,7 +29,10 @@ final class Cluster {
   Cluster(RunContext context, Recorder recorder) {
     this.context = context;
     this.recorder = recorder;
-    nodes = IntStream.range(0, context.scenario().settings().getNodeCount()).mapToObj(id -> new ClusterNode(this, context, recorder, id)).toList();
+    nodes =
+        IntStream.range(0, context.scenario().settings().getNodeCount())
+            .mapToObj(id -> new ClusterNode(this, context, recorder, id))
+            .toList();
     network = new Network(context, packet -> getNode(packet.receiver()).receivePacket(packet));
     clients = new Clients(context, this);
     faultInjector = new FaultInjector(context.scenario().faults());
@@ -40,31 +45,44 @@ final class Cluster {
     if ((selector & ValueType.Nodes.ALL) != 0) {
       resolved = (1L << nodes.size()) - 1;
     }
-    return (selector & ValueType.Nodes.LEADER) != 0 && leader != null ? resolved | NodeSet.createSingleton(leader.getId()) : resolved;
+    return (selector & ValueType.Nodes.LEADER) != 0 && leader != null
+        ? resolved | NodeSet.createSingleton(leader.getId())
+        : resolved;
   }
 
   /** Returns the nodes that {@code selector} denotes now and that have been started. */
   List<ClusterNode> selectNodes(long selector) {
     long resolved = resolveNodes(selector);
-    return nodes.stream().filter(node -> NodeSet.contains(resolved, node.getId()) && node.wasStarted()).toList();
+    return nodes.stream()
+        .filter(node -> NodeSet.contains(resolved, node.getId()) && node.wasStarted())
+        .toList();
   }
 
   void startNewNodes(long nodeSet) {
-    nodes.stream().filter(node -> NodeSet.contains(nodeSet, node.getId()) && !node.wasStarted()).forEach(ClusterNode::start);
+    nodes.stream()
+        .filter(node -> NodeSet.contains(nodeSet, node.getId()) && !node.wasStarted())
+        .forEach(ClusterNode::start);
   }
 
   void crashNodes(long selector, FaultEffect effect) {
     selectNodes(selector).forEach(node -> node.crash(effect, null, -1));
   }
 
-  /** Sometimes meets a node that has just restarted with a client call and late messages, which it must not serve early. */
+  /**
+   * Sometimes meets a node that has just restarted with a client call and late messages, which it
+   * must not serve early.
+   */
   void handleRestart(int node) {
     if (restartRandom.nextBoolean()) {
       long count = restartRandom.nextInt(4);
-      context.queue().scheduleAfter(restartRandom.nextLong(context.getSetting(Setting.DISK_LATENCY)), () -> {
-        clients.callOnce(getNode(node), true);
-        network.redeliverPackets(node, count, false);
-      });
+      context
+          .queue()
+          .scheduleAfter(
+              restartRandom.nextLong(context.getSetting(Setting.DISK_LATENCY)),
+              () -> {
+                clients.callOnce(getNode(node), true);
+                network.redeliverPackets(node, count, false);
+              });
     }
   }
 
@@ -81,7 +99,9 @@ final class Cluster {
   void updateLeader() {
     leader = null;
     for (ClusterNode node : nodes) {
-      recorder.getStatistics().noteSituation(Situation.TWO_LEADERS, node.getLeaderTerm() != 0 && leader != null);
+      recorder
+          .getStatistics()
+          .noteSituation(Situation.TWO_LEADERS, node.getLeaderTerm() != 0 && leader != null);
       if (node.getLeaderTerm() > (leader == null ? 0 : leader.getLeaderTerm())) {
         leader = node;
         highestLeaderTerm = Math.max(highestLeaderTerm, node.getLeaderTerm());
@@ -90,7 +110,11 @@ final class Cluster {
   }
 
   void reportFault(StruckFault fault) {
-    recorder.getStatistics().noteSituation(Situation.CRASH_OF_SEVERAL_NODES, nodes.stream().filter(node -> node.wasStarted() && !node.isRunning()).count() > 1);
+    recorder
+        .getStatistics()
+        .noteSituation(
+            Situation.CRASH_OF_SEVERAL_NODES,
+            nodes.stream().filter(node -> node.wasStarted() && !node.isRunning()).count() > 1);
     recorder.getObserver().onFault(fault);
   }
 
@@ -116,8 +140,8 @@ final class Cluster {
   }
 
   long getSavedVoters() {
- return recorder.getValidator().getSavedConfiguration().voters();
-}
+    return recorder.getValidator().getSavedConfiguration().voters();
+  }
 
   long getHighestLeaderTerm() {
     return highestLeaderTerm;

@@ -1,19 +1,22 @@
 package io.crashpoint.simulator.engine;
 
 import io.crashpoint.simulator.scenario.CallAddress;
-import java.util.function.Consumer;
-import io.crashpoint.trace.Event;
 import io.crashpoint.simulator.scenario.FaultEffect;
 import io.crashpoint.simulator.scenario.FaultKind;
-import io.crashpoint.trace.Message;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.crashpoint.simulator.scenario.Phase;
 import io.crashpoint.simulator.scenario.RandomStream;
 import io.crashpoint.simulator.scenario.Setting;
 import io.crashpoint.target.TargetNode;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** One machine of the cluster: its disk, its current incarnation, and the crashes and restarts between incarnations. */
+/**
+ * One machine of the cluster: its disk, its current incarnation, and the crashes and restarts
+ * between incarnations.
+ */
 final class ClusterNode implements IncarnationHost {
   private final Cluster cluster;
   private final RunContext context;
@@ -75,14 +78,20 @@ final class ClusterNode implements IncarnationHost {
     }
   }
 
-  /** Crashes the node if it is running; {@code address} is the call that it was about to make, or null. */
+  /**
+   * Crashes the node if it is running; {@code address} is the call that it was about to make, or
+   * null.
+   */
   void crash(FaultEffect effect, @Nullable CallAddress address, int armingStep) {
     if (incarnation == null || !incarnation.isAlive()) {
       return;
     }
     boolean powerLoss = effect.kind() == FaultKind.POWER_LOSS;
     DiskModel model = powerLoss ? context.scenario().settings().getDiskModel() : DiskModel.PROCESS;
-    recorder.getStatistics().noteCrash(id, address == null ? getPhase() : address.phase(), effect.kind(), previousFault);
+    recorder
+        .getStatistics()
+        .noteCrash(
+            id, address == null ? getPhase() : address.phase(), effect.kind(), previousFault);
     DiskState state = incarnation.end();
     cluster.reportFault(new StruckFault(id, address, effect, armingStep, state));
     recordEvent(new Event.Crashed(powerLoss));
@@ -91,7 +100,10 @@ final class ClusterNode implements IncarnationHost {
     scheduleRestart(state.createImage(model, effect.loss()), effect.downtimeMicros());
   }
 
-  /** Cuts the power, and replaces the disk with an empty one or with the copy from the previous incarnation's start. */
+  /**
+   * Cuts the power, and replaces the disk with an empty one or with the copy from the previous
+   * incarnation's start.
+   */
   void loseDisk(boolean olderCopy) {
     crash(FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL), null, -1);
     image = olderCopy ? previousStartImage : DiskImage.EMPTY;
@@ -103,11 +115,15 @@ final class ClusterNode implements IncarnationHost {
     leaderTerm = 0;
     cluster.updateLeader();
     int endedNumber = incarnationNumber;
-    context.queue().scheduleAfter(downtimeMicros, () -> {
-      if (incarnationNumber == endedNumber) {
-        start();
-      }
-    });
+    context
+        .queue()
+        .scheduleAfter(
+            downtimeMicros,
+            () -> {
+              if (incarnationNumber == endedNumber) {
+                start();
+              }
+            });
   }
 
   @Override
@@ -117,7 +133,8 @@ final class ClusterNode implements IncarnationHost {
     recordEvent(new Event.Failed(kind, cause.reason(), ioErrorInjected || corrupted));
     // A node that stopped on damaged data needs an operator.
     retired = corrupted && !ioErrorInjected;
-    scheduleRestart(state.createImage(DiskModel.PROCESS, Loss.NONE), FaultEffect.DEFAULT_DOWNTIME_MICROS);
+    scheduleRestart(
+        state.createImage(DiskModel.PROCESS, Loss.NONE), FaultEffect.DEFAULT_DOWNTIME_MICROS);
   }
 
   @Override
@@ -129,13 +146,29 @@ final class ClusterNode implements IncarnationHost {
       installEnding = false;
     }
     FileRoles.Role role = roles.getRole(call.path());
-    CallAddress address = new CallAddress(id, incarnationNumber, phase, role.name(), call.kind(), FileRoles.countCall(role, phase, call.kind()));
+    CallAddress address =
+        new CallAddress(
+            id,
+            incarnationNumber,
+            phase,
+            role.name(),
+            call.kind(),
+            FileRoles.countCall(role, phase, call.kind()));
     long callHash = (long) role.hash() << 8 | call.kind().ordinal();
     FaultInjector injector = cluster.getFaultInjector();
     boolean allFaultsStruck = injector.getPendingFaultCount() == 0;
     FaultInjector.Strike strike = injector.findStrike(address);
-    recorder.reportCrashPoint(new CrashPoint(address, call, callHash, current.getCurrentExecutor().exchangeLastCallHash(callHash), previousFault,
-        allFaultsStruck && strike == null, current.getDisk(), roles, recorder.getValidator()));
+    recorder.reportCrashPoint(
+        new CrashPoint(
+            address,
+            call,
+            callHash,
+            current.getCurrentExecutor().exchangeLastCallHash(callHash),
+            previousFault,
+            allFaultsStruck && strike == null,
+            current.getDisk(),
+            roles,
+            recorder.getValidator()));
     IoFault error = strike == null ? null : strike.effect().kind().getIoFault();
     if (strike != null && error == null) {
       crash(strike.effect(), address, strike.armingStep());
@@ -147,9 +180,13 @@ final class ClusterNode implements IncarnationHost {
       ioErrorInjected = true;
       previousFault = strike.effect().kind();
       recorder.getStatistics().noteSituation(Situation.IO_ERROR, true);
-      cluster.reportFault(new StruckFault(id, address, strike.effect(), strike.armingStep(), current.getDisk().captureState()));
+      cluster.reportFault(
+          new StruckFault(
+              id, address, strike.effect(), strike.armingStep(), current.getDisk().captureState()));
     }
-    recordEvent(new Event.StorageCalled(call.kind().name(), call.path(), call.offset(), call.length(), failed));
+    recordEvent(
+        new Event.StorageCalled(
+            call.kind().name(), call.path(), call.offset(), call.length(), failed));
     return failed ? error : null;
   }
 
@@ -165,14 +202,16 @@ final class ClusterNode implements IncarnationHost {
   void receivePacket(Packet packet) {
     if (incarnation != null) {
       Incarnation receiver = incarnation;
-      receiver.submitCall(node -> {
-        if (packet.message().kind() == Message.Kind.SNAPSHOT_CHUNK) {
-          installing = true;
-          installEnding = false;
-        }
-        receiver.recordEvent(new Event.MessageReceived(packet.id(), packet.sender(), packet.message()));
-        node.receiveMessage(packet.sender(), packet.payload());
-      });
+      receiver.submitCall(
+          node -> {
+            if (packet.message().kind() == Message.Kind.SNAPSHOT_CHUNK) {
+              installing = true;
+              installEnding = false;
+            }
+            receiver.recordEvent(
+                new Event.MessageReceived(packet.id(), packet.sender(), packet.message()));
+            node.receiveMessage(packet.sender(), packet.payload());
+          });
     }
   }
 
@@ -196,7 +235,10 @@ final class ClusterNode implements IncarnationHost {
 
   @Override
   public long drawStall() {
-    return !cluster.isSettling() && stalls.drawPercent(context.getSetting(Setting.DISK_STALL_PERCENT)) ? stalls.nextLong(context.getSetting(Setting.DISK_STALL)) : 0;
+    return !cluster.isSettling()
+            && stalls.drawPercent(context.getSetting(Setting.DISK_STALL_PERCENT))
+        ? stalls.nextLong(context.getSetting(Setting.DISK_STALL))
+        : 0;
   }
 
   private Phase getPhase() {
@@ -229,9 +271,14 @@ final class ClusterNode implements IncarnationHost {
     withIncarnation(current -> current.submitCall(call));
   }
 
-  /** Returns the index of the last command that the node has applied, or -1 if it is down or recovering. */
+  /**
+   * Returns the index of the last command that the node has applied, or -1 if it is down or
+   * recovering.
+   */
   long getAppliedCommandIndex() {
-    return incarnation != null && incarnation.isAlive() && recovered ? incarnation.getStateMachine().getDigest().lastCommandIndex() : -1;
+    return incarnation != null && incarnation.isAlive() && recovered
+        ? incarnation.getStateMachine().getDigest().lastCommandIndex()
+        : -1;
   }
 
   int getId() {

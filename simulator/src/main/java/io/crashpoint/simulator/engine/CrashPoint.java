@@ -1,15 +1,27 @@
 package io.crashpoint.simulator.engine;
 
+import io.crashpoint.model.TraceValidator;
 import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.FaultKind;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The instant before a storage call takes effect. The disk, the roles and the validator are live objects: read them only during {@link RunObserver#onCrashPoint}.
+ * The instant before a storage call takes effect. The disk, the roles and the validator are live
+ * objects: read them only during {@link RunObserver#onCrashPoint}.
  *
  * @param callHash a hash of the call's kind and file role
  * @param previousCallHash the same for the executor's previous call
- * @param previousFault what ended the node's previous incarnation, or struck this one; null for nothing
+ * @param previousFault what ended the node's previous incarnation, or struck this one; null for
+ *     nothing
  * @param allFaultsStruck whether every addressed fault of the scenario lies before this point
  */
-public record CrashPoint(CallAddress address, StorageCall call, long callHash, long previousCallHash, @Nullable FaultKind previousFault, boolean allFaultsStruck, SimulatedDisk disk, FileRoles roles, TraceValidator validator) {}
+public record CrashPoint(
+    CallAddress address,
+    StorageCall call,
+    long callHash,
+    long previousCallHash,
+    @Nullable FaultKind previousFault,
+    boolean allFaultsStruck,
+    SimulatedDisk disk,
+    FileRoles roles,
+    TraceValidator validator) {}

@@ -1,6 +1,9 @@
 package io.crashpoint.simulator.engine;
 
-/** Unwinds a task whose incarnation has crashed. The incarnation is fenced first, so catching this changes nothing. */
+/**
+ * Unwinds a task whose incarnation has crashed. The incarnation is fenced first, so catching this
+ * changes nothing.
+ */
 final class CrashSignal extends Error {
   private static final long serialVersionUID = 1;
 

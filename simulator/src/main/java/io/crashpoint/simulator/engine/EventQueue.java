@@ -1,14 +1,19 @@
 package io.crashpoint.simulator.engine;
 
-import java.util.function.BooleanSupplier;
 import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
 
-/** Virtual time in microseconds. Actions due at the same time run in the order in which they were scheduled. */
+/**
+ * Virtual time in microseconds. Actions due at the same time run in the order in which they were
+ * scheduled.
+ */
 final class EventQueue {
   private record Entry(long timeMicros, long order, Runnable action) implements Comparable<Entry> {
     @Override
     public int compareTo(Entry other) {
-      return timeMicros != other.timeMicros ? Long.compare(timeMicros, other.timeMicros) : Long.compare(order, other.order);
+      return timeMicros != other.timeMicros
+          ? Long.compare(timeMicros, other.timeMicros)
+          : Long.compare(order, other.order);
     }
   }
 
@@ -38,7 +43,10 @@ final class EventQueue {
     return halted;
   }
 
-  /** Runs actions until {@code condition} holds or {@code timeoutMicros} have passed; returns whether it holds. */
+  /**
+   * Runs actions until {@code condition} holds or {@code timeoutMicros} have passed; returns
+   * whether it holds.
+   */
   boolean runUntil(BooleanSupplier condition, long timeoutMicros) {
     long deadline = nowMicros + timeoutMicros;
     while (!condition.getAsBoolean()) {
@@ -57,8 +65,12 @@ final class EventQueue {
     return true;
   }
 
-  /** Like {@link #runUntil}, but runs {@code request} first and again after each {@code intervalMicros}. */
-  boolean repeatUntil(Runnable request, long intervalMicros, BooleanSupplier condition, long timeoutMicros) {
+  /**
+   * Like {@link #runUntil}, but runs {@code request} first and again after each {@code
+   * intervalMicros}.
+   */
+  boolean repeatUntil(
+      Runnable request, long intervalMicros, BooleanSupplier condition, long timeoutMicros) {
     long deadline = nowMicros + timeoutMicros;
     while (!halted && nowMicros < deadline && !condition.getAsBoolean()) {
       request.run();

@@ -1,7 +1,7 @@
 package io.crashpoint.simulator.engine;
 
-import java.util.Arrays;
 import io.crashpoint.simulator.loading.LoadedTarget;
+import java.util.Arrays;
 import java.util.Optional;
 
 /**
@@ -18,11 +18,16 @@ public record FailureCause(String reason, String site) {
     for (int depth = 0; root.getCause() != null && depth < MAX_CAUSE_DEPTH; depth++) {
       root = root.getCause();
     }
-    Optional<StackTraceElement> frame = Arrays.stream(root.getStackTrace()).filter(element -> target.isLibraryClass(element.getClassName())).findFirst();
+    Optional<StackTraceElement> frame =
+        Arrays.stream(root.getStackTrace())
+            .filter(element -> target.isLibraryClass(element.getClassName()))
+            .findFirst();
     String reason = root.toString();
     return new FailureCause(
-        reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)) + frame.map(element -> " at " + formatFrame(element)).orElse(""),
-        root.getClass().getSimpleName() + frame.map(element -> " in " + formatMethod(element)).orElse(""));
+        reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH))
+            + frame.map(element -> " at " + formatFrame(element)).orElse(""),
+        root.getClass().getSimpleName()
+            + frame.map(element -> " in " + formatMethod(element)).orElse(""));
   }
 
   /** Returns a frame such as "Log.append(Log.java:12)". */

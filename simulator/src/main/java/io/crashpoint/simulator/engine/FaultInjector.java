@@ -1,17 +1,20 @@
 package io.crashpoint.simulator.engine;
 
-import java.util.ArrayList;
 import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Fault;
 import io.crashpoint.simulator.scenario.FaultEffect;
-import java.util.List;
-import io.crashpoint.trace.NodeSet;
-import org.jspecify.annotations.Nullable;
 import io.crashpoint.simulator.scenario.Parameter;
 import io.crashpoint.simulator.scenario.Phase;
 import io.crashpoint.simulator.scenario.Step;
+import io.crashpoint.trace.NodeSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Decides which storage calls a fault strikes: those that a scenario addresses, and those that a step counts down to. */
+/**
+ * Decides which storage calls a fault strikes: those that a scenario addresses, and those that a
+ * step counts down to.
+ */
 final class FaultInjector {
   /** A fault that strikes, and the index of the step that armed it, or -1. */
   record Strike(FaultEffect effect, int armingStep) {}
@@ -42,7 +45,10 @@ final class FaultInjector {
     countdowns.add(new Countdown(nodes, step, stepIndex));
   }
 
-  /** Cancels the countdowns. Addressed faults stay, because they may name a call in the fault-free end. */
+  /**
+   * Cancels the countdowns. Addressed faults stay, because they may name a call in the fault-free
+   * end.
+   */
   void disarmSteps() {
     countdowns.clear();
   }
@@ -55,19 +61,25 @@ final class FaultInjector {
   @Nullable Strike findStrike(CallAddress address) {
     for (int index = 0; index < pendingFaults.size(); index++) {
       CallAddress expected = pendingFaults.get(index).address();
-      if (expected.occurrence() == address.occurrence() && expected.incarnation() == address.incarnation() && expected.isSameSite(address)) {
+      if (expected.occurrence() == address.occurrence()
+          && expected.incarnation() == address.incarnation()
+          && expected.isSameSite(address)) {
         return new Strike(pendingFaults.remove(index).effect(), -1);
       }
     }
-    // A crash before a read repeats the disk of the crash before the next write, so outside recovery only mutations count.
+    // A crash before a read repeats the disk of the crash before the next write, so outside
+    // recovery only mutations count.
     if (!address.call().isMutation() && address.phase() != Phase.RECOVERY) {
       return null;
     }
     Countdown due = null;
     for (Countdown countdown : countdowns) {
       IoFault error = countdown.strike.effect().kind().getIoFault();
-      if (NodeSet.contains(countdown.nodes, address.node()) && address.phase().matchesFilter(countdown.phase)
-          && --countdown.remainingCalls <= 0 && due == null && (error == null || error.isApplicableTo(address.call()))) {
+      if (NodeSet.contains(countdown.nodes, address.node())
+          && address.phase().matchesFilter(countdown.phase)
+          && --countdown.remainingCalls <= 0
+          && due == null
+          && (error == null || error.isApplicableTo(address.call()))) {
         due = countdown;
       }
     }

@@ -1,15 +1,17 @@
 package io.crashpoint.simulator.engine;
 
-import java.util.Arrays;
 import io.crashpoint.simulator.scenario.CallAddress;
-import java.util.HashMap;
-import java.util.Map;
 import io.crashpoint.simulator.scenario.Phase;
 import io.crashpoint.target.Target;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Maps one node's paths to the roles that the target declares. */
 public final class FileRoles {
-  /** A role, its {@link CallAddress#hashRole}, and the incarnation's calls so far by phase and kind. */
+  /**
+   * A role, its {@link CallAddress#hashRole}, and the incarnation's calls so far by phase and kind.
+   */
   record Role(String name, int hash, int[] callCounts) {}
 
   private static final int KIND_COUNT = CallKind.values().length;
@@ -31,7 +33,10 @@ public final class FileRoles {
     Role role = rolesByPath.get(path);
     if (role == null) {
       String name = path.isEmpty() ? "data-directory" : target.getFileRole(path);
-      role = rolesByName.computeIfAbsent(name, key -> new Role(key, CallAddress.hashRole(key), new int[KIND_COUNT * PHASE_COUNT]));
+      role =
+          rolesByName.computeIfAbsent(
+              name,
+              key -> new Role(key, CallAddress.hashRole(key), new int[KIND_COUNT * PHASE_COUNT]));
       rolesByPath.put(path, role);
     }
     return role;

@@ -1,12 +1,15 @@
 package io.crashpoint.simulator.engine;
 
 import io.crashpoint.simulator.scenario.Action;
-import java.util.function.Consumer;
 import io.crashpoint.simulator.scenario.RandomStream;
 import io.crashpoint.simulator.scenario.Step;
 import io.crashpoint.simulator.scenario.ValueType;
+import java.util.function.Consumer;
 
-/** Adds to a run whatever it lacks to be full-size. Each loop is bounded; a run that still falls short is counted apart. */
+/**
+ * Adds to a run whatever it lacks to be full-size. Each loop is bounded; a run that still falls
+ * short is counted apart.
+ */
 final class FullSizeFiller {
   private static final int MAX_ATTEMPT_COUNT = 6;
   private static final int MAX_TRAFFIC_BATCH_COUNT = 400;
@@ -17,7 +20,8 @@ final class FullSizeFiller {
   private final Consumer<Step> runner;
   private final RunContext context;
 
-  FullSizeFiller(RunContext context, Cluster cluster, RunStatistics statistics, Consumer<Step> runner) {
+  FullSizeFiller(
+      RunContext context, Cluster cluster, RunStatistics statistics, Consumer<Step> runner) {
     this.context = context;
     this.cluster = cluster;
     this.statistics = statistics;
@@ -28,7 +32,9 @@ final class FullSizeFiller {
     RandomStream random = context.createRandom("fill", 0);
     runStep(Action.HEAL);
     runStep(Action.RESTART);
-    for (int attempt = 0; statistics.getInstallCount() == 0 && attempt < MAX_ATTEMPT_COUNT; attempt++) {
+    for (int attempt = 0;
+        statistics.getInstallCount() == 0 && attempt < MAX_ATTEMPT_COUNT;
+        attempt++) {
       long node = drawFollower(random);
       runStep(Action.ISOLATE, node);
       runStep(Action.WRITE, (long) BATCH_OPERATION_COUNT << attempt);
@@ -36,14 +42,21 @@ final class FullSizeFiller {
       runStep(Action.HEAL);
       runStep(Action.CATCH_UP, node);
     }
-    for (int attempt = 0; statistics.getSavedSnapshotCount() < RunStatistics.FULL_SIZE_SNAPSHOT_COUNT && attempt < 4 * MAX_ATTEMPT_COUNT; attempt++) {
+    for (int attempt = 0;
+        statistics.getSavedSnapshotCount() < RunStatistics.FULL_SIZE_SNAPSHOT_COUNT
+            && attempt < 4 * MAX_ATTEMPT_COUNT;
+        attempt++) {
       runStep(Action.WRITE, BATCH_OPERATION_COUNT);
       runStep(Action.SNAPSHOT, drawFollower(random));
     }
-    for (int attempt = 0; statistics.getCrashCount() == 0 && attempt < MAX_ATTEMPT_COUNT; attempt++) {
+    for (int attempt = 0;
+        statistics.getCrashCount() == 0 && attempt < MAX_ATTEMPT_COUNT;
+        attempt++) {
       runStep(Action.CRASH, drawFollower(random));
     }
-    for (int batch = 0; !statistics.hasFullSizeTraffic() && batch < MAX_TRAFFIC_BATCH_COUNT; batch++) {
+    for (int batch = 0;
+        !statistics.hasFullSizeTraffic() && batch < MAX_TRAFFIC_BATCH_COUNT;
+        batch++) {
       runStep(Action.WRITE, BATCH_OPERATION_COUNT);
     }
   }

@@ -1,38 +1,44 @@
 package io.crashpoint.simulator.engine;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import io.crashpoint.trace.Event;
-import java.io.IOException;
-import io.crashpoint.target.KeyValueStateMachine;
-import java.util.List;
-import io.crashpoint.trace.Message;
-import io.crashpoint.target.NodeEnvironment;
-import io.crashpoint.target.NodeObserver;
-import io.crashpoint.trace.NodeSet;
-import io.crashpoint.target.NodeSettings;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.Path;
-import java.util.Random;
-import io.crashpoint.simulator.scenario.RandomStream;
-import io.crashpoint.trace.RecoveredState;
 import io.crashpoint.simulator.loading.Sandbox;
+import io.crashpoint.simulator.scenario.RandomStream;
 import io.crashpoint.simulator.scenario.Setting;
 import io.crashpoint.simulator.scenario.Settings;
+import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.target.KeyValueStateMachine;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.NodeObserver;
+import io.crashpoint.target.NodeSettings;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.target.TaskExecutor;
-import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.RecoveredState;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** One life of a node's process: the environment that the adapter sees. Once it has ended, nothing that it does has an effect. */
+/**
+ * One life of a node's process: the environment that the adapter sees. Once it has ended, nothing
+ * that it does has an effect.
+ */
 final class Incarnation implements NodeEnvironment, NodeObserver {
   static final Event TIMER_FIRED = new Event.TimerFired();
 
-  /** Tasks in a row without any event, after which a library that only reposts tasks counts as hung. */
+  /**
+   * Tasks in a row without any event, after which a library that only reposts tasks counts as hung.
+   */
   private static final int MAX_SILENT_TASK_COUNT = 1_000_000;
 
   private static final long MAX_TIMER_MILLIS = 1L << 40;
-  private static final FailureCause HANG = new FailureCause("a task exceeded its loop budget", "loop budget");
+  private static final FailureCause HANG =
+      new FailureCause("a task exceeded its loop budget", "loop budget");
 
   private final RunContext context;
   private final IncarnationHost host;
@@ -59,16 +65,23 @@ final class Incarnation implements NodeEnvironment, NodeObserver {
     this.nodeId = nodeId;
     long index = (long) number * NodeSet.MAX_NODE_COUNT + nodeId;
     timing = context.createRandom("timing", index);
-    libraryRandom = new Random(RandomStream.deriveSeed(context.scenario().seed(), "library", index));
+    libraryRandom =
+        new Random(RandomStream.deriveSeed(context.scenario().seed(), "library", index));
     RandomStream clock = context.createRandom("clock", nodeId);
     long skewPercent = context.getSetting(Setting.CLOCK_SKEW_PERCENT);
     clockOffsetMillis = clock.drawBetween(1_000_000, 1_000_000_000);
     clockRatePercent = 100 + clock.drawBetween(-skewPercent, skewPercent);
     disk = new SimulatedDisk(image, this::interceptCall);
-    stateMachine = new KeyValueStateMachine(context.getSetting(Setting.SNAPSHOT_BYTES), this::recordEvent);
+    stateMachine =
+        new KeyValueStateMachine(context.getSetting(Setting.SNAPSHOT_BYTES), this::recordEvent);
     Settings values = context.scenario().settings();
-    settings = new NodeSettings(values.getLong(Setting.ELECTION_TIMEOUT) / ValueType.MILLISECOND, values.getLong(Setting.HEARTBEAT_INTERVAL) / ValueType.MILLISECOND,
-        values.getInt(Setting.SNAPSHOT_CHUNK_BYTES), values.getInt(Setting.SNAPSHOT_INTERVAL), context.scenario().library());
+    settings =
+        new NodeSettings(
+            values.getLong(Setting.ELECTION_TIMEOUT) / ValueType.MILLISECOND,
+            values.getLong(Setting.HEARTBEAT_INTERVAL) / ValueType.MILLISECOND,
+            values.getInt(Setting.SNAPSHOT_CHUNK_BYTES),
+            values.getInt(Setting.SNAPSHOT_INTERVAL),
+            context.scenario().library());
     protocolExecutor = new SimulatedExecutor(this, context.queue(), () -> 1);
     currentExecutor = protocolExecutor;
   }
@@ -80,13 +93,14 @@ final class Incarnation implements NodeEnvironment, NodeObserver {
 
   /** Runs {@code call} now, as a task of the protocol executor. */
   void runAdapterCall(AdapterCall call) {
-    protocolExecutor.submitFromOutside(() -> {
-      try {
-        call.run();
-      } catch (IOException exception) {
-        reportFailure(exception);
-      }
-    });
+    protocolExecutor.submitFromOutside(
+        () -> {
+          try {
+            call.run();
+          } catch (IOException exception) {
+            reportFailure(exception);
+          }
+        });
   }
 
   void startNode() {
@@ -166,7 +180,11 @@ final class Incarnation implements NodeEnvironment, NodeObserver {
 
   /** Returns the virtual time in which this node's clock advances by {@code delayMillis}. */
   long convertDelay(long delayMillis) {
-    return Math.max(0, Math.min(delayMillis, MAX_TIMER_MILLIS)) * ValueType.MILLISECOND * 100 / clockRatePercent + 1;
+    return Math.max(0, Math.min(delayMillis, MAX_TIMER_MILLIS))
+            * ValueType.MILLISECOND
+            * 100
+            / clockRatePercent
+        + 1;
   }
 
   /** Blocks background executor {@code number}, counted from 1, or all of them for 0. */
@@ -198,7 +216,9 @@ final class Incarnation implements NodeEnvironment, NodeObserver {
     if (!alive) {
       throw new CrashSignal();
     }
-    if (call.kind() == CallKind.SYNC || call.kind() == CallKind.DATA_SYNC || call.kind() == CallKind.SYNC_DIRECTORY) {
+    if (call.kind() == CallKind.SYNC
+        || call.kind() == CallKind.DATA_SYNC
+        || call.kind() == CallKind.SYNC_DIRECTORY) {
       taskElapsedMicros += timing.nextLong(context.getSetting(Setting.DISK_LATENCY) + 1);
     }
     return fault;
@@ -238,7 +258,8 @@ final class Incarnation implements NodeEnvironment, NodeObserver {
 
   @Override
   public long getTimeMillis() {
-    return clockOffsetMillis + context.queue().getNowMicros() * clockRatePercent / (100 * ValueType.MILLISECOND);
+    return clockOffsetMillis
+        + context.queue().getNowMicros() * clockRatePercent / (100 * ValueType.MILLISECOND);
   }
 
   @Override
@@ -255,7 +276,9 @@ final class Incarnation implements NodeEnvironment, NodeObserver {
   public TaskExecutor createBackgroundExecutor(String name) {
     // Executors differ in speed, so that over many seeds each of them falls behind the others.
     long maximumDelay = context.getSetting(Setting.DISK_LATENCY) >> timing.nextInt(6);
-    SimulatedExecutor executor = new SimulatedExecutor(this, context.queue(), () -> 1 + timing.nextLong(maximumDelay + 1) + host.drawStall());
+    SimulatedExecutor executor =
+        new SimulatedExecutor(
+            this, context.queue(), () -> 1 + timing.nextLong(maximumDelay + 1) + host.drawStall());
     backgroundExecutors.add(executor);
     return executor;
   }

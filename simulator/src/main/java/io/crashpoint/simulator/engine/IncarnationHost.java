@@ -4,7 +4,10 @@ import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import org.jspecify.annotations.Nullable;
 
-/** Connects an {@link Incarnation} to a cluster, or to nothing in a probe. No method is called after the incarnation ended. */
+/**
+ * Connects an {@link Incarnation} to a cluster, or to nothing in a probe. No method is called after
+ * the incarnation ended.
+ */
 interface IncarnationHost {
   void recordEvent(Event event);
 

@@ -1,18 +1,21 @@
 package io.crashpoint.simulator.engine;
 
+import io.crashpoint.simulator.loading.LoadedTarget;
+import io.crashpoint.simulator.scenario.Scenario;
+import io.crashpoint.target.Target;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
-import java.util.List;
-import io.crashpoint.simulator.loading.LoadedTarget;
 import io.crashpoint.trace.NodeSet;
-import org.jspecify.annotations.Nullable;
 import io.crashpoint.trace.RecoveredState;
-import io.crashpoint.simulator.scenario.Scenario;
+import java.util.List;
 import java.util.SortedSet;
-import io.crashpoint.target.Target;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
-/** Runs a library alone on one disk, with no peers and no faults: to format the disk, or to probe a recovery. */
+/**
+ * Runs a library alone on one disk, with no peers and no faults: to format the disk, or to probe a
+ * recovery.
+ */
 public final class IsolatedNode implements IncarnationHost {
   private final RunContext context;
   private final Incarnation incarnation;
@@ -30,7 +33,13 @@ public final class IsolatedNode implements IncarnationHost {
    * @param readSet all that the recovery read
    * @param files the files that it left
    */
-  public record Recovery(@Nullable RecoveredState state, Event.@Nullable Failed failure, String failureSite, long repairHash, ReadSet readSet, List<FileSummary> files) {}
+  public record Recovery(
+      @Nullable RecoveredState state,
+      Event.@Nullable Failed failure,
+      String failureSite,
+      long repairHash,
+      ReadSet readSet,
+      List<FileSummary> files) {}
 
   private IsolatedNode(RunContext context, int node, DiskImage image, FileRoles roles) {
     this.context = context;
@@ -41,27 +50,50 @@ public final class IsolatedNode implements IncarnationHost {
   /** Returns the durable disk of a node that has never run. */
   static DiskImage formatDisk(RunContext context, int node) {
     Target target = context.target().getTarget();
-    IsolatedNode formatter = new IsolatedNode(context, node, DiskImage.EMPTY, new FileRoles(target));
-    formatter.incarnation.runAdapterCall(() -> target.formatNode(formatter.incarnation, Simulation.getInitialConfiguration(context.scenario())));
+    IsolatedNode formatter =
+        new IsolatedNode(context, node, DiskImage.EMPTY, new FileRoles(target));
+    formatter.incarnation.runAdapterCall(
+        () ->
+            target.formatNode(
+                formatter.incarnation, Simulation.getInitialConfiguration(context.scenario())));
     if (formatter.failure != null) {
-      throw new IllegalStateException("the target could not format node " + NodeSet.formatNode(node) + ": " + formatter.failure.reason());
+      throw new IllegalStateException(
+          "the target could not format node "
+              + NodeSet.formatNode(node)
+              + ": "
+              + formatter.failure.reason());
     }
     return formatter.incarnation.end().createImage(DiskModel.LINUX, Loss.NONE);
   }
 
-  /** Runs the library's recovery of {@code node} on {@code image}. No run may be in progress on this thread. */
-  public static Recovery probeRecovery(LoadedTarget target, Scenario scenario, int node, DiskImage image, FileRoles roles) {
+  /**
+   * Runs the library's recovery of {@code node} on {@code image}. No run may be in progress on this
+   * thread.
+   */
+  public static Recovery probeRecovery(
+      LoadedTarget target, Scenario scenario, int node, DiskImage image, FileRoles roles) {
     RunContext context = RunContext.create(target, scenario);
     IsolatedNode probe = new IsolatedNode(context, node, image, roles);
     probe.incarnation.startNode();
-    if (!context.queue().runUntil(() -> probe.state != null || probe.failure != null, context.getLivenessBoundMicros())) {
-      probe.handleFailure(Event.FailureKind.STALLED, new FailureCause("recovery did not finish", "the node did not apply a saved write"));
+    if (!context
+        .queue()
+        .runUntil(
+            () -> probe.state != null || probe.failure != null, context.getLivenessBoundMicros())) {
+      probe.handleFailure(
+          Event.FailureKind.STALLED,
+          new FailureCause("recovery did not finish", "the node did not apply a saved write"));
     }
     ReadSet readSet = probe.incarnation.getDisk().getReadSet();
     List<FileSummary> files = probe.incarnation.end().listFiles();
     probe.incarnation.releaseResources();
     Simulation.checkEscape(context);
-    return new Recovery(probe.state, probe.failure, probe.failureSite, probe.repairs.stream().reduce(0L, Digests::combine), readSet, files);
+    return new Recovery(
+        probe.state,
+        probe.failure,
+        probe.failureSite,
+        probe.repairs.stream().reduce(0L, Digests::combine),
+        readSet,
+        files);
   }
 
   @Override
@@ -83,7 +115,11 @@ public final class IsolatedNode implements IncarnationHost {
   public void handleFailure(Event.FailureKind kind, FailureCause cause) {
     incarnation.end();
     if (state == null) {
-      failure = new Event.Failed(kind, cause.reason(), context.scenario().settings().getDiskModel() == DiskModel.CORRUPT);
+      failure =
+          new Event.Failed(
+              kind,
+              cause.reason(),
+              context.scenario().settings().getDiskModel() == DiskModel.CORRUPT);
       failureSite = cause.site();
     }
   }

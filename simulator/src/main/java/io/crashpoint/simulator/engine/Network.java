@@ -1,17 +1,20 @@
 package io.crashpoint.simulator.engine;
 
-import java.util.ArrayDeque;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.crashpoint.trace.Message;
-import io.crashpoint.trace.NodeSet;
-import java.util.function.Predicate;
 import io.crashpoint.simulator.scenario.RandomStream;
 import io.crashpoint.simulator.scenario.Setting;
+import io.crashpoint.trace.Message;
+import io.crashpoint.trace.NodeSet;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Links between nodes, with delay, loss, duplicates, reordering and one-way partitions. A link keeps order unless a fault says otherwise. */
+/**
+ * Links between nodes, with delay, loss, duplicates, reordering and one-way partitions. A link
+ * keeps order unless a fault says otherwise.
+ */
 final class Network {
   private static final int RETAINED_PACKET_COUNT = 32;
   private static final long RETAINED_CHUNK_BYTES = 1 << 20;
@@ -33,7 +36,10 @@ final class Network {
     this.context = context;
     this.delivery = delivery;
     nodeCount = context.scenario().settings().getNodeCount();
-    senderRandoms = IntStream.range(0, nodeCount).mapToObj(node -> context.createRandom("network", node)).toList();
+    senderRandoms =
+        IntStream.range(0, nodeCount)
+            .mapToObj(node -> context.createRandom("network", node))
+            .toList();
     lastArrivalMicros = new long[nodeCount * nodeCount];
     blockedReceivers = new long[nodeCount];
     recentPackets = Stream.generate(ArrayDeque<Packet>::new).limit(nodeCount).toList();
@@ -68,13 +74,21 @@ final class Network {
     }
   }
 
-  /** Delivers the last {@code count} messages of {@code receiver} again, after its last snapshot chunks if {@code withChunks}. */
+  /**
+   * Delivers the last {@code count} messages of {@code receiver} again, after its last snapshot
+   * chunks if {@code withChunks}.
+   */
   void redeliverPackets(int receiver, long count, boolean withChunks) {
     ArrayDeque<Packet> recent = recentPackets.get(receiver);
     Stream<Packet> chunks = withChunks ? recentChunks.get(receiver).stream() : Stream.empty();
     long delay = 0;
-    for (Packet packet : Stream.concat(chunks, recent.stream().skip(Math.max(0, recent.size() - count))).toList()) {
-      delay += 1 + (packet.message().kind() == Message.Kind.SNAPSHOT_CHUNK ? context.getSetting(Setting.DISK_LATENCY) : 0);
+    for (Packet packet :
+        Stream.concat(chunks, recent.stream().skip(Math.max(0, recent.size() - count))).toList()) {
+      delay +=
+          1
+              + (packet.message().kind() == Message.Kind.SNAPSHOT_CHUNK
+                  ? context.getSetting(Setting.DISK_LATENCY)
+                  : 0);
       context.queue().scheduleAfter(delay, () -> delivery.accept(packet));
     }
   }
@@ -103,7 +117,8 @@ final class Network {
   }
 
   boolean isConnected(int first, int second) {
-    return !NodeSet.contains(blockedReceivers[first], second) && !NodeSet.contains(blockedReceivers[second], first);
+    return !NodeSet.contains(blockedReceivers[first], second)
+        && !NodeSet.contains(blockedReceivers[second], first);
   }
 
   /** Drops the messages that {@code filter} accepts, until another filter is set. */
@@ -122,11 +137,17 @@ final class Network {
 
   /** Most late messages are overtaken by a few others; some arrive after an election. */
   private long drawLateness(RandomStream random) {
-    return random.nextLong(random.drawPercent(80) ? 4 * (context.getSetting(Setting.NETWORK_DELAY) + context.getSetting(Setting.DISK_LATENCY)) : context.getElectionTimeouts(3));
+    return random.nextLong(
+        random.drawPercent(80)
+            ? 4
+                * (context.getSetting(Setting.NETWORK_DELAY)
+                    + context.getSetting(Setting.DISK_LATENCY))
+            : context.getElectionTimeouts(3));
   }
 
   private boolean isDropped(Packet packet) {
-    return NodeSet.contains(blockedReceivers[packet.sender()], packet.receiver()) || dropFilter.test(packet);
+    return NodeSet.contains(blockedReceivers[packet.sender()], packet.receiver())
+        || dropFilter.test(packet);
   }
 
   private void deliverPacket(Packet packet) {
@@ -135,7 +156,12 @@ final class Network {
     }
     Message.Kind kind = packet.message().kind();
     if (kind == Message.Kind.SNAPSHOT_CHUNK) {
-      retainPacket(recentChunks.get(packet.receiver()), packet, context.getSetting(Setting.SNAPSHOT_BYTES) <= RETAINED_CHUNK_BYTES ? RETAINED_PACKET_COUNT : 1);
+      retainPacket(
+          recentChunks.get(packet.receiver()),
+          packet,
+          context.getSetting(Setting.SNAPSHOT_BYTES) <= RETAINED_CHUNK_BYTES
+              ? RETAINED_PACKET_COUNT
+              : 1);
     } else if (kind != Message.Kind.HEARTBEAT && kind != Message.Kind.HEARTBEAT_RESPONSE) {
       retainPacket(recentPackets.get(packet.receiver()), packet, RETAINED_PACKET_COUNT);
     }

@@ -1,10 +1,15 @@
 package io.crashpoint.simulator.engine;
 
-import io.crashpoint.trace.Event;
-import org.jspecify.annotations.Nullable;
+import io.crashpoint.model.TraceValidator;
 import io.crashpoint.simulator.scenario.Parameter;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.TraceDigest;
+import org.jspecify.annotations.Nullable;
 
-/** Passes each event of a run to the statistics, the digest, the validator and the observer, and halts the run at its first violation. */
+/**
+ * Passes each event of a run to the statistics, the digest, the validator and the observer, and
+ * halts the run at its first violation.
+ */
 final class Recorder {
   private final EventQueue queue;
   private final TraceValidator validator;
@@ -21,8 +26,14 @@ final class Recorder {
     this.validator = validator;
     this.observer = observer;
     statistics = new RunStatistics(validator);
-    long operationCount = context.scenario().steps().stream().filter(step -> step.action().getParameters().contains(Parameter.COUNT)).mapToLong(step -> step.getArgument(Parameter.COUNT)).sum();
-    maxEventCount = 5_000_000 + 1_000 * (operationCount + context.scenario().settings().getSnapshotChunkCount());
+    long operationCount =
+        context.scenario().steps().stream()
+            .filter(step -> step.action().getParameters().contains(Parameter.COUNT))
+            .mapToLong(step -> step.getArgument(Parameter.COUNT))
+            .sum();
+    maxEventCount =
+        5_000_000
+            + 1_000 * (operationCount + context.scenario().settings().getSnapshotChunkCount());
   }
 
   void recordEvent(int node, int incarnation, long sequence, Event event) {
@@ -31,7 +42,10 @@ final class Recorder {
     }
     try {
       if (event instanceof Event.Recovered recovered) {
-        observer.onRecovery(node, recovered.state(), validator.checkRecovery(validator.captureObligation(node), recovered.state()));
+        observer.onRecovery(
+            node,
+            recovered.state(),
+            validator.checkRecovery(validator.captureObligation(node), recovered.state()));
       }
       statistics.countEvent(node, incarnation, event);
       digest.accept(node, incarnation, sequence, event);
@@ -61,7 +75,10 @@ final class Recorder {
     return statistics.getEventCount() >= maxEventCount;
   }
 
-  /** Rethrows an exception of the checker itself, which must not unwind through the library and count as its failure. */
+  /**
+   * Rethrows an exception of the checker itself, which must not unwind through the library and
+   * count as its failure.
+   */
   void throwCheckerError() {
     if (checkerError != null) {
       throw checkerError;
@@ -70,8 +87,8 @@ final class Recorder {
 
   /** Returns the event at which the run was halted, or null. */
   @Nullable Event getLastEvent() {
- return lastEvent;
-}
+    return lastEvent;
+  }
 
   long getDigest() {
     return digest.getDigest();

@@ -1,8 +1,8 @@
 package io.crashpoint.simulator.engine;
 
 import io.crashpoint.simulator.loading.LoadedTarget;
-import io.crashpoint.simulator.scenario.RandomStream;
 import io.crashpoint.simulator.loading.Sandbox;
+import io.crashpoint.simulator.scenario.RandomStream;
 import io.crashpoint.simulator.scenario.Scenario;
 import io.crashpoint.simulator.scenario.Setting;
 
@@ -28,14 +28,20 @@ record RunContext(LoadedTarget target, Scenario scenario, EventQueue queue, Sand
     return count * getSetting(Setting.ELECTION_TIMEOUT);
   }
 
-  /** Returns a generous bound on the virtual time in which one snapshot is written, sent or loaded without faults. */
+  /**
+   * Returns a generous bound on the virtual time in which one snapshot is written, sent or loaded
+   * without faults.
+   */
   long getSnapshotTimeMicros() {
-    long blockCount = scenario.settings().getSnapshotChunkCount() + getSetting(Setting.SNAPSHOT_BYTES) / 65_536;
+    long blockCount =
+        scenario.settings().getSnapshotChunkCount() + getSetting(Setting.SNAPSHOT_BYTES) / 65_536;
     return 10 * blockCount * (getSetting(Setting.NETWORK_DELAY) + getSetting(Setting.DISK_LATENCY));
   }
 
   /** Returns the virtual time within which a cluster without faults must recover and catch up. */
   long getLivenessBoundMicros() {
-    return getElectionTimeouts(300) + getSetting(Setting.DISK_STALL) + scenario.settings().getNodeCount() * getSnapshotTimeMicros();
+    return getElectionTimeouts(300)
+        + getSetting(Setting.DISK_STALL)
+        + scenario.settings().getNodeCount() * getSnapshotTimeMicros();
   }
 }

@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.engine;
 
+import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.RecoveredState;
 

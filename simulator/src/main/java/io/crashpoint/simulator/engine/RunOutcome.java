@@ -1,13 +1,24 @@
 package io.crashpoint.simulator.engine;
 
+import io.crashpoint.model.Verdict;
+import io.crashpoint.model.Violation;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The result of running a scenario.
  *
  * @param violation the first violation, at which the run stopped, or null
- * @param failureSite the {@link FailureCause#site} if the violation is a node's failure; otherwise empty
+ * @param failureSite the {@link FailureCause#site} if the violation is a node's failure; otherwise
+ *     empty
  * @param message why the verdict is inconclusive; otherwise empty
  * @param unreachedFaultCount the addressed faults whose storage call was never made
  */
-public record RunOutcome(Verdict verdict, @Nullable Violation violation, String failureSite, String message, long traceDigest, boolean fullSize, int unreachedFaultCount, RunStatistics statistics) {}
+public record RunOutcome(
+    Verdict verdict,
+    @Nullable Violation violation,
+    String failureSite,
+    String message,
+    long traceDigest,
+    boolean fullSize,
+    int unreachedFaultCount,
+    RunStatistics statistics) {}

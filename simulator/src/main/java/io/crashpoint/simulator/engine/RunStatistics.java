@@ -1,14 +1,16 @@
 package io.crashpoint.simulator.engine;
 
-import io.crashpoint.trace.Configuration;
-import io.crashpoint.trace.Event;
+import io.crashpoint.model.NodeView;
+import io.crashpoint.model.TraceValidator;
 import io.crashpoint.simulator.scenario.FaultKind;
-import io.crashpoint.trace.Message;
-import io.crashpoint.trace.NodeSet;
-import org.jspecify.annotations.Nullable;
 import io.crashpoint.simulator.scenario.Phase;
 import io.crashpoint.simulator.scenario.Setting;
 import io.crashpoint.simulator.scenario.Settings;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
+import io.crashpoint.trace.NodeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Counts what makes a run full-size, and notes the situations that it reaches. */
 public final class RunStatistics {
@@ -36,20 +38,26 @@ public final class RunStatistics {
     eventCount++;
     if (event instanceof Event.MessageSent sent) {
       countMessage(sent.message());
-      noteSituation(Situation.RESTARTED_NODE_SENDS_SNAPSHOT, incarnation > 1 && sent.message().kind() == Message.Kind.SNAPSHOT_CHUNK);
+      noteSituation(
+          Situation.RESTARTED_NODE_SENDS_SNAPSHOT,
+          incarnation > 1 && sent.message().kind() == Message.Kind.SNAPSHOT_CHUNK);
     } else if (event instanceof Event.MessageReceived received) {
       countMessage(received.message());
     } else if (event instanceof Event.StorageCalled) {
       storageCallCount++;
     } else if (event instanceof Event.TimerFired) {
       idleEventCount++;
-    } else if (!(event instanceof Event.EntryAppended || event instanceof Event.Applied || event instanceof Event.Committed || event instanceof Event.LogDurable)) {
+    } else if (!(event instanceof Event.EntryAppended
+        || event instanceof Event.Applied
+        || event instanceof Event.Committed
+        || event instanceof Event.LogDurable)) {
       countRareEvent(node, incarnation, event);
     }
   }
 
   private void countMessage(Message message) {
-    if (message.kind() == Message.Kind.HEARTBEAT || message.kind() == Message.Kind.HEARTBEAT_RESPONSE) {
+    if (message.kind() == Message.Kind.HEARTBEAT
+        || message.kind() == Message.Kind.HEARTBEAT_RESPONSE) {
       idleEventCount++;
     }
   }
@@ -63,27 +71,48 @@ public final class RunStatistics {
       noteSituation(Situation.RESTARTED_NODE_LEADS, incarnation > 1);
     } else if (event instanceof Event.LogTruncated truncated) {
       noteSituation(Situation.LOG_TRUNCATED, true);
-      noteSituation(Situation.CONFIGURATION_TRUNCATED, validator.getNodeView(node).configurationIndex() >= truncated.firstRemovedIndex());
+      noteSituation(
+          Situation.CONFIGURATION_TRUNCATED,
+          validator.getNodeView(node).configurationIndex() >= truncated.firstRemovedIndex());
     } else if (event instanceof Event.ConfigurationChanged changed) {
       noteSituation(Situation.JOINT_CONFIGURATION, changed.configuration().outgoingVoters() != 0);
-      noteSituation(Situation.LEADER_OUTSIDE_CONFIGURATION, validator.getNodeView(node).leader() && !NodeSet.contains(changed.configuration().voters() | changed.configuration().outgoingVoters(), node));
+      noteSituation(
+          Situation.LEADER_OUTSIDE_CONFIGURATION,
+          validator.getNodeView(node).leader()
+              && !NodeSet.contains(
+                  changed.configuration().voters() | changed.configuration().outgoingVoters(),
+                  node));
     } else if (event instanceof Event.SnapshotSaved saved) {
       savedSnapshotCount++;
-      noteSituation(Situation.SNAPSHOT_OF_JOINT_CONFIGURATION, saved.snapshot().configuration().outgoingVoters() != 0);
-      noteSituation(Situation.SNAPSHOT_BELOW_NEWER_CONFIGURATION, validator.getNodeView(node).configurationIndex() > saved.snapshot().index());
+      noteSituation(
+          Situation.SNAPSHOT_OF_JOINT_CONFIGURATION,
+          saved.snapshot().configuration().outgoingVoters() != 0);
+      noteSituation(
+          Situation.SNAPSHOT_BELOW_NEWER_CONFIGURATION,
+          validator.getNodeView(node).configurationIndex() > saved.snapshot().index());
     } else if (event instanceof Event.InstallStarted started) {
       NodeView view = validator.getNodeView(node);
       Configuration installed = started.snapshot().configuration();
-      noteSituation(Situation.INSTALL_DURING_JOINT_CONFIGURATION, (installed.outgoingVoters() | view.configuration().outgoingVoters()) != 0);
-      noteSituation(Situation.INSTALL_ACROSS_VOTER_CHANGE, installed.voters() != view.configuration().voters());
+      noteSituation(
+          Situation.INSTALL_DURING_JOINT_CONFIGURATION,
+          (installed.outgoingVoters() | view.configuration().outgoingVoters()) != 0);
+      noteSituation(
+          Situation.INSTALL_ACROSS_VOTER_CHANGE,
+          installed.voters() != view.configuration().voters());
       noteSituation(Situation.INSTALL_OVER_DIVERGED_LOG, view.diverged());
     } else if (event instanceof Event.InstallFinished finished) {
       installCount++;
       noteSituation(Situation.INSTALL, true);
-      noteSituation(Situation.INSTALL_KEEPS_SUFFIX, finished.lastIndex() > finished.snapshot().index());
+      noteSituation(
+          Situation.INSTALL_KEEPS_SUFFIX, finished.lastIndex() > finished.snapshot().index());
     } else if (event instanceof Event.Recovered recovered && incarnation > 1) {
       noteSituation(Situation.RECOVERY_FROM_SNAPSHOT, recovered.state().snapshot() != null);
-      noteSituation(Situation.RECOVERY_OF_UNSAVED_CONFIGURATION, recovered.state().entries().stream().anyMatch(entry -> entry.configuration() != null && entry.index() > validator.getSavedIndex()));
+      noteSituation(
+          Situation.RECOVERY_OF_UNSAVED_CONFIGURATION,
+          recovered.state().entries().stream()
+              .anyMatch(
+                  entry ->
+                      entry.configuration() != null && entry.index() > validator.getSavedIndex()));
     }
   }
 
@@ -92,14 +121,22 @@ public final class RunStatistics {
     NodeView view = validator.getNodeView(node);
     long ownVoters = view.configuration().voters();
     long savedVoters = validator.getSavedConfiguration().voters();
-    noteSituation(kind == FaultKind.POWER_LOSS ? Situation.POWER_LOSS : Situation.PROCESS_KILL, true);
-    noteSituation(Situation.POWER_LOSS_AFTER_PROCESS_KILL, kind == FaultKind.POWER_LOSS && previousFault == FaultKind.PROCESS_KILL);
+    noteSituation(
+        kind == FaultKind.POWER_LOSS ? Situation.POWER_LOSS : Situation.PROCESS_KILL, true);
+    noteSituation(
+        Situation.POWER_LOSS_AFTER_PROCESS_KILL,
+        kind == FaultKind.POWER_LOSS && previousFault == FaultKind.PROCESS_KILL);
     noteSituation(Situation.CRASH_OF_LEADER, phase == Phase.LEADER);
     noteSituation(Situation.CRASH_IN_RECOVERY, phase == Phase.RECOVERY);
     noteSituation(Situation.CRASH_IN_INSTALL, phase == Phase.INSTALL);
     noteSituation(Situation.CRASH_IN_TRUNCATION, view.truncationPending());
-    noteSituation(Situation.CRASH_IN_JOINT_CONFIGURATION, view.configuration().outgoingVoters() != 0);
-    noteSituation(Situation.RETAINED_VOTER_CRASH_IN_INSTALL, phase == Phase.INSTALL && ownVoters != savedVoters && NodeSet.contains(ownVoters & savedVoters, node));
+    noteSituation(
+        Situation.CRASH_IN_JOINT_CONFIGURATION, view.configuration().outgoingVoters() != 0);
+    noteSituation(
+        Situation.RETAINED_VOTER_CRASH_IN_INSTALL,
+        phase == Phase.INSTALL
+            && ownVoters != savedVoters
+            && NodeSet.contains(ownVoters & savedVoters, node));
   }
 
   void noteSituation(Situation situation, boolean reached) {
@@ -110,11 +147,17 @@ public final class RunStatistics {
 
   /** Returns whether the run has enough events and saved writes to be full-size. */
   boolean hasFullSizeTraffic() {
-    return eventCount >= FULL_SIZE_EVENT_COUNT && 2 * idleEventCount <= eventCount && validator.getSavedCommandCount() >= FULL_SIZE_WRITE_COUNT;
+    return eventCount >= FULL_SIZE_EVENT_COUNT
+        && 2 * idleEventCount <= eventCount
+        && validator.getSavedCommandCount() >= FULL_SIZE_WRITE_COUNT;
   }
 
   boolean isFullSize(Settings settings) {
-    return hasFullSizeTraffic() && crashCount > 0 && savedSnapshotCount >= FULL_SIZE_SNAPSHOT_COUNT && installCount > 0 && settings.getLong(Setting.SNAPSHOT_BYTES) >= FULL_SIZE_SNAPSHOT_BYTES;
+    return hasFullSizeTraffic()
+        && crashCount > 0
+        && savedSnapshotCount >= FULL_SIZE_SNAPSHOT_COUNT
+        && installCount > 0
+        && settings.getLong(Setting.SNAPSHOT_BYTES) >= FULL_SIZE_SNAPSHOT_BYTES;
   }
 
   public long getEventCount() {

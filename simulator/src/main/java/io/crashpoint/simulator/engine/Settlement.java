@@ -1,17 +1,19 @@
 package io.crashpoint.simulator.engine;
 
+import io.crashpoint.model.TraceValidator;
 import io.crashpoint.simulator.scenario.Action;
-import io.crashpoint.trace.Configuration;
-import io.crashpoint.trace.Event;
-import io.crashpoint.trace.NodeSet;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.crashpoint.simulator.scenario.Parameter;
 import io.crashpoint.simulator.scenario.Setting;
 import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.NodeSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The fault-free end of a run. Within a generous bound of virtual time the cluster must save a new write, and every member of the saved configuration must apply it.
+ * The fault-free end of a run. Within a generous bound of virtual time the cluster must save a new
+ * write, and every member of the saved configuration must apply it.
  */
 final class Settlement {
   private final RunContext context;
@@ -37,12 +39,27 @@ final class Settlement {
     cluster.getFaultInjector().disarmSteps();
     cluster.getClients().dropBacklog();
     cluster.getNetwork().healNodes(cluster.resolveNodes(ValueType.Nodes.ALL));
-    long blockedMicros = context.scenario().steps().stream().filter(step -> step.action() == Action.PAUSE || step.action() == Action.STALL_DISK)
-        .mapToLong(step -> step.getArgument(Parameter.DURATION)).max().orElse(0);
-    // Damaged data may legally keep a node down, and with it a quorum, so progress is then awaited briefly but not required.
+    long blockedMicros =
+        context.scenario().steps().stream()
+            .filter(step -> step.action() == Action.PAUSE || step.action() == Action.STALL_DISK)
+            .mapToLong(step -> step.getArgument(Parameter.DURATION))
+            .max()
+            .orElse(0);
+    // Damaged data may legally keep a node down, and with it a quorum, so progress is then awaited
+    // briefly but not required.
     boolean corrupted = isAnyNodeCorrupted();
-    long bound = corrupted ? context.getElectionTimeouts(10) : context.getLivenessBoundMicros() + blockedMicros;
-    boolean settled = context.queue().repeatUntil(this::driveCluster, context.getSetting(Setting.HEARTBEAT_INTERVAL), () -> isWriteSaved() && findLaggingMember() == null, bound);
+    long bound =
+        corrupted
+            ? context.getElectionTimeouts(10)
+            : context.getLivenessBoundMicros() + blockedMicros;
+    boolean settled =
+        context
+            .queue()
+            .repeatUntil(
+                this::driveCluster,
+                context.getSetting(Setting.HEARTBEAT_INTERVAL),
+                () -> isWriteSaved() && findLaggingMember() == null,
+                bound);
     if (!settled && !context.queue().isHalted() && !isAnyNodeCorrupted()) {
       reportStall(bound / ValueType.SECOND);
     }
@@ -67,7 +84,8 @@ final class Settlement {
   private @Nullable ClusterNode findLaggingMember() {
     long members = getMembers(validator);
     for (ClusterNode node : cluster.getNodes()) {
-      if (NodeSet.contains(members, node.getId()) && node.getAppliedCommandIndex() <= previousIndex) {
+      if (NodeSet.contains(members, node.getId())
+          && node.getAppliedCommandIndex() <= previousIndex) {
         return node;
       }
     }
@@ -75,9 +93,21 @@ final class Settlement {
   }
 
   private void reportStall(long boundSeconds) {
-    ClusterNode node = Objects.requireNonNullElse(isWriteSaved() || cluster.getLeader() == null ? findLaggingMember() : cluster.getLeader(), cluster.getNode(0));
-    String problem = isWriteSaved() ? "the node did not apply a saved write" : "the cluster saved no write";
+    ClusterNode node =
+        Objects.requireNonNullElse(
+            isWriteSaved() || cluster.getLeader() == null
+                ? findLaggingMember()
+                : cluster.getLeader(),
+            cluster.getNode(0));
+    String problem =
+        isWriteSaved() ? "the node did not apply a saved write" : "the cluster saved no write";
     node.start();
-    node.withIncarnation(incarnation -> node.handleFailure(Event.FailureKind.STALLED, new FailureCause(problem + " within " + boundSeconds + " s of virtual time without faults", problem)));
+    node.withIncarnation(
+        incarnation ->
+            node.handleFailure(
+                Event.FailureKind.STALLED,
+                new FailureCause(
+                    problem + " within " + boundSeconds + " s of virtual time without faults",
+                    problem)));
   }
 }

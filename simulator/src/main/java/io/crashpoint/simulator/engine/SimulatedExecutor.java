@@ -1,11 +1,14 @@
 package io.crashpoint.simulator.engine;
 
+import io.crashpoint.target.TaskExecutor;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
-import io.crashpoint.target.TaskExecutor;
 
 /**
- * A serial executor in virtual time. A task runs at one instant. The time that its syncs take delays what it posts or sends afterwards, and the executor's next task. A background task also waits a random time before it starts, which lets other work into the window between a write and its sync.
+ * A serial executor in virtual time. A task runs at one instant. The time that its syncs take
+ * delays what it posts or sends afterwards, and the executor's next task. A background task also
+ * waits a random time before it starts, which lets other work into the window between a write and
+ * its sync.
  */
 final class SimulatedExecutor implements TaskExecutor {
   private record Task(long earliestMicros, Runnable action) {}
@@ -33,14 +36,20 @@ final class SimulatedExecutor implements TaskExecutor {
 
   @Override
   public void schedule(Runnable task, long delayMillis) {
-    Runnable timerTask = () -> {
-      incarnation.recordEvent(Incarnation.TIMER_FIRED);
-      task.run();
-    };
-    queue.scheduleAt(incarnation.getTaskTimeMicros() + incarnation.convertDelay(delayMillis), () -> submitFromOutside(timerTask));
+    Runnable timerTask =
+        () -> {
+          incarnation.recordEvent(Incarnation.TIMER_FIRED);
+          task.run();
+        };
+    queue.scheduleAt(
+        incarnation.getTaskTimeMicros() + incarnation.convertDelay(delayMillis),
+        () -> submitFromOutside(timerTask));
   }
 
-  /** Like {@link #execute} for a caller that is not a task: an idle executor runs {@code task} at once. */
+  /**
+   * Like {@link #execute} for a caller that is not a task: an idle executor runs {@code task} at
+   * once.
+   */
   void submitFromOutside(Runnable task) {
     if (scheduled || availableMicros > queue.getNowMicros()) {
       execute(task);
@@ -65,7 +74,8 @@ final class SimulatedExecutor implements TaskExecutor {
     Task next = tasks.peek();
     if (next != null && !scheduled && incarnation.isAlive()) {
       scheduled = true;
-      queue.scheduleAt(Math.max(next.earliestMicros(), availableMicros) + startDelay.getAsLong(), runNextTask);
+      queue.scheduleAt(
+          Math.max(next.earliestMicros(), availableMicros) + startDelay.getAsLong(), runNextTask);
     }
   }
 

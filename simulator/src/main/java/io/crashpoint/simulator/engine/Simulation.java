@@ -1,10 +1,12 @@
 package io.crashpoint.simulator.engine;
 
-import io.crashpoint.trace.Configuration;
-import io.crashpoint.trace.Event;
+import io.crashpoint.model.TraceValidator;
+import io.crashpoint.model.Verdict;
 import io.crashpoint.simulator.loading.LoadedTarget;
 import io.crashpoint.simulator.scenario.Scenario;
 import io.crashpoint.simulator.scenario.Setting;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Event;
 
 /** Runs scenarios. A trace is a function of the scenario and the build alone. */
 public final class Simulation {
@@ -19,9 +21,12 @@ public final class Simulation {
    *
    * @throws IllegalStateException if the target cannot be formatted, or escapes the simulation
    */
-  public static RunOutcome runScenario(LoadedTarget target, Scenario scenario, RunObserver observer) {
+  public static RunOutcome runScenario(
+      LoadedTarget target, Scenario scenario, RunObserver observer) {
     RunContext context = RunContext.create(target, scenario);
-    TraceValidator validator = new TraceValidator(target.getTarget().getProtocolProfile(), getInitialConfiguration(scenario), true);
+    TraceValidator validator =
+        new TraceValidator(
+            target.getTarget().getProtocolProfile(), getInitialConfiguration(scenario), true);
     Recorder recorder = new Recorder(context, validator, observer);
     Cluster cluster = new Cluster(context, recorder);
     try {
@@ -49,17 +54,32 @@ public final class Simulation {
   private static RunOutcome createOutcome(Scenario scenario, Cluster cluster, Recorder recorder) {
     TraceValidator validator = recorder.getValidator();
     RunStatistics statistics = recorder.getStatistics();
-    statistics.noteSituation(Situation.FIVE_VOTERS, scenario.settings().getInt(Setting.VOTERS) == 5);
-    statistics.noteSituation(Situation.VOTERS_CHANGED, cluster.getSavedVoters() != scenario.settings().getInitialVoters());
-    boolean failureViolation = validator.getFirstViolation() != null && recorder.getLastEvent() instanceof Event.Failed;
+    statistics.noteSituation(
+        Situation.FIVE_VOTERS, scenario.settings().getInt(Setting.VOTERS) == 5);
+    statistics.noteSituation(
+        Situation.VOTERS_CHANGED,
+        cluster.getSavedVoters() != scenario.settings().getInitialVoters());
+    boolean failureViolation =
+        validator.getFirstViolation() != null && recorder.getLastEvent() instanceof Event.Failed;
     Verdict verdict = validator.finish().verdict();
     String message = verdict == Verdict.INCONCLUSIVE ? "the model could not decide the trace" : "";
     if (verdict == Verdict.PASS && recorder.isEventLimitReached()) {
       verdict = Verdict.INCONCLUSIVE;
       message = "the run reached its limit of " + statistics.getEventCount() + " events";
     }
+    int unreachedFaultCount = cluster.getFaultInjector().getPendingFaultCount();
+    if (verdict == Verdict.PASS && unreachedFaultCount > 0) {
+      verdict = Verdict.INCONCLUSIVE;
+      message = "the run never made the storage call of " + unreachedFaultCount + " of its addressed faults";
+    }
     FailureCause failure = cluster.getLastFailure();
-    return new RunOutcome(verdict, validator.getFirstViolation(), failureViolation && failure != null ? failure.site() : "", message, recorder.getDigest(),
-        statistics.isFullSize(scenario.settings()), cluster.getFaultInjector().getPendingFaultCount(), statistics);
+    return new RunOutcome(
+        verdict,
+        validator.getFirstViolation(),
+        failureViolation && failure != null ? failure.site() : "",
+        message,
+        recorder.getDigest(),
+        statistics.isFullSize(scenario.settings()),
+        unreachedFaultCount, statistics);
   }
 }

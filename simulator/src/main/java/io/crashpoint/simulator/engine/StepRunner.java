@@ -1,16 +1,17 @@
 package io.crashpoint.simulator.engine;
 
-import java.util.function.BooleanSupplier;
-import io.crashpoint.target.Capability;
+import io.crashpoint.model.TraceValidator;
 import io.crashpoint.simulator.scenario.ChangeStage;
-import java.util.List;
-import java.util.stream.LongStream;
-import io.crashpoint.trace.NodeSet;
 import io.crashpoint.simulator.scenario.Parameter;
 import io.crashpoint.simulator.scenario.Setting;
 import io.crashpoint.simulator.scenario.Step;
-import io.crashpoint.target.TargetNode;
 import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.target.Capability;
+import io.crashpoint.target.TargetNode;
+import io.crashpoint.trace.NodeSet;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 
 /** Runs the steps of a scenario on a cluster. Every wait has a timeout in virtual time. */
 final class StepRunner {
@@ -35,7 +36,10 @@ final class StepRunner {
   }
 
   void runStep(Step step, int stepIndex) {
-    long selector = step.action().getParameters().contains(Parameter.NODES) ? step.getArgument(Parameter.NODES) : 0;
+    long selector =
+        step.action().getParameters().contains(Parameter.NODES)
+            ? step.getArgument(Parameter.NODES)
+            : 0;
     if ((selector & ValueType.Nodes.LEADER) != 0) {
       waitForLeader();
     }
@@ -43,24 +47,53 @@ final class StepRunner {
     List<ClusterNode> selected = cluster.selectNodes(selector);
     Network network = cluster.getNetwork();
     switch (step.action()) {
-      case WRITE -> runWrites(step.getArgument(Parameter.COUNT), step.getArgument(Parameter.WAIT) != 0);
-      case BURST -> selected.forEach(node -> LongStream.range(0, step.getArgument(Parameter.COUNT)).forEach(index -> cluster.getClients().callOnce(node, false)));
+      case WRITE ->
+          runWrites(step.getArgument(Parameter.COUNT), step.getArgument(Parameter.WAIT) != 0);
+      case BURST ->
+          selected.forEach(
+              node ->
+                  LongStream.range(0, step.getArgument(Parameter.COUNT))
+                      .forEach(index -> cluster.getClients().callOnce(node, false)));
       case WAIT -> queue.runUntil(() -> false, step.getArgument(Parameter.DURATION));
       case CATCH_UP -> waitForCatchUp(selected);
       case ELECT -> electLeader(nodes, (selector & ALL) != 0);
       case TRANSFER -> transferLeadership(nodes);
-      case CHANGE_VOTERS -> changeVoters(step.getArgument(Parameter.TO), ChangeStage.values()[(int) step.getArgument(Parameter.UNTIL)]);
+      case CHANGE_VOTERS ->
+          changeVoters(
+              step.getArgument(Parameter.TO),
+              ChangeStage.values()[(int) step.getArgument(Parameter.UNTIL)]);
       case SNAPSHOT -> takeSnapshots(selected, step.getArgument(Parameter.WAIT) != 0);
       case ISOLATE -> network.isolateNodes(nodes);
-      case BLOCK -> network.blockLinks(cluster.resolveNodes(step.getArgument(Parameter.FROM)), cluster.resolveNodes(step.getArgument(Parameter.TO)));
+      case BLOCK ->
+          network.blockLinks(
+              cluster.resolveNodes(step.getArgument(Parameter.FROM)),
+              cluster.resolveNodes(step.getArgument(Parameter.TO)));
       case HEAL -> network.healNodes(nodes);
-      case REDELIVER -> selected.forEach(node -> network.redeliverPackets(node.getId(), step.getArgument(Parameter.COUNT), true));
-      case PAUSE -> selected.forEach(node -> node.withIncarnation(incarnation -> incarnation.pauseUntil(getEndMicros(step))));
-      case STALL_DISK -> selected.forEach(node -> node.withIncarnation(incarnation -> incarnation.stallExecutors(step.getArgument(Parameter.EXECUTOR), getEndMicros(step))));
+      case REDELIVER ->
+          selected.forEach(
+              node ->
+                  network.redeliverPackets(node.getId(), step.getArgument(Parameter.COUNT), true));
+      case PAUSE ->
+          selected.forEach(
+              node ->
+                  node.withIncarnation(incarnation -> incarnation.pauseUntil(getEndMicros(step))));
+      case STALL_DISK ->
+          selected.forEach(
+              node ->
+                  node.withIncarnation(
+                      incarnation ->
+                          incarnation.stallExecutors(
+                              step.getArgument(Parameter.EXECUTOR), getEndMicros(step))));
       case CRASH -> injectFault(nodes, step, stepIndex);
       case RESTART -> selected.forEach(ClusterNode::start);
-      case LOSE_DISK -> selected.stream().findFirst().ifPresent(node -> loseDisk(node, step.getArgument(Parameter.OLDER_COPY) != 0));
-      case FILL -> new FullSizeFiller(context, cluster, recorder.getStatistics(), filler -> runStep(filler, stepIndex)).fillRun();
+      case LOSE_DISK ->
+          selected.stream()
+              .findFirst()
+              .ifPresent(node -> loseDisk(node, step.getArgument(Parameter.OLDER_COPY) != 0));
+      case FILL ->
+          new FullSizeFiller(
+                  context, cluster, recorder.getStatistics(), filler -> runStep(filler, stepIndex))
+              .fillRun();
       case SETTLE -> new Settlement(context, cluster, validator).settleCluster();
     }
   }
@@ -84,28 +117,40 @@ final class StepRunner {
     long commandIndex = validator.getLastSavedCommandIndex();
     waitForLeader();
     for (ClusterNode node : nodes) {
-      queue.runUntil(() -> node.getAppliedCommandIndex() >= commandIndex || !canCatchUp(node), context.getElectionTimeouts(8) + context.getSnapshotTimeMicros());
+      queue.runUntil(
+          () -> node.getAppliedCommandIndex() >= commandIndex || !canCatchUp(node),
+          context.getElectionTimeouts(8) + context.getSnapshotTimeMicros());
     }
   }
 
   private boolean canCatchUp(ClusterNode node) {
     ClusterNode leader = cluster.getLeader();
-    return NodeSet.contains(Settlement.getMembers(validator), node.getId()) && (leader == null || cluster.getNetwork().isConnected(leader.getId(), node.getId()));
+    return NodeSet.contains(Settlement.getMembers(validator), node.getId())
+        && (leader == null || cluster.getNetwork().isConnected(leader.getId(), node.getId()));
   }
 
-  /** Steers an election with message loss alone, so it works for any library and breaks no assumption. */
+  /**
+   * Steers an election with message loss alone, so it works for any library and breaks no
+   * assumption.
+   */
   private void electLeader(long candidates, boolean newTerm) {
     ClusterNode current = cluster.getLeader();
     if (!newTerm && current != null && NodeSet.contains(candidates, current.getId())) {
       return;
     }
     long previousTerm = cluster.getHighestLeaderTerm();
-    cluster.getNetwork().setDropFilter(packet -> switch (packet.message().kind()) {
-      case PRE_VOTE_REQUEST, VOTE_REQUEST -> !NodeSet.contains(candidates, packet.sender());
-      case PRE_VOTE_RESPONSE, VOTE_RESPONSE -> false;
-      default -> cluster.getNode(packet.sender()).getLeaderTerm() != 0;
-    });
-    queue.runUntil(() -> cluster.getHighestLeaderTerm() > previousTerm, context.getElectionTimeouts(8));
+    cluster
+        .getNetwork()
+        .setDropFilter(
+            packet ->
+                switch (packet.message().kind()) {
+                  case PRE_VOTE_REQUEST, VOTE_REQUEST ->
+                      !NodeSet.contains(candidates, packet.sender());
+                  case PRE_VOTE_RESPONSE, VOTE_RESPONSE -> false;
+                  default -> cluster.getNode(packet.sender()).getLeaderTerm() != 0;
+                });
+    queue.runUntil(
+        () -> cluster.getHighestLeaderTerm() > previousTerm, context.getElectionTimeouts(8));
     cluster.getNetwork().setDropFilter(packet -> false);
   }
 
@@ -116,35 +161,56 @@ final class StepRunner {
     }
     ClusterNode leader = cluster.getLeader();
     if (leader != null && successors != 0) {
-      leader.submitCall(library -> library.transferLeadership(Long.numberOfTrailingZeros(successors)));
+      leader.submitCall(
+          library -> library.transferLeadership(Long.numberOfTrailingZeros(successors)));
     }
   }
 
   private void changeVoters(long voters, ChangeStage stage) {
     cluster.startNewNodes(voters);
     waitForLeader();
-    Runnable request = () -> {
-      ClusterNode leader = cluster.getLeader();
-      if (leader != null) {
-        leader.submitCall(library -> library.changeVoters(voters));
-      }
-    };
+    Runnable request =
+        () -> {
+          ClusterNode leader = cluster.getLeader();
+          if (leader != null) {
+            leader.submitCall(library -> library.changeVoters(voters));
+          }
+        };
     long previousVoters = validator.getSavedConfiguration().voters();
-    BooleanSupplier committed = () -> validator.getSavedConfiguration().voters() == voters && validator.getSavedConfiguration().outgoingVoters() == 0;
-    BooleanSupplier reached = switch (stage) {
-      case REQUESTED -> () -> true;
-      case FIRST_APPENDED -> () -> cluster.getLeader() == null || validator.getNodeView(cluster.getLeader().getId()).configuration().voters() != previousVoters;
-      case FIRST_COMMITTED -> () -> validator.getSavedConfiguration().voters() != previousVoters;
-      case COMMITTED -> committed;
-    };
+    BooleanSupplier committed =
+        () ->
+            validator.getSavedConfiguration().voters() == voters
+                && validator.getSavedConfiguration().outgoingVoters() == 0;
+    BooleanSupplier reached =
+        switch (stage) {
+          case REQUESTED -> () -> true;
+          case FIRST_APPENDED ->
+              () ->
+                  cluster.getLeader() == null
+                      || validator.getNodeView(cluster.getLeader().getId()).configuration().voters()
+                          != previousVoters;
+          case FIRST_COMMITTED ->
+              () -> validator.getSavedConfiguration().voters() != previousVoters;
+          case COMMITTED -> committed;
+        };
     if (stage == ChangeStage.REQUESTED) {
       request.run();
     }
-    long timeout = stage == ChangeStage.FIRST_APPENDED ? context.getElectionTimeouts(1) : context.getElectionTimeouts(8) + context.getSnapshotTimeMicros();
-    queue.repeatUntil(request, heartbeatMicros, () -> committed.getAsBoolean() || reached.getAsBoolean(), timeout);
+    long timeout =
+        stage == ChangeStage.FIRST_APPENDED
+            ? context.getElectionTimeouts(1)
+            : context.getElectionTimeouts(8) + context.getSnapshotTimeMicros();
+    queue.repeatUntil(
+        request,
+        heartbeatMicros,
+        () -> committed.getAsBoolean() || reached.getAsBoolean(),
+        timeout);
   }
 
-  /** Lets each node apply what it knows to be committed, so that a snapshot right after a commit covers that entry. */
+  /**
+   * Lets each node apply what it knows to be committed, so that a snapshot right after a commit
+   * covers that entry.
+   */
   private void takeSnapshots(List<ClusterNode> nodes, boolean wait) {
     if (wait) {
       queue.runUntil(() -> false, 3 * context.getSetting(Setting.DISK_LATENCY));
@@ -155,7 +221,9 @@ final class StepRunner {
     for (int index = 0; wait && index < nodes.size(); index++) {
       ClusterNode node = nodes.get(index);
       long previousCount = previousCounts[index];
-      queue.runUntil(() -> node.getSavedSnapshotCount() > previousCount || !node.isRunning(), Math.max(0, deadline - queue.getNowMicros()));
+      queue.runUntil(
+          () -> node.getSavedSnapshotCount() > previousCount || !node.isRunning(),
+          Math.max(0, deadline - queue.getNowMicros()));
     }
   }
 
@@ -167,7 +235,10 @@ final class StepRunner {
     }
   }
 
-  /** No protocol survives the loss of a majority's disks, so this needs at least three voters and happens once. */
+  /**
+   * No protocol survives the loss of a majority's disks, so this needs at least three voters and
+   * happens once.
+   */
   private void loseDisk(ClusterNode node, boolean olderCopy) {
     if (!diskLost && context.getSetting(Setting.VOTERS) >= 3) {
       diskLost = true;

@@ -11,4 +11,5 @@ import org.jspecify.annotations.Nullable;
  * @param armingStep the index of the step that armed it, or -1
  * @param disk the node's disk at that instant
  */
-public record StruckFault(int node, @Nullable CallAddress address, FaultEffect effect, int armingStep, DiskState disk) {}
+public record StruckFault(
+    int node, @Nullable CallAddress address, FaultEffect effect, int armingStep, DiskState disk) {}

@@ -1,4 +1,7 @@
-/** Runs a scenario: many nodes on one thread, in virtual time, with every event checked by the model. */
+/**
+ * Runs a scenario: many nodes on one thread, in virtual time, with every event checked by the
+ * model.
+ */
 @NullMarked
 package io.crashpoint.simulator.engine;
 

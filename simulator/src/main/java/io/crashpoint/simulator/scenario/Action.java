@@ -1,8 +1,5 @@
 package io.crashpoint.simulator.scenario;
 
-import java.util.List;
-import java.util.Locale;
-
 import static io.crashpoint.simulator.scenario.Parameter.AT_CALL;
 import static io.crashpoint.simulator.scenario.Parameter.COUNT;
 import static io.crashpoint.simulator.scenario.Parameter.DOWNTIME;
@@ -18,25 +15,53 @@ import static io.crashpoint.simulator.scenario.Parameter.PHASE;
 import static io.crashpoint.simulator.scenario.Parameter.TO;
 import static io.crashpoint.simulator.scenario.Parameter.UNTIL;
 
+import java.util.List;
+import java.util.Locale;
+
 /** What a step does. A step whose wait times out ends, and the scenario goes on. */
 public enum Action {
-  WRITE("Clients make `count` operations. With `wait: false` they overlap the following steps.", COUNT, Parameter.WAIT),
+  WRITE(
+      "Clients make `count` operations. With `wait: false` they overlap the following steps.",
+      COUNT,
+      Parameter.WAIT),
   BURST("Sends `count` writes to each of `nodes` at once, and does not wait.", COUNT, NODES),
   WAIT("Lets `duration` pass.", DURATION),
-  CATCH_UP("Waits until those of `nodes` that are members and can reach the leader have applied every saved command.", NODES),
-  ELECT("Drops the leader's messages and other nodes' vote requests until one of `nodes` leads.", NODES),
+  CATCH_UP(
+      "Waits until those of `nodes` that are members and can reach the leader have applied every saved command.",
+      NODES),
+  ELECT(
+      "Drops the leader's messages and other nodes' vote requests until one of `nodes` leads.",
+      NODES),
   TRANSFER("Asks the leader to hand over to the first of `nodes`.", NODES),
   CHANGE_VOTERS("Changes the voters to `to`, and waits `until` that stage.", TO, UNTIL),
   SNAPSHOT("Asks `nodes` for a snapshot.", NODES, Parameter.WAIT),
   ISOLATE("Cuts `nodes` off from all others, in both directions.", NODES),
   BLOCK("Drops messages that go `from` some nodes `to` others.", FROM, TO),
   HEAL("Restores the links of `nodes`, except those to other isolated nodes.", NODES),
-  REDELIVER("Delivers the last snapshot transfer and the last `count` other messages to `nodes` again.", NODES, COUNT),
+  REDELIVER(
+      "Delivers the last snapshot transfer and the last `count` other messages to `nodes` again.",
+      NODES,
+      COUNT),
   PAUSE("Stops `nodes` for `duration`.", NODES, DURATION),
-  STALL_DISK("Stops background executor number `executor` of `nodes` (0 for all) for `duration`.", NODES, DURATION, EXECUTOR),
-  CRASH("Crashes `nodes` now. With `at_call`, the fault strikes that storage call of any of them, counted from now in `phase`; `kind` may then be an I/O error.", NODES, KIND, LOSS, DOWNTIME, PEERS, AT_CALL, PHASE),
+  STALL_DISK(
+      "Stops background executor number `executor` of `nodes` (0 for all) for `duration`.",
+      NODES,
+      DURATION,
+      EXECUTOR),
+  CRASH(
+      "Crashes `nodes` now. With `at_call`, the fault strikes that storage call of any of them, counted from now in `phase`; `kind` may then be an I/O error.",
+      NODES,
+      KIND,
+      LOSS,
+      DOWNTIME,
+      PEERS,
+      AT_CALL,
+      PHASE),
   RESTART("Restarts those of `nodes` that are down.", NODES),
-  LOSE_DISK("Restarts the first of `nodes` with an empty disk, or with the `older_copy` from its previous start. At most one disk is lost in a run.", NODES, OLDER_COPY),
+  LOSE_DISK(
+      "Restarts the first of `nodes` with an empty disk, or with the `older_copy` from its previous start. At most one disk is lost in a run.",
+      NODES,
+      OLDER_COPY),
   FILL("Adds what is missing for a full-size run: writes, snapshots, an install and a crash."),
   SETTLE("Ends all faults; every member must then catch up. Each scenario ends with this step.");
 

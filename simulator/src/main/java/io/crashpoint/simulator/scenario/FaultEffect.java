@@ -16,6 +16,7 @@ public record FaultEffect(FaultKind kind, Loss loss, long downtimeMicros, long p
 
   @Override
   public String toString() {
-    return ValueType.formatName(kind) + (kind == FaultKind.POWER_LOSS ? " (loss: " + loss + ")" : "");
+    return ValueType.formatName(kind)
+        + (kind == FaultKind.POWER_LOSS ? " (loss: " + loss + ")" : "");
   }
 }

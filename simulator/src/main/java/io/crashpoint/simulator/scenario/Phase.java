@@ -12,7 +12,8 @@ public enum Phase {
   FOLLOWER;
 
   /** The type of a filter on phases: a phase's ordinal, or {@link #ANY}. */
-  public static final ValueType FILTER_TYPE = new ValueType.Names(List.of("recovery", "install", "leader", "follower", "any"));
+  public static final ValueType FILTER_TYPE =
+      new ValueType.Names(List.of("recovery", "install", "leader", "follower", "any"));
 
   public static final int ANY = 4;
 

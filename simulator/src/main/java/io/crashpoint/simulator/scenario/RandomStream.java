@@ -1,12 +1,14 @@
 package io.crashpoint.simulator.scenario;
 
 import io.crashpoint.trace.Digests;
-import java.util.List;
 import io.crashpoint.trace.NodeSet;
-
+import java.util.List;
 import org.apache.commons.rng.core.source64.SplitMix64;
 
-/** Random numbers that are the same on every JDK. Each purpose has its own stream, so that a change in one leaves the others alone. */
+/**
+ * Random numbers that are the same on every JDK. Each purpose has its own stream, so that a change
+ * in one leaves the others alone.
+ */
 public final class RandomStream extends SplitMix64 {
   public RandomStream(long seed, String purpose, long index) {
     super(deriveSeed(seed, purpose, index));

@@ -11,7 +11,12 @@ import java.util.SortedMap;
  * @param steps run in order; the last is {@link Action#SETTLE}
  * @param faults strike whenever their storage call is reached
  */
-public record Scenario(long seed, Settings settings, SortedMap<String, String> library, List<Step> steps, List<Fault> faults) {
+public record Scenario(
+    long seed,
+    Settings settings,
+    SortedMap<String, String> library,
+    List<Step> steps,
+    List<Fault> faults) {
   public Scenario withSettings(Settings otherSettings) {
     return new Scenario(seed, otherSettings, library, steps, faults);
   }

@@ -8,7 +8,8 @@ public final class Settings {
   private static final List<Setting> ALL = List.of(Setting.values());
 
   /** The simplest value of every setting. */
-  public static final Settings SIMPLEST = create(setting -> setting.getDefaultChoices(Setting.Defaults.SIMPLEST).get(0));
+  public static final Settings SIMPLEST =
+      create(setting -> setting.getDefaultChoices(Setting.Defaults.SIMPLEST).get(0));
 
   private final long[] values;
 
@@ -54,9 +55,12 @@ public final class Settings {
     return create(other -> other == setting ? value : getLong(other));
   }
 
-  /** Returns these settings with snapshots of {@code snapshotBytes} in the same number of chunks. */
+  /**
+   * Returns these settings with snapshots of {@code snapshotBytes} in the same number of chunks.
+   */
   public Settings withSnapshotBytes(long snapshotBytes) {
     long chunkBytes = Math.min(1 << 28, Math.max(64, snapshotBytes / getSnapshotChunkCount() + 1));
-    return withValue(Setting.SNAPSHOT_BYTES, snapshotBytes).withValue(Setting.SNAPSHOT_CHUNK_BYTES, chunkBytes);
+    return withValue(Setting.SNAPSHOT_BYTES, snapshotBytes)
+        .withValue(Setting.SNAPSHOT_CHUNK_BYTES, chunkBytes);
   }
 }

@@ -2,8 +2,8 @@ package io.crashpoint.simulator.scenario;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.stream.Collectors;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * One step of a scenario.
@@ -11,19 +11,31 @@ import java.util.List;
  * @param arguments a value for each of the action's parameters, in their order
  */
 public record Step(Action action, List<Long> arguments) {
-  /** Returns a step whose first parameters have {@code leadingArguments}, and the rest their defaults. */
+  /**
+   * Returns a step whose first parameters have {@code leadingArguments}, and the rest their
+   * defaults.
+   */
   public static Step create(Action action, long... leadingArguments) {
     List<Parameter> parameters = action.getParameters();
     List<Long> arguments = new ArrayList<>(parameters.size());
     for (int index = 0; index < parameters.size(); index++) {
-      arguments.add(index < leadingArguments.length ? leadingArguments[index] : parameters.get(index).getDefaultValue());
+      arguments.add(
+          index < leadingArguments.length
+              ? leadingArguments[index]
+              : parameters.get(index).getDefaultValue());
     }
     return new Step(action, Collections.unmodifiableList(arguments));
   }
 
   /** Returns a crash step with {@code effect}. */
   public static Step createCrash(long nodes, FaultEffect effect) {
-    return create(Action.CRASH, nodes, effect.kind().ordinal(), ValueType.DiskLoss.encode(effect.loss()), effect.downtimeMicros(), effect.peers());
+    return create(
+        Action.CRASH,
+        nodes,
+        effect.kind().ordinal(),
+        ValueType.DiskLoss.encode(effect.loss()),
+        effect.downtimeMicros(),
+        effect.peers());
   }
 
   public long getArgument(Parameter parameter) {
@@ -38,7 +50,11 @@ public record Step(Action action, List<Long> arguments) {
 
   /** Returns the effect of a crash step. */
   public FaultEffect getFaultEffect() {
-    return new FaultEffect(FaultKind.values()[(int) getArgument(Parameter.KIND)], ValueType.DiskLoss.decode(getArgument(Parameter.LOSS)), getArgument(Parameter.DOWNTIME), getArgument(Parameter.PEERS));
+    return new FaultEffect(
+        FaultKind.values()[(int) getArgument(Parameter.KIND)],
+        ValueType.DiskLoss.decode(getArgument(Parameter.LOSS)),
+        getArgument(Parameter.DOWNTIME),
+        getArgument(Parameter.PEERS));
   }
 
   /** Returns the step as a configuration file holds it, without default arguments. */
@@ -48,11 +64,19 @@ public record Step(Action action, List<Long> arguments) {
     if (parameters.isEmpty()) {
       return action.getKey();
     }
-    List<Parameter> shown = parameters.stream().filter(parameter -> parameter == parameters.get(0) || getArgument(parameter) != parameter.getDefaultValue()).toList();
+    List<Parameter> shown =
+        parameters.stream()
+            .filter(
+                parameter ->
+                    parameter == parameters.get(0)
+                        || getArgument(parameter) != parameter.getDefaultValue())
+            .toList();
     if (shown.size() == 1) {
       return action.getKey() + ": " + formatArgument(shown.get(0));
     }
-    return shown.stream().map(parameter -> parameter.getKey() + ": " + formatArgument(parameter)).collect(Collectors.joining(", ", action.getKey() + ": {", "}"));
+    return shown.stream()
+        .map(parameter -> parameter.getKey() + ": " + formatArgument(parameter))
+        .collect(Collectors.joining(", ", action.getKey() + ": {", "}"));
   }
 
   /** Returns the YAML form of an argument. */

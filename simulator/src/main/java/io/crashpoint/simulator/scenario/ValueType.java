@@ -1,11 +1,11 @@
 package io.crashpoint.simulator.scenario;
 
-import java.util.Arrays;
+import io.crashpoint.trace.NodeSet;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
-import io.crashpoint.trace.NodeSet;
 import java.util.regex.Pattern;
 
 /** The syntax and range of a setting or step parameter. Every value is held as a {@code long}. */
@@ -36,16 +36,34 @@ public sealed interface ValueType {
   }
 
   static ValueType createDuration(long minimumMicros, long maximumMicros) {
-    List<Unit> units = List.of(new Unit("h", 3_600 * SECOND), new Unit("m", 60 * SECOND), new Unit("s", SECOND), new Unit("ms", MILLISECOND), new Unit("us", 1));
+    List<Unit> units =
+        List.of(
+            new Unit("h", 3_600 * SECOND),
+            new Unit("m", 60 * SECOND),
+            new Unit("s", SECOND),
+            new Unit("ms", MILLISECOND),
+            new Unit("us", 1));
     return new Quantity("a duration", units, minimumMicros, maximumMicros);
   }
 
   static ValueType createSize(long minimumBytes, long maximumBytes) {
-    List<Unit> units = List.of(new Unit("GB", 1_000_000_000), new Unit("GiB", 1 << 30), new Unit("MB", 1_000_000), new Unit("MiB", 1 << 20), new Unit("KB", 1_000), new Unit("KiB", 1 << 10), new Unit("", 1), new Unit("B", 1));
+    List<Unit> units =
+        List.of(
+            new Unit("GB", 1_000_000_000),
+            new Unit("GiB", 1 << 30),
+            new Unit("MB", 1_000_000),
+            new Unit("MiB", 1 << 20),
+            new Unit("KB", 1_000),
+            new Unit("KiB", 1 << 10),
+            new Unit("", 1),
+            new Unit("B", 1));
     return new Quantity("a size", units, minimumBytes, maximumBytes);
   }
 
-  /** Returns the type whose values are the ordinals of {@code constants}, spelled as {@link #formatName} does. */
+  /**
+   * Returns the type whose values are the ordinals of {@code constants}, spelled as {@link
+   * #formatName} does.
+   */
   static ValueType createEnum(Enum<?>[] constants) {
     return new Names(Arrays.stream(constants).map(ValueType::formatName).toList());
   }
@@ -56,7 +74,8 @@ public sealed interface ValueType {
   }
 
   private static IllegalArgumentException createError(ValueType type, String text) {
-    return new IllegalArgumentException("expected " + type.describe() + ", but found '" + text + "'");
+    return new IllegalArgumentException(
+        "expected " + type.describe() + ", but found '" + text + "'");
   }
 
   /** A suffix and its multiplier. */
@@ -64,7 +83,8 @@ public sealed interface ValueType {
 
   /** A number with a unit; {@code units} are in the order of preference for formatting. */
   record Quantity(String noun, List<Unit> units, long minimum, long maximum) implements ValueType {
-    private static final Pattern SYNTAX = Pattern.compile("(-?[0-9][0-9_]{0,25}(?:\\.[0-9]{1,9})?) ?([a-zA-Z]*)");
+    private static final Pattern SYNTAX =
+        Pattern.compile("(-?[0-9][0-9_]{0,25}(?:\\.[0-9]{1,9})?) ?([a-zA-Z]*)");
 
     @Override
     public long parse(String text) {
@@ -73,7 +93,8 @@ public sealed interface ValueType {
         BigDecimal number = new BigDecimal(matcher.group(1).replace("_", ""));
         for (Unit unit : units) {
           BigDecimal value = number.multiply(BigDecimal.valueOf(unit.factor()));
-          if ((unit.suffix().equalsIgnoreCase(matcher.group(2)) || (number.signum() == 0 && matcher.group(2).isEmpty()))
+          if ((unit.suffix().equalsIgnoreCase(matcher.group(2))
+                  || (number.signum() == 0 && matcher.group(2).isEmpty()))
               && value.stripTrailingZeros().scale() <= 0
               && value.compareTo(BigDecimal.valueOf(minimum)) >= 0
               && value.compareTo(BigDecimal.valueOf(maximum)) <= 0) {
@@ -86,13 +107,19 @@ public sealed interface ValueType {
 
     @Override
     public String format(long value) {
-      Unit unit = units.stream().filter(candidate -> value % candidate.factor() == 0).findFirst().orElseThrow();
+      Unit unit =
+          units.stream()
+              .filter(candidate -> value % candidate.factor() == 0)
+              .findFirst()
+              .orElseThrow();
       return value == 0 ? "0" : value / unit.factor() + unit.suffix();
     }
 
     @Override
     public String describe() {
-      return minimum == Long.MIN_VALUE ? noun : noun + " from " + format(minimum) + " to " + format(maximum);
+      return minimum == Long.MIN_VALUE
+          ? noun
+          : noun + " from " + format(minimum) + " to " + format(maximum);
     }
   }
 
@@ -130,12 +157,13 @@ public sealed interface ValueType {
     public long parse(String text) {
       long nodes = 0;
       for (String name : text.split(",", -1)) {
-        nodes |= switch (name.strip().toLowerCase(Locale.ROOT)) {
-          case "leader" -> LEADER;
-          case "all" -> ALL;
-          case "none" -> 0L;
-          default -> NodeSet.createSingleton(NodeSet.parseNode(name.strip()));
-        };
+        nodes |=
+            switch (name.strip().toLowerCase(Locale.ROOT)) {
+              case "leader" -> LEADER;
+              case "all" -> ALL;
+              case "none" -> 0L;
+              default -> NodeSet.createSingleton(NodeSet.parseNode(name.strip()));
+            };
       }
       return nodes;
     }

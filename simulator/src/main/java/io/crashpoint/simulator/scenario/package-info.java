@@ -1,4 +1,6 @@
-/** What a run does: settings, steps and faults, and the table of their names, types and defaults. */
+/**
+ * What a run does: settings, steps and faults, and the table of their names, types and defaults.
+ */
 @NullMarked
 package io.crashpoint.simulator.scenario;
 

@@ -1,7 +1,8 @@
 package io.crashpoint.simulator.schedule;
 
 /**
- * Keeps the first {@code stepCount} steps and replaces the rest with steps that exercise a recovered {@code node}.
+ * Keeps the first {@code stepCount} steps and replaces the rest with steps that exercise a
+ * recovered {@code node}.
  *
  * @param variant seeds those steps
  */

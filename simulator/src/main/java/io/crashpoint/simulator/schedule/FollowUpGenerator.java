@@ -1,21 +1,23 @@
 package io.crashpoint.simulator.schedule;
 
+import static io.crashpoint.simulator.schedule.StepList.ALL;
+import static io.crashpoint.simulator.schedule.StepList.LEADER;
+
 import io.crashpoint.simulator.scenario.Action;
-import java.util.ArrayList;
-import io.crashpoint.trace.Digests;
 import io.crashpoint.simulator.scenario.FaultEffect;
-import java.util.List;
-import io.crashpoint.trace.NodeSet;
 import io.crashpoint.simulator.scenario.RandomStream;
 import io.crashpoint.simulator.scenario.Setting;
 import io.crashpoint.simulator.scenario.Settings;
 import io.crashpoint.simulator.scenario.Step;
-
-import static io.crashpoint.simulator.schedule.StepList.ALL;
-import static io.crashpoint.simulator.schedule.StepList.LEADER;
+import io.crashpoint.trace.Digests;
+import io.crashpoint.trace.NodeSet;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Generates the steps that follow a guided fault. A first recovery often looks right, so they make the recovered node use what it recovered: it appends, votes, snapshots, installs, leads a lagging peer and restarts.
+ * Generates the steps that follow a guided fault. A first recovery often looks right, so they make
+ * the recovered node use what it recovered: it appends, votes, snapshots, installs, leads a lagging
+ * peer and restarts.
  */
 final class FollowUpGenerator {
   private final RandomStream random;
@@ -25,7 +27,8 @@ final class FollowUpGenerator {
   private final boolean fullSize;
 
   FollowUpGenerator(Settings settings, long seed, Branch branch) {
-    random = new RandomStream(Digests.combine(seed, branch.stepCount()), "follow-up", branch.variant());
+    random =
+        new RandomStream(Digests.combine(seed, branch.stepCount()), "follow-up", branch.variant());
     steps = new StepList(settings, random);
     node = NodeSet.createSingleton(branch.node());
     peers = settings.getInitialVoters() & ~node;
@@ -41,7 +44,14 @@ final class FollowUpGenerator {
     steps.addStep(Action.HEAL, node);
     steps.addStep(Action.CATCH_UP, node);
     steps.addWrites(6, true);
-    List<Runnable> episodes = new ArrayList<>(List.of(this::addRestart, this::addSnapshot, this::addLeadership, this::addLeadership, this::addInstall));
+    List<Runnable> episodes =
+        new ArrayList<>(
+            List.of(
+                this::addRestart,
+                this::addSnapshot,
+                this::addLeadership,
+                this::addLeadership,
+                this::addInstall));
     for (int count = fullSize ? 1 : 1 + random.nextInt(3); count > 0; count--) {
       episodes.remove(random.nextInt(episodes.size())).run();
     }

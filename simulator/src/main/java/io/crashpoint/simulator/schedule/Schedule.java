@@ -2,26 +2,40 @@ package io.crashpoint.simulator.schedule;
 
 import io.crashpoint.simulator.scenario.Fault;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a run's seed encodes. With the build and the configuration it determines the {@link Scenario}.
+ * What a run's seed encodes. With the build and the configuration it determines the {@link
+ * Scenario}.
  *
  * @param profileIndex the index of the profile in the configuration
  * @param branches applied in order to the steps that {@code seed} generates
  * @param reduction what the shrinker left of the result, or null
  */
-public record Schedule(int profileIndex, long seed, List<Branch> branches, List<Fault> faults, @Nullable Reduction reduction) {
+public record Schedule(
+    int profileIndex,
+    long seed,
+    List<Branch> branches,
+    List<Fault> faults,
+    @Nullable Reduction reduction) {
   /** Returns the schedule of a fresh seed. */
   public static Schedule createFresh(int profileIndex, long seed) {
     return new Schedule(profileIndex, seed, List.of(), List.of(), null);
   }
 
-  /** Returns this schedule with one more {@code fault} and, unless it is null, one more {@code branch}. */
+  /**
+   * Returns this schedule with one more {@code fault} and, unless it is null, one more {@code
+   * branch}.
+   */
   public Schedule withFault(Fault fault, @Nullable Branch branch) {
     List<Branch> allBranches = Stream.concat(branches.stream(), Stream.ofNullable(branch)).toList();
-    return new Schedule(profileIndex, seed, allBranches, Stream.concat(faults.stream(), Stream.of(fault)).toList(), reduction);
+    return new Schedule(
+        profileIndex,
+        seed,
+        allBranches,
+        Stream.concat(faults.stream(), Stream.of(fault)).toList(),
+        reduction);
   }
 
   public Schedule withFaults(List<Fault> otherFaults) {

@@ -1,23 +1,24 @@
 package io.crashpoint.simulator.schedule;
 
-import java.util.Arrays;
-import java.util.Base64;
-import java.nio.BufferUnderflowException;
-import java.io.ByteArrayOutputStream;
-import java.nio.ByteBuffer;
-import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.config.ConfigException;
-import io.crashpoint.trace.Digests;
+import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Fault;
 import io.crashpoint.simulator.scenario.FaultEffect;
 import io.crashpoint.simulator.scenario.FaultKind;
-import java.util.List;
 import io.crashpoint.simulator.scenario.Phase;
-import java.util.stream.Stream;
+import io.crashpoint.trace.Digests;
+import java.io.ByteArrayOutputStream;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
- * A schedule as one printable token: "s", the format version, and unsigned LEB128 fields with a 2-byte checksum in URL-safe Base64.
+ * A schedule as one printable token: "s", the format version, and unsigned LEB128 fields with a
+ * 2-byte checksum in URL-safe Base64.
  *
  * @param buildTag 24 bits of the id of the build that ran the schedule
  * @param profileTag 16 bits of a hash of the schedule's profile
@@ -34,29 +35,64 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
   @Override
   public String toString() {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    writeFields(output, buildTag, profileTag, schedule.profileIndex(), schedule.seed(), schedule.branches().size());
-    schedule.branches().forEach(branch -> writeFields(output, branch.stepCount(), branch.node(), branch.variant()));
+    writeFields(
+        output,
+        buildTag,
+        profileTag,
+        schedule.profileIndex(),
+        schedule.seed(),
+        schedule.branches().size());
+    schedule
+        .branches()
+        .forEach(
+            branch -> writeFields(output, branch.stepCount(), branch.node(), branch.variant()));
     writeFields(output, schedule.faults().size());
     for (Fault fault : schedule.faults()) {
       CallAddress address = fault.address();
       FaultEffect effect = fault.effect();
-      writeFields(output, address.node(), address.incarnation(), address.phase().ordinal(), CallAddress.hashRole(address.role()), address.call().ordinal(), address.occurrence());
-      writeFields(output, effect.kind().ordinal(), effect.loss().kind().ordinal(), Integer.toUnsignedLong(effect.loss().parameter()), effect.downtimeMicros(), effect.peers());
+      writeFields(
+          output,
+          address.node(),
+          address.incarnation(),
+          address.phase().ordinal(),
+          CallAddress.hashRole(address.role()),
+          address.call().ordinal(),
+          address.occurrence());
+      writeFields(
+          output,
+          effect.kind().ordinal(),
+          effect.loss().kind().ordinal(),
+          Integer.toUnsignedLong(effect.loss().parameter()),
+          effect.downtimeMicros(),
+          effect.peers());
     }
     Reduction reduction = schedule.reduction();
     if (reduction != null) {
-      writeFields(output, reduction.simplifiedSettings(), reduction.simplifiedLibrary(), reduction.keptSteps().size());
-      reduction.keptSteps().forEach(step -> writeFields(output, (long) step.index() * LEVEL_COUNT + step.level()));
+      writeFields(
+          output,
+          reduction.simplifiedSettings(),
+          reduction.simplifiedLibrary(),
+          reduction.keptSteps().size());
+      reduction
+          .keptSteps()
+          .forEach(step -> writeFields(output, (long) step.index() * LEVEL_COUNT + step.level()));
     }
     byte[] fields = output.toByteArray();
-    byte[] bytes = ByteBuffer.allocate(fields.length + Short.BYTES).put(fields).putShort(computeChecksum(fields)).array();
+    byte[] bytes =
+        ByteBuffer.allocate(fields.length + Short.BYTES)
+            .put(fields)
+            .putShort(computeChecksum(fields))
+            .array();
     return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
   }
 
-  /** Returns the token that {@code text} spells; throws {@link ConfigException} if it spells none. */
+  /**
+   * Returns the token that {@code text} spells; throws {@link ConfigException} if it spells none.
+   */
   public static SeedToken parse(String text) {
     if (!text.startsWith(PREFIX) || text.length() > MAX_LENGTH) {
-      throw new ConfigException("'" + text + "' is not a seed: seeds of this release start with '" + PREFIX + "'");
+      throw new ConfigException(
+          "'" + text + "' is not a seed: seeds of this release start with '" + PREFIX + "'");
     }
     try {
       byte[] bytes = Base64.getUrlDecoder().decode(text.substring(PREFIX.length()));
@@ -64,14 +100,17 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
       if (ByteBuffer.wrap(bytes).getShort(fields.length) == computeChecksum(fields)) {
         return readToken(ByteBuffer.wrap(fields));
       }
-    } catch (IllegalArgumentException | BufferUnderflowException | IndexOutOfBoundsException exception) {
+    } catch (IllegalArgumentException
+        | BufferUnderflowException
+        | IndexOutOfBoundsException exception) {
       throw createDamageError(text);
     }
     throw createDamageError(text);
   }
 
   private static ConfigException createDamageError(String text) {
-    return new ConfigException("seed '" + text + "' is damaged or cut short; copy it whole, with its letter case");
+    return new ConfigException(
+        "seed '" + text + "' is damaged or cut short; copy it whole, with its letter case");
   }
 
   private static SeedToken readToken(ByteBuffer input) {
@@ -79,16 +118,32 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
     int profileTag = readInt(input);
     int profileIndex = readInt(input);
     long seed = readLong(input);
-    List<Branch> branches = readList(input, () -> new Branch(readInt(input), readInt(input), readInt(input)));
+    List<Branch> branches =
+        readList(input, () -> new Branch(readInt(input), readInt(input), readInt(input)));
     List<Fault> faults = readList(input, () -> readFault(input));
-    Reduction reduction = input.hasRemaining() ? new Reduction(readLong(input), readLong(input), readList(input, () -> readKeptStep(input))) : null;
-    return new SeedToken(buildTag, profileTag, new Schedule(profileIndex, seed, branches, faults, reduction));
+    Reduction reduction =
+        input.hasRemaining()
+            ? new Reduction(
+                readLong(input), readLong(input), readList(input, () -> readKeptStep(input)))
+            : null;
+    return new SeedToken(
+        buildTag, profileTag, new Schedule(profileIndex, seed, branches, faults, reduction));
   }
 
   private static Fault readFault(ByteBuffer input) {
     return new Fault(
-        new CallAddress(readInt(input), readInt(input), Phase.values()[readInt(input)], "#" + Integer.toHexString(readInt(input)), CallKind.values()[readInt(input)], readInt(input)),
-        new FaultEffect(FaultKind.values()[readInt(input)], new Loss(LossKind.values()[readInt(input)], readInt(input)), readLong(input), readLong(input)));
+        new CallAddress(
+            readInt(input),
+            readInt(input),
+            Phase.values()[readInt(input)],
+            "#" + Integer.toHexString(readInt(input)),
+            CallKind.values()[readInt(input)],
+            readInt(input)),
+        new FaultEffect(
+            FaultKind.values()[readInt(input)],
+            new Loss(LossKind.values()[readInt(input)], readInt(input)),
+            readLong(input),
+            readLong(input)));
   }
 
   private static Reduction.KeptStep readKeptStep(ByteBuffer input) {

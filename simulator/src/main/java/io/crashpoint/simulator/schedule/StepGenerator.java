@@ -1,23 +1,24 @@
 package io.crashpoint.simulator.schedule;
 
+import static io.crashpoint.simulator.schedule.StepList.ALL;
+import static io.crashpoint.simulator.schedule.StepList.LEADER;
+
 import io.crashpoint.simulator.scenario.Action;
-import java.util.ArrayList;
 import io.crashpoint.simulator.scenario.ChangeStage;
-import java.util.Collections;
 import io.crashpoint.simulator.scenario.FaultEffect;
 import io.crashpoint.simulator.scenario.FaultKind;
-import java.util.List;
 import io.crashpoint.simulator.scenario.Phase;
 import io.crashpoint.simulator.scenario.RandomStream;
 import io.crashpoint.simulator.scenario.Setting;
 import io.crashpoint.simulator.scenario.Settings;
 import io.crashpoint.simulator.scenario.Step;
-
-import static io.crashpoint.simulator.schedule.StepList.ALL;
-import static io.crashpoint.simulator.schedule.StepList.LEADER;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 
 /**
- * Generates the steps of a fresh seed: episodes of each kind that the settings ask for, in random order, with traffic between them. It knows the protocol, not any library or bug.
+ * Generates the steps of a fresh seed: episodes of each kind that the settings ask for, in random
+ * order, with traffic between them. It knows the protocol, not any library or bug.
  */
 final class StepGenerator {
   private static final int MIN_VOTER_COUNT = 3;
@@ -45,10 +46,12 @@ final class StepGenerator {
   List<Step> generateSteps() {
     List<Runnable> episodes = new ArrayList<>();
     episodes.addAll(Collections.nCopies(settings.getInt(Setting.INSTALLS), this::addInstall));
-    episodes.addAll(Collections.nCopies(settings.getInt(Setting.LEADER_CHANGES), this::addLeaderChange));
+    episodes.addAll(
+        Collections.nCopies(settings.getInt(Setting.LEADER_CHANGES), this::addLeaderChange));
     episodes.addAll(Collections.nCopies(settings.getInt(Setting.PARTITIONS), this::addPartition));
     episodes.addAll(Collections.nCopies(settings.getInt(Setting.PAUSES), this::addPause));
-    episodes.addAll(Collections.nCopies(settings.getInt(Setting.VOTER_CHANGES), () -> addVoterChange(0)));
+    episodes.addAll(
+        Collections.nCopies(settings.getInt(Setting.VOTER_CHANGES), () -> addVoterChange(0)));
     episodes.addAll(Collections.nCopies(fullSize ? 0 : random.nextInt(3), this::addSnapshot));
     if (random.drawPercent(settings.getLong(Setting.LOST_DISK_PERCENT))) {
       episodes.add(() -> steps.addStep(Action.LOSE_DISK, drawVoter()));
@@ -66,26 +69,40 @@ final class StepGenerator {
 
   /** Arms faults at calls drawn uniformly from an estimate of the run's mutating storage calls. */
   private void addUniformFaults(int episodeCount) {
-    long callsPerNode = 2 * settings.getLong(Setting.WRITES) / (long) Math.sqrt(settings.getInt(Setting.CLIENTS)) + 25L * episodeCount + 10;
+    long callsPerNode =
+        2 * settings.getLong(Setting.WRITES) / (long) Math.sqrt(settings.getInt(Setting.CLIENTS))
+            + 25L * episodeCount
+            + 10;
     long callCount = callsPerNode * settings.getLong(Setting.VOTERS);
     for (int index = 0; index < settings.getInt(Setting.CRASHES); index++) {
-      long group = random.nextBoolean() ? ALL : random.drawNodes(voters, Math.max(1, (Long.bitCount(voters) - 3) / 2));
+      long group =
+          random.nextBoolean()
+              ? ALL
+              : random.drawNodes(voters, Math.max(1, (Long.bitCount(voters) - 3) / 2));
       long peers = random.drawPercent(settings.getLong(Setting.GROUP_CRASH_PERCENT)) ? group : 0;
       steps.addArmedFault(ALL, steps.drawCrash(steps.drawDuration(), peers), callCount, Phase.ANY);
       if (random.drawPercent(settings.getLong(Setting.RECOVERY_CRASH_PERCENT))) {
-        steps.addArmedFault(ALL, steps.drawCrash(steps.drawDuration(), 0), 30, Phase.RECOVERY.ordinal());
+        steps.addArmedFault(
+            ALL, steps.drawCrash(steps.drawDuration(), 0), 30, Phase.RECOVERY.ordinal());
       }
     }
     for (int index = 0; index < settings.getInt(Setting.IO_ERRORS); index++) {
-      FaultKind kind = random.drawElement(List.of(FaultKind.EIO, FaultKind.ENOSPC, FaultKind.SHORT_WRITE));
+      FaultKind kind =
+          random.drawElement(List.of(FaultKind.EIO, FaultKind.ENOSPC, FaultKind.SHORT_WRITE));
       steps.addArmedFault(ALL, FaultEffect.create(kind, Loss.ALL), callCount, Phase.ANY);
     }
   }
 
-  /** One or two nodes fall behind, perhaps across a voter change; the others compact; the nodes return one at a time. */
+  /**
+   * One or two nodes fall behind, perhaps across a voter change; the others compact; the nodes
+   * return one at a time.
+   */
   private void addInstall() {
     long first = drawVoter();
-    long second = Long.bitCount(voters) >= 5 && random.drawPercent(fullSize ? 10 : 50) ? random.drawNodes(voters & ~first, 1) : 0;
+    long second =
+        Long.bitCount(voters) >= 5 && random.drawPercent(fullSize ? 10 : 50)
+            ? random.drawNodes(voters & ~first, 1)
+            : 0;
     boolean diverged = random.drawPercent(30);
     boolean down = random.drawPercent(fullSize ? 10 : 25);
     steps.addStepSometimes(fullSize ? 0 : 30, Action.SNAPSHOT, first);
@@ -107,13 +124,21 @@ final class StepGenerator {
     steps.addStep(Action.SNAPSHOT, fullSize || random.nextBoolean() ? LEADER : ALL);
     steps.addStepSometimes(70, Action.WRITE, random.drawBetween(1, 10), random.nextInt(2));
     if (random.drawPercent(settings.getLong(Setting.INSTALL_CRASH_PERCENT))) {
-      steps.addArmedFault(first, steps.drawCrash(steps.drawDuration(), 0), settings.getSnapshotChunkCount() + 8, Phase.INSTALL.ordinal());
+      steps.addArmedFault(
+          first,
+          steps.drawCrash(steps.drawDuration(), 0),
+          settings.getSnapshotChunkCount() + 8,
+          Phase.INSTALL.ordinal());
     }
     steps.addStepSometimes(down ? 100 : 0, Action.RESTART, first);
     steps.addStep(Action.HEAL, first);
     if (!fullSize && random.drawPercent(25)) {
-      steps.addStep(Action.WAIT, random.drawBetween(1, 2 * settings.getLong(Setting.HEARTBEAT_INTERVAL) / 1000) * 1000);
-      steps.addStep(random.drawElement(List.of(Action.SNAPSHOT, Action.ELECT)), random.nextBoolean() ? first : ALL);
+      steps.addStep(
+          Action.WAIT,
+          random.drawBetween(1, 2 * settings.getLong(Setting.HEARTBEAT_INTERVAL) / 1000) * 1000);
+      steps.addStep(
+          random.drawElement(List.of(Action.SNAPSHOT, Action.ELECT)),
+          random.nextBoolean() ? first : ALL);
     }
     steps.addStep(Action.CATCH_UP, first);
     if (second != 0) {
@@ -126,14 +151,23 @@ final class StepGenerator {
     }
   }
 
-  /** The leader hands over, crashes, or is cut off with entries that reach at most a minority; sometimes several times in a row. */
+  /**
+   * The leader hands over, crashes, or is cut off with entries that reach at most a minority;
+   * sometimes several times in a row.
+   */
   private void addLeaderChange() {
     switch (random.nextInt(8)) {
       case 0 -> steps.addStep(Action.TRANSFER, drawVoter());
       case 1 -> steps.addStep(Action.ELECT, drawVoter());
       case 2 -> {
         steps.addStep(Action.BURST, random.drawBetween(1, 8), LEADER);
-        steps.addStep(Action.WAIT, random.drawBetween(1, 2 * (settings.getLong(Setting.NETWORK_DELAY) + settings.getLong(Setting.DISK_LATENCY))));
+        steps.addStep(
+            Action.WAIT,
+            random.drawBetween(
+                1,
+                2
+                    * (settings.getLong(Setting.NETWORK_DELAY)
+                        + settings.getLong(Setting.DISK_LATENCY))));
         steps.addCrash(LEADER, steps.drawDuration());
       }
       default -> {
@@ -146,7 +180,8 @@ final class StepGenerator {
 
   private void addDeposedLeader() {
     long follower = Long.bitCount(voters) >= 5 && random.nextBoolean() ? drawVoter() : 0;
-    steps.addStepSometimes(20, Action.STALL_DISK, LEADER | follower, steps.drawDuration(), random.nextInt(4));
+    steps.addStepSometimes(
+        20, Action.STALL_DISK, LEADER | follower, steps.drawDuration(), random.nextInt(4));
     steps.addStep(Action.ISOLATE, LEADER | follower);
     steps.addStep(Action.BURST, random.drawBetween(1, random.nextBoolean() ? 4 : 30), LEADER);
     if (settings.getLong(Setting.VOTER_CHANGES) > 0 && random.drawPercent(40)) {
@@ -155,12 +190,15 @@ final class StepGenerator {
     }
     steps.addStep(Action.ELECT, ALL);
     steps.addStepSometimes(70, Action.WRITE, random.drawBetween(1, 12));
-    steps.addStepSometimes(20, Action.STALL_DISK, drawVoter(), steps.drawDuration(), random.nextInt(4));
+    steps.addStepSometimes(
+        20, Action.STALL_DISK, drawVoter(), steps.drawDuration(), random.nextInt(4));
     steps.addStep(Action.HEAL, ALL);
   }
 
   private void addPartition() {
-    long nodes = random.drawNodes(voters, 1 + random.nextInt(Math.max(1, Long.bitCount(voters) / 2))) | (random.drawPercent(20) ? LEADER : 0);
+    long nodes =
+        random.drawNodes(voters, 1 + random.nextInt(Math.max(1, Long.bitCount(voters) / 2)))
+            | (random.drawPercent(20) ? LEADER : 0);
     switch (random.nextInt(4)) {
       case 0 -> steps.addStep(Action.BLOCK, nodes, ALL);
       case 1 -> steps.addStep(Action.BLOCK, ALL, nodes);
@@ -170,7 +208,8 @@ final class StepGenerator {
     steps.addWrites(12, false);
     steps.addStep(Action.WAIT, steps.drawDuration());
     steps.addStepSometimes(fullSize ? 100 : 85, Action.HEAL, ALL);
-    steps.addStepSometimes(fullSize ? 0 : 30, Action.REDELIVER, drawVoter(), random.drawBetween(1, 24));
+    steps.addStepSometimes(
+        fullSize ? 0 : 30, Action.REDELIVER, drawVoter(), random.drawBetween(1, 24));
   }
 
   private void addPause() {
@@ -188,7 +227,10 @@ final class StepGenerator {
     steps.addStep(Action.SNAPSHOT, random.nextBoolean() ? ALL : drawVoter(), random.nextInt(2));
   }
 
-  /** Changes the voters but retains {@code retained}; a change that is left unfinished meets a snapshot, an election or a restart. */
+  /**
+   * Changes the voters but retains {@code retained}; a change that is left unfinished meets a
+   * snapshot, an election or a restart.
+   */
   private void addVoterChange(long retained) {
     if (remainingVoterChanges == 0) {
       return;
@@ -205,10 +247,16 @@ final class StepGenerator {
         default -> voters = drawNewVoters(retained);
       }
     }
-    steps.addStep(Action.CHANGE_VOTERS, voters, (random.drawPercent(80) ? ChangeStage.COMMITTED : ChangeStage.REQUESTED).ordinal());
+    steps.addStep(
+        Action.CHANGE_VOTERS,
+        voters,
+        (random.drawPercent(80) ? ChangeStage.COMMITTED : ChangeStage.REQUESTED).ordinal());
   }
 
-  /** Returns the voters after adding, removing or replacing one or two; a removed node may be added again later. */
+  /**
+   * Returns the voters after adding, removing or replacing one or two; a removed node may be added
+   * again later.
+   */
   private long drawNewVoters(long retained) {
     long others = ((1L << settings.getNodeCount()) - 1) & ~voters;
     int count = random.drawPercent(75) ? 1 : 2;
@@ -217,11 +265,15 @@ final class StepGenerator {
     long removed = kind == 1 ? 0 : random.drawNodes(voters & ~retained, count);
     long changed = (voters | added) & ~removed;
     int size = Long.bitCount(changed);
-    if (changed != voters && size >= Math.min(MIN_VOTER_COUNT, settings.getInt(Setting.VOTERS)) && size <= MAX_VOTER_COUNT) {
+    if (changed != voters
+        && size >= Math.min(MIN_VOTER_COUNT, settings.getInt(Setting.VOTERS))
+        && size <= MAX_VOTER_COUNT) {
       return changed;
     }
     long replacement = random.drawNodes(others, 1);
-    return replacement == 0 ? voters : (voters | replacement) & ~random.drawNodes(voters & ~retained, 1);
+    return replacement == 0
+        ? voters
+        : (voters | replacement) & ~random.drawNodes(voters & ~retained, 1);
   }
 
   private long drawVoter() {

@@ -1,16 +1,16 @@
 package io.crashpoint.simulator.schedule;
 
 import io.crashpoint.simulator.scenario.Action;
-import java.util.ArrayList;
 import io.crashpoint.simulator.scenario.FaultEffect;
 import io.crashpoint.simulator.scenario.FaultKind;
-import java.util.List;
 import io.crashpoint.simulator.scenario.Parameter;
 import io.crashpoint.simulator.scenario.RandomStream;
 import io.crashpoint.simulator.scenario.Setting;
 import io.crashpoint.simulator.scenario.Settings;
 import io.crashpoint.simulator.scenario.Step;
 import io.crashpoint.simulator.scenario.ValueType;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A growing list of steps with the random draws that both generators share. */
 final class StepList {
@@ -52,22 +52,33 @@ final class StepList {
     steps.add(Step.createCrash(nodes, drawCrash(downtimeMicros, 0)));
   }
 
-  /** Adds a fault at a call drawn uniformly from the next {@code callCount} calls of {@code nodes} in {@code phase}. */
+  /**
+   * Adds a fault at a call drawn uniformly from the next {@code callCount} calls of {@code nodes}
+   * in {@code phase}.
+   */
   void addArmedFault(long nodes, FaultEffect effect, long callCount, long phase) {
-    steps.add(Step.createCrash(nodes, effect).withArgument(Parameter.AT_CALL, random.drawBetween(1, callCount)).withArgument(Parameter.PHASE, phase));
+    steps.add(
+        Step.createCrash(nodes, effect)
+            .withArgument(Parameter.AT_CALL, random.drawBetween(1, callCount))
+            .withArgument(Parameter.PHASE, phase));
   }
 
   FaultEffect drawCrash(long downtimeMicros, long peers) {
     if (random.drawPercent(settings.getLong(Setting.PROCESS_KILL_PERCENT))) {
       return new FaultEffect(FaultKind.PROCESS_KILL, Loss.ALL, downtimeMicros, peers);
     }
-    return new FaultEffect(FaultKind.POWER_LOSS, random.drawPercent(40) ? Loss.ALL : Loss.createRandom(random.nextInt(100)), downtimeMicros, peers);
+    return new FaultEffect(
+        FaultKind.POWER_LOSS,
+        random.drawPercent(40) ? Loss.ALL : Loss.createRandom(random.nextInt(100)),
+        downtimeMicros,
+        peers);
   }
 
   /** Returns a duration on the scale of a message, a heartbeat or an election. */
   long drawDuration() {
     long electionMillis = settings.getLong(Setting.ELECTION_TIMEOUT) / ValueType.MILLISECOND;
-    long maximumMillis = random.drawElement(List.of(electionMillis / 20, electionMillis / 2, electionMillis * 3));
+    long maximumMillis =
+        random.drawElement(List.of(electionMillis / 20, electionMillis / 2, electionMillis * 3));
     return random.drawBetween(1, Math.max(1, maximumMillis)) * ValueType.MILLISECOND;
   }
 }

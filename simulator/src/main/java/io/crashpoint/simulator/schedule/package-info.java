@@ -1,4 +1,7 @@
-/** Schedules: the compact description of a run, its printable seed, and its expansion into a scenario. */
+/**
+ * Schedules: the compact description of a run, its printable seed, and its expansion into a
+ * scenario.
+ */
 @NullMarked
 package io.crashpoint.simulator.schedule;
 

@@ -1,0 +1,21 @@
+package io.crashpoint.cli;
+
+import io.crashpoint.model.Verdict;
+
+/** The exit statuses of every subcommand. */
+final class ExitStatus {
+  static final int PASS = 0;
+  static final int VIOLATION = 1;
+  static final int BAD_INPUT = 2;
+  static final int UNDECIDED = 3;
+
+  private ExitStatus() {}
+
+  static int convertVerdict(Verdict verdict) {
+    return switch (verdict) {
+      case PASS -> PASS;
+      case VIOLATION -> VIOLATION;
+      case INCONCLUSIVE, ERROR -> UNDECIDED;
+    };
+  }
+}

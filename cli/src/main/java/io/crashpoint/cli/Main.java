@@ -1,0 +1,65 @@
+package io.crashpoint.cli;
+
+import io.crashpoint.simulator.config.ConfigException;
+import java.time.Duration;
+import java.io.IOException;
+import java.util.Objects;
+import java.nio.file.Path;
+import io.crashpoint.trace.codec.ValueType;
+
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point. An {@link IllegalArgumentException} is bad input; any other exception is an error, never a violation. */
+@Command(name = "crashpoint", description = "Finds storage and recovery bugs in consensus libraries.", version = "crashpoint 0.1.0", mixinStandardHelpOptions = true, scope = ScopeType.INHERIT,
+    exitCodeOnExecutionException = ExitStatus.UNDECIDED,
+    footer = "%nExit status: 0 pass, 1 violation, 2 bad usage or input, 3 inconclusive, incomplete or error.",
+    subcommands = {
+      CheckCommand.class,
+      ReplayCommand.class,
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    int status = ExitStatus.UNDECIDED;
+    try {
+      status = createCommandLine().execute(arguments);
+    } catch (Error error) {
+      // The JVM's own status for an uncaught error is 1, which would read as a violation.
+      System.getLogger(Main.class.getName()).log(System.Logger.Level.ERROR, "crashpoint failed", error);
+    }
+    System.exit(status);
+  }
+
+  static CommandLine createCommandLine() {
+    return new CommandLine(new Main()).setExecutionExceptionHandler((exception, commandLine, parseResult) -> {
+      if (exception instanceof IllegalArgumentException || exception instanceof IllegalStateException || exception instanceof IOException) {
+        commandLine.getErr().println("error: " + (exception instanceof IOException ? exception : exception.getMessage()));
+      } else {
+        exception.printStackTrace(commandLine.getErr());
+      }
+      return exception instanceof IllegalArgumentException ? ExitStatus.BAD_INPUT : ExitStatus.UNDECIDED;
+    });
+  }
+
+  /** Returns the directory that holds lib/ and targets/. */
+  static Path getHome() {
+    return Path.of(Objects.requireNonNull(System.getProperty("crashpoint.home"), "the system property crashpoint.home is not set"));
+  }
+
+  /** Returns the CPU time of this process, all threads included. */
+  static double getCpuSeconds() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1000.0;
+  }
+
+  /** Parses the {@code text} of the command-line option {@code name}. */
+  static long parseOption(String name, String text, ValueType type) {
+    try {
+      return type.parse(text);
+    } catch (IllegalArgumentException exception) {
+      throw new ConfigException(name + ": " + exception.getMessage());
+    }
+  }
+}

@@ -1,0 +1,45 @@
+# The voters change from A,B,C to A,B,D while the retained voter B is cut off. B then installs a
+# snapshot. The sweep crashes B before every storage call of that install, with every class of
+# lost writes, and again before every storage call of the recovery that follows.
+version: 1
+sweep: {nodes: B, phase: install, recovery: true}
+runs: 200000
+
+cluster: {voters: 3, spares: 1}
+snapshot: {bytes: 12KB, chunk_bytes: 4KiB}
+disk: {model: portable}
+
+profiles:
+  - name: cut-before-joint
+    steps:
+      - &isolate-b # B holds a snapshot and acknowledged entries of its own, then falls behind.
+        - elect: A
+        - write: 4
+        - snapshot: B
+        - write: 4
+        - isolate: B
+        - write: 20
+      - snapshot: A
+      - change_voters: [A, B, D]
+      - &install-on-b
+        - heal: B
+        - catch_up: B
+        - write: 2
+
+  - name: cut-inside-joint
+    steps:
+      - *isolate-b
+      - change_voters: {to: [A, B, D], until: first-committed}
+      - isolate: A # The final configuration cannot commit, so the snapshot holds the joint one.
+      - snapshot: A
+      - heal: A
+      - change_voters: [A, B, D]
+      - *install-on-b
+
+  - name: cut-after-joint
+    steps:
+      - *isolate-b
+      - change_voters: [A, B, D]
+      - write: 4
+      - snapshot: A
+      - *install-on-b
