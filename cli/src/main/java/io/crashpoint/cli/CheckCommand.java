@@ -1,35 +1,34 @@
 package io.crashpoint.cli;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.simulator.config.CampaignConfig;
-import io.crashpoint.report.CampaignReport;
-import io.crashpoint.simulator.config.ConfigReader;
-import java.time.Duration;
-import java.nio.file.Files;
 import io.crashpoint.explorer.Finding;
 import io.crashpoint.explorer.FindingGroup;
-import java.io.IOException;
-import java.util.List;
-import io.crashpoint.simulator.loading.LoadedTarget;
 import io.crashpoint.explorer.LocalRunner;
-import org.jspecify.annotations.Nullable;
-import io.crashpoint.simulator.config.Option;
-import java.nio.file.Path;
 import io.crashpoint.explorer.ResultStore;
 import io.crashpoint.explorer.RunExecutor;
 import io.crashpoint.explorer.RunResult;
-import io.crashpoint.simulator.scenario.Setting;
-import io.crashpoint.report.SummaryWriter;
 import io.crashpoint.explorer.Tally;
-import io.crashpoint.simulator.loading.TargetBundle;
-import io.crashpoint.report.TerminalReport;
-import java.io.UncheckedIOException;
-import io.crashpoint.trace.codec.ValueType;
 import io.crashpoint.model.Verdict;
-
+import io.crashpoint.report.CampaignReport;
+import io.crashpoint.report.SummaryWriter;
+import io.crashpoint.report.TerminalReport;
+import io.crashpoint.simulator.config.CampaignConfig;
+import io.crashpoint.simulator.config.ConfigReader;
+import io.crashpoint.simulator.config.Option;
+import io.crashpoint.simulator.loading.LoadedTarget;
+import io.crashpoint.simulator.loading.TargetBundle;
+import io.crashpoint.simulator.scenario.Setting;
+import io.crashpoint.simulator.scenario.ValueType;
 import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -37,7 +36,10 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** Runs a campaign and reports it. */
-@Command(name = "check", description = "Runs crash schedules against a library, and reports shrunk findings that replay.")
+@Command(
+    name = "check",
+    description =
+        "Runs crash schedules against a library, and reports shrunk findings that replay.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class CheckCommand implements Callable<Integer> {
   /** Heap that one simulation thread needs for each snapshot byte, plus a constant. */
@@ -48,78 +50,139 @@ final class CheckCommand implements Callable<Integer> {
   @Spec private CommandSpec specification;
   @Mixin private TargetOptions targetOptions;
 
-  @Parameters(paramLabel = "CONFIG.yaml", arity = "0..1", description = "A campaign, scenario or finding file (default: the built-in campaign).")
+  @Parameters(
+      paramLabel = "CONFIG.yaml",
+      arity = "0..1",
+      description = "A campaign, scenario or finding file (default: the built-in campaign).")
   private @Nullable Path configFile;
 
-  @picocli.CommandLine.Option(names = "--seed", paramLabel = "N", description = "The campaign's seed (default: 1).")
+  @picocli.CommandLine.Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "The campaign's seed (default: 1).")
   private @Nullable String seed;
 
-  @picocli.CommandLine.Option(names = "--runs", paramLabel = "N", description = "The number of runs.")
+  @picocli.CommandLine.Option(
+      names = "--runs",
+      paramLabel = "N",
+      description = "The number of runs.")
   private @Nullable String runs;
 
-  @picocli.CommandLine.Option(names = "--strategy", paramLabel = "NAME", description = "recovered-state (default), random or exhaustive.")
+  @picocli.CommandLine.Option(
+      names = "--strategy",
+      paramLabel = "NAME",
+      description = "recovered-state (default), random or exhaustive.")
   private @Nullable String strategy;
 
-  @picocli.CommandLine.Option(names = "--time-limit", paramLabel = "DURATION", description = "Stops after this time, such as 10m. Without a run count, runs until then.")
+  @picocli.CommandLine.Option(
+      names = "--time-limit",
+      paramLabel = "DURATION",
+      description = "Stops after this time, such as 10m. Without a run count, runs until then.")
   private @Nullable String timeLimit;
 
-  @picocli.CommandLine.Option(names = "--threads", paramLabel = "N", description = "Simulation threads (default: one a core, as far as memory allows).")
+  @picocli.CommandLine.Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Simulation threads (default: one a core, as far as memory allows).")
   private @Nullable String threads;
 
   @picocli.CommandLine.Option(names = "--fail-fast", description = "Stops at the first violation.")
   private boolean failFast;
 
-  @picocli.CommandLine.Option(names = "--output", paramLabel = "DIR", defaultValue = "crashpoint-output", description = "Where reports and the ledger go (default: ${DEFAULT-VALUE}).")
+  @picocli.CommandLine.Option(
+      names = "--output",
+      paramLabel = "DIR",
+      defaultValue = "crashpoint-output",
+      description = "Where reports and the ledger go (default: ${DEFAULT-VALUE}).")
   private Path outputDirectory;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     CampaignConfig config = readConfig();
-    Duration limit = timeLimit == null ? null : Duration.ofMillis(Main.parseOption("--time-limit", timeLimit, ValueType.createDuration(ValueType.MILLISECOND, 1_000 * 3_600 * ValueType.SECOND)) / ValueType.MILLISECOND);
+    Duration limit =
+        timeLimit == null
+            ? null
+            : Duration.ofMillis(
+                Main.parseOption(
+                        "--time-limit",
+                        timeLimit,
+                        ValueType.createDuration(
+                            ValueType.MILLISECOND, 1_000 * 3_600 * ValueType.SECOND))
+                    / ValueType.MILLISECOND);
     int threadCount = chooseThreadCount(config);
     TargetBundle bundle = targetOptions.locateBundle(config);
-    Campaign campaign = new Campaign(targetOptions.getTargetName(config), bundle.computeBuildId(), config);
+    Campaign campaign =
+        new Campaign(targetOptions.getTargetName(config), bundle.computeBuildId(), config);
     try (LoadedTarget target = LoadedTarget.load(bundle)) {
       RunExecutor executor = new RunExecutor(campaign, target);
       Files.createDirectories(outputDirectory);
       Tally tally;
-      try (BufferedWriter runWriter = Files.newBufferedWriter(outputDirectory.resolve("runs.ndjson"))) {
-        tally = new LocalRunner(campaign, executor, ResultStore.NONE).runCampaign(threadCount, limit, (progress, round, results) -> {
-          writeRuns(runWriter, results);
-          return !failFast || progress.getRunCount(Verdict.VIOLATION) == 0;
-        });
+      try (BufferedWriter runWriter =
+          Files.newBufferedWriter(outputDirectory.resolve("runs.ndjson"))) {
+        tally =
+            new LocalRunner(campaign, executor, ResultStore.NONE)
+                .runCampaign(
+                    threadCount,
+                    limit,
+                    (progress, round, results) -> {
+                      writeRuns(runWriter, results);
+                      return !failFast || progress.getRunCount(Verdict.VIOLATION) == 0;
+                    });
       }
-      FindingConfirmer confirmer = new FindingConfirmer(campaign, executor, targetOptions.toArguments(), outputDirectory.resolve("findings"));
+      FindingConfirmer confirmer =
+          new FindingConfirmer(
+              campaign, executor, targetOptions.toArguments(), outputDirectory.resolve("findings"));
       List<FindingGroup> groups = tally.getFindingGroups();
       List<Finding> findings = confirmer.confirmGroups(groups, threadCount);
-      List<String> replayArguments = new ArrayList<>(configFile == null ? List.of() : List.of("--config", configFile.toString()));
+      List<String> replayArguments =
+          new ArrayList<>(
+              configFile == null ? List.of() : List.of("--config", configFile.toString()));
       replayArguments.addAll(targetOptions.toArguments());
-      CampaignReport report = new CampaignReport(campaign, tally, findings, confirmer.getProblems(), replayArguments, Main.getCpuSeconds() + confirmer.getChildCpuSeconds(), (System.nanoTime() - startNanos) / 1e9);
-      Files.writeString(outputDirectory.resolve("summary.json"), SummaryWriter.formatSummary(report));
+      CampaignReport report =
+          new CampaignReport(
+              campaign,
+              tally,
+              findings,
+              confirmer.getProblems(),
+              replayArguments,
+              Main.getCpuSeconds() + confirmer.getChildCpuSeconds(),
+              (System.nanoTime() - startNanos) / 1e9);
+      Files.writeString(
+          outputDirectory.resolve("summary.json"), SummaryWriter.formatSummary(report));
       TerminalReport.printCampaign(report, specification.commandLine().getOut());
       return ExitStatus.convertVerdict(report.getVerdict());
     }
   }
 
   private CampaignConfig readConfig() {
-    CampaignConfig config = configFile == null ? ConfigReader.createDefault() : ConfigReader.read(configFile);
+    CampaignConfig config =
+        configFile == null ? ConfigReader.createDefault() : ConfigReader.read(configFile);
     config = overrideOption(config, Option.SEED, seed);
     config = overrideOption(config, Option.RUNS, runs);
     config = overrideOption(config, Option.STRATEGY, strategy);
     return timeLimit == null ? config : config.withOpenEnd();
   }
 
-  private static CampaignConfig overrideOption(CampaignConfig config, Option option, @Nullable String text) {
-    return text == null ? config : config.withOption(option, Main.parseOption("--" + option.getKey(), text, option.getType()));
+  private static CampaignConfig overrideOption(
+      CampaignConfig config, Option option, @Nullable String text) {
+    return text == null
+        ? config
+        : config.withOption(
+            option, Main.parseOption("--" + option.getKey(), text, option.getType()));
   }
 
   private int chooseThreadCount(CampaignConfig config) {
     if (threads != null) {
       return (int) Main.parseOption("--threads", threads, ValueType.createInteger(1, 4_096));
     }
-    long snapshotBytes = config.profiles().stream().flatMap(profile -> profile.getChoices(Setting.SNAPSHOT_BYTES).stream()).reduce(0L, Math::max);
-    long fitting = Runtime.getRuntime().maxMemory() / (HEAP_PER_THREAD_BYTES + HEAP_PER_SNAPSHOT_BYTE * snapshotBytes);
+    long snapshotBytes =
+        config.profiles().stream()
+            .flatMap(profile -> profile.getChoices(Setting.SNAPSHOT_BYTES).stream())
+            .reduce(0L, Math::max);
+    long fitting =
+        Runtime.getRuntime().maxMemory()
+            / (HEAP_PER_THREAD_BYTES + HEAP_PER_SNAPSHOT_BYTE * snapshotBytes);
     return (int) Math.max(1, Math.min(Runtime.getRuntime().availableProcessors(), fitting));
   }
 

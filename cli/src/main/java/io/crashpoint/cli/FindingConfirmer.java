@@ -1,24 +1,23 @@
 package io.crashpoint.cli;
 
-import java.util.ArrayList;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crashpoint.explorer.Campaign;
-import java.util.Comparator;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.nio.file.Files;
 import io.crashpoint.explorer.Finding;
 import io.crashpoint.explorer.FindingGroup;
-import java.util.concurrent.Future;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.nio.file.Path;
 import io.crashpoint.explorer.RunExecutor;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.Shrinker;
-
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.DoubleAdder;
 
 /** Shrinks groups of violations, and confirms each by replaying its finding file in a fresh JVM. */
@@ -30,7 +29,11 @@ final class FindingConfirmer {
   private final DoubleAdder childCpuSeconds = new DoubleAdder();
   private final List<String> problems = new ArrayList<>();
 
-  FindingConfirmer(Campaign campaign, RunExecutor executor, List<String> targetArguments, Path findingDirectory) {
+  FindingConfirmer(
+      Campaign campaign,
+      RunExecutor executor,
+      List<String> targetArguments,
+      Path findingDirectory) {
     this.campaign = campaign;
     this.executor = executor;
     this.targetArguments = targetArguments;
@@ -38,16 +41,19 @@ final class FindingConfirmer {
   }
 
   /** Returns the confirmed findings, most severe first, and writes a file for each. */
-  List<Finding> confirmGroups(List<FindingGroup> groups, int threadCount) throws InterruptedException {
+  List<Finding> confirmGroups(List<FindingGroup> groups, int threadCount)
+      throws InterruptedException {
     ExecutorService pool = Executors.newFixedThreadPool(threadCount);
-    List<Future<Finding>> futures = groups.stream().map(group -> pool.submit(() -> confirmGroup(group))).toList();
+    List<Future<Finding>> futures =
+        groups.stream().map(group -> pool.submit(() -> confirmGroup(group))).toList();
     pool.shutdown();
     List<Finding> findings = new ArrayList<>();
     for (int index = 0; index < groups.size(); index++) {
       try {
         findings.add(futures.get(index).get());
       } catch (ExecutionException exception) {
-        problems.add(groups.get(index).id() + " is not reported as a finding: " + exception.getCause());
+        problems.add(
+            groups.get(index).id() + " is not reported as a finding: " + exception.getCause());
       }
     }
     findings.sort(Comparator.comparing(finding -> finding.violation().rule()));
@@ -58,16 +64,36 @@ final class FindingConfirmer {
     Finding finding = Shrinker.shrinkGroup(executor, group);
     Path file = Files.createDirectories(findingDirectory).resolve(group.id() + ".yaml");
     Files.writeString(file, finding.formatFile(campaign));
-    List<String> command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-XX:-OmitStackTraceInFastThrow",
-        "-Xmx" + Runtime.getRuntime().maxMemory(), "-Dcrashpoint.home=" + Main.getHome(), "-cp", System.getProperty("java.class.path"), Main.class.getName(), "replay", "--json"));
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "-XX:-OmitStackTraceInFastThrow",
+                "-Xmx" + Runtime.getRuntime().maxMemory(),
+                "-Dcrashpoint.home=" + Main.getHome(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "replay",
+                "--json"));
     command.addAll(targetArguments);
     command.add(file.toAbsolutePath().toString());
-    Process process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    Process process =
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
     JsonNode replay = new ObjectMapper().readTree(process.getInputStream());
     childCpuSeconds.add(replay.path("cpu_seconds").asDouble());
     String expectedDigest = RunResult.formatDigest(finding.traceDigest());
-    if (process.waitFor() != ExitStatus.VIOLATION || !replay.path("trace_digest").asText().equals(expectedDigest)) {
-      throw new IllegalStateException("a fresh JVM did not replay " + file + " to a violation with trace digest " + expectedDigest + ": " + replay);
+    if (process.waitFor() != ExitStatus.VIOLATION
+        || !replay.path("trace_digest").asText().equals(expectedDigest)) {
+      throw new IllegalStateException(
+          "a fresh JVM did not replay "
+              + file
+              + " to a violation with trace digest "
+              + expectedDigest
+              + ": "
+              + replay);
     }
     return finding;
   }

@@ -1,20 +1,28 @@
 package io.crashpoint.cli;
 
 import io.crashpoint.simulator.config.ConfigException;
-import java.time.Duration;
+import io.crashpoint.simulator.scenario.ValueType;
 import java.io.IOException;
-import java.util.Objects;
 import java.nio.file.Path;
-import io.crashpoint.trace.codec.ValueType;
-
+import java.time.Duration;
+import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 
-/** The entry point. An {@link IllegalArgumentException} is bad input; any other exception is an error, never a violation. */
-@Command(name = "crashpoint", description = "Finds storage and recovery bugs in consensus libraries.", version = "crashpoint 0.1.0", mixinStandardHelpOptions = true, scope = ScopeType.INHERIT,
+/**
+ * The entry point. An {@link IllegalArgumentException} is bad input; any other exception is an
+ * error, never a violation.
+ */
+@Command(
+    name = "crashpoint",
+    description = "Finds storage and recovery bugs in consensus libraries.",
+    version = "crashpoint 0.1.0",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
     exitCodeOnExecutionException = ExitStatus.UNDECIDED,
-    footer = "%nExit status: 0 pass, 1 violation, 2 bad usage or input, 3 inconclusive, incomplete or error.",
+    footer =
+        "%nExit status: 0 pass, 1 violation, 2 bad usage or input, 3 inconclusive, incomplete or error.",
     subcommands = {
       CheckCommand.class,
       ReplayCommand.class,
@@ -28,30 +36,47 @@ public final class Main {
       status = createCommandLine().execute(arguments);
     } catch (Error error) {
       // The JVM's own status for an uncaught error is 1, which would read as a violation.
-      System.getLogger(Main.class.getName()).log(System.Logger.Level.ERROR, "crashpoint failed", error);
+      System.getLogger(Main.class.getName())
+          .log(System.Logger.Level.ERROR, "crashpoint failed", error);
     }
     System.exit(status);
   }
 
   static CommandLine createCommandLine() {
-    return new CommandLine(new Main()).setExecutionExceptionHandler((exception, commandLine, parseResult) -> {
-      if (exception instanceof IllegalArgumentException || exception instanceof IllegalStateException || exception instanceof IOException) {
-        commandLine.getErr().println("error: " + (exception instanceof IOException ? exception : exception.getMessage()));
-      } else {
-        exception.printStackTrace(commandLine.getErr());
-      }
-      return exception instanceof IllegalArgumentException ? ExitStatus.BAD_INPUT : ExitStatus.UNDECIDED;
-    });
+    return new CommandLine(new Main())
+        .setExecutionExceptionHandler(
+            (exception, commandLine, parseResult) -> {
+              if (exception instanceof IllegalArgumentException
+                  || exception instanceof IllegalStateException
+                  || exception instanceof IOException) {
+                commandLine
+                    .getErr()
+                    .println(
+                        "error: "
+                            + (exception instanceof IOException
+                                ? exception
+                                : exception.getMessage()));
+              } else {
+                exception.printStackTrace(commandLine.getErr());
+              }
+              return exception instanceof IllegalArgumentException
+                  ? ExitStatus.BAD_INPUT
+                  : ExitStatus.UNDECIDED;
+            });
   }
 
   /** Returns the directory that holds lib/ and targets/. */
   static Path getHome() {
-    return Path.of(Objects.requireNonNull(System.getProperty("crashpoint.home"), "the system property crashpoint.home is not set"));
+    return Path.of(
+        Objects.requireNonNull(
+            System.getProperty("crashpoint.home"),
+            "the system property crashpoint.home is not set"));
   }
 
   /** Returns the CPU time of this process, all threads included. */
   static double getCpuSeconds() {
-    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1000.0;
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis()
+        / 1000.0;
   }
 
   /** Parses the {@code text} of the command-line option {@code name}. */

@@ -1,39 +1,38 @@
 package io.crashpoint.cli;
 
-import java.util.concurrent.Callable;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crashpoint.explorer.FindingId;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.model.Violation;
+import io.crashpoint.report.TerminalReport;
 import io.crashpoint.simulator.config.CampaignConfig;
 import io.crashpoint.simulator.config.ConfigException;
 import io.crashpoint.simulator.config.ConfigReader;
-import io.crashpoint.trace.Event;
-import java.nio.file.Files;
-import io.crashpoint.explorer.FindingId;
-import java.io.IOException;
-import io.crashpoint.simulator.loading.LoadedTarget;
-import io.crashpoint.trace.NodeSet;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.io.PrintWriter;
+import io.crashpoint.simulator.config.ScenarioWriter;
 import io.crashpoint.simulator.engine.RunObserver;
 import io.crashpoint.simulator.engine.RunOutcome;
-import io.crashpoint.explorer.RunResult;
+import io.crashpoint.simulator.engine.Simulation;
+import io.crashpoint.simulator.loading.LoadedTarget;
+import io.crashpoint.simulator.loading.TargetBundle;
 import io.crashpoint.simulator.scenario.Scenario;
+import io.crashpoint.simulator.scenario.Setting;
+import io.crashpoint.simulator.scenario.ValueType;
 import io.crashpoint.simulator.schedule.ScenarioFactory;
-import io.crashpoint.simulator.config.ScenarioWriter;
 import io.crashpoint.simulator.schedule.Schedule;
 import io.crashpoint.simulator.schedule.SeedToken;
-import io.crashpoint.simulator.scenario.Setting;
-import io.crashpoint.simulator.engine.Simulation;
-import io.crashpoint.simulator.loading.TargetBundle;
-import io.crashpoint.report.TerminalReport;
-import java.util.TreeMap;
-import io.crashpoint.trace.codec.ValueType;
-import io.crashpoint.model.Violation;
-
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.codec.TraceDirectoryWriter;
 import io.crashpoint.trace.codec.TraceEncoding;
 import io.crashpoint.trace.codec.TraceManifest;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -48,19 +47,32 @@ final class ReplayCommand implements Callable<Integer> {
   @Spec private CommandSpec specification;
   @Mixin private TargetOptions targetOptions;
 
-  @Parameters(paramLabel = "SEED|FINDING.yaml", description = "A run's seed, or a finding or scenario file.")
+  @Parameters(
+      paramLabel = "SEED|FINDING.yaml",
+      description = "A run's seed, or a finding or scenario file.")
   private String source;
 
-  @Option(names = "--config", paramLabel = "CONFIG.yaml", description = "The configuration of the seed's campaign.")
+  @Option(
+      names = "--config",
+      paramLabel = "CONFIG.yaml",
+      description = "The configuration of the seed's campaign.")
   private @Nullable Path configFile;
 
-  @Option(names = "--trace-output", paramLabel = "DIR", description = "Writes the trace, for validate or for reading.")
+  @Option(
+      names = "--trace-output",
+      paramLabel = "DIR",
+      description = "Writes the trace, for validate or for reading.")
   private @Nullable Path traceDirectory;
 
-  @Option(names = "--snapshot-bytes", paramLabel = "SIZE", description = "Uses snapshots of this size, in the same number of chunks.")
+  @Option(
+      names = "--snapshot-bytes",
+      paramLabel = "SIZE",
+      description = "Uses snapshots of this size, in the same number of chunks.")
   private @Nullable String snapshotBytes;
 
-  @Option(names = "--print-scenario", description = "Prints the scenario as a file that can be edited, and does not run it.")
+  @Option(
+      names = "--print-scenario",
+      description = "Prints the scenario as a file that can be edited, and does not run it.")
   private boolean printScenario;
 
   @Option(names = "--json", description = "Prints one JSON object.")
@@ -72,23 +84,52 @@ final class ReplayCommand implements Callable<Integer> {
     SeedToken token = isFile ? null : SeedToken.parse(source);
     Path file = isFile ? Path.of(source) : configFile;
     CampaignConfig config = file == null ? ConfigReader.createDefault() : ConfigReader.read(file);
-    if (isFile && (config.profiles().size() > 1 || config.isSweep() || config.profiles().get(0).steps() == null)) {
-      throw new ConfigException(source + " holds a campaign, not one scenario; run it with check, or replay one of its seeds with --config");
+    if (isFile
+        && (config.profiles().size() > 1
+            || config.isSweep()
+            || config.profiles().get(0).steps() == null)) {
+      throw new ConfigException(
+          source
+              + " holds a campaign, not one scenario; run it with check, or replay one of its seeds with --config");
     }
     TargetBundle bundle = targetOptions.locateBundle(config);
     String buildId = bundle.computeBuildId();
     try (LoadedTarget target = LoadedTarget.load(bundle)) {
       ScenarioFactory factory = new ScenarioFactory(config, target.getTarget(), buildId);
-      Scenario scenario = factory.createScenario(token == null ? Schedule.createFresh(0, config.getLong(io.crashpoint.simulator.config.Option.SEED)) : factory.getSchedule(token));
-      boolean sameBuild = token == null ? config.finding().getOrDefault("build", buildId).equals(buildId) : factory.isSameBuild(token);
+      Scenario scenario =
+          factory.createScenario(
+              token == null
+                  ? Schedule.createFresh(
+                      0, config.getLong(io.crashpoint.simulator.config.Option.SEED))
+                  : factory.getSchedule(token));
+      boolean sameBuild =
+          token == null
+              ? config.finding().getOrDefault("build", buildId).equals(buildId)
+              : factory.isSameBuild(token);
       if (!sameBuild) {
-        specification.commandLine().getErr().println("note: this was recorded with another build of the target, so the trace may differ");
+        specification
+            .commandLine()
+            .getErr()
+            .println(
+                "note: this was recorded with another build of the target, so the trace may differ");
       }
       if (snapshotBytes != null) {
-        scenario = scenario.withSettings(scenario.settings().withSnapshotBytes(Main.parseOption("--snapshot-bytes", snapshotBytes, Setting.SNAPSHOT_BYTES.getType())));
+        scenario =
+            scenario.withSettings(
+                scenario
+                    .settings()
+                    .withSnapshotBytes(
+                        Main.parseOption(
+                            "--snapshot-bytes", snapshotBytes, Setting.SNAPSHOT_BYTES.getType())));
       }
       if (printScenario) {
-        specification.commandLine().getOut().append(ScenarioWriter.formatScenario(targetOptions.getTargetName(config), scenario, new TreeMap<>())).flush();
+        specification
+            .commandLine()
+            .getOut()
+            .append(
+                ScenarioWriter.formatScenario(
+                    targetOptions.getTargetName(config), scenario, new TreeMap<>()))
+            .flush();
         return ExitStatus.PASS;
       }
       return printOutcome(runScenario(target, scenario), sameBuild);
@@ -99,14 +140,21 @@ final class ReplayCommand implements Callable<Integer> {
     if (traceDirectory == null) {
       return Simulation.runScenario(target, scenario, RunObserver.NONE);
     }
-    TraceManifest manifest = new TraceManifest(target.getTarget().getProtocolProfile(), Simulation.getInitialConfiguration(scenario));
-    try (TraceDirectoryWriter writer = TraceDirectoryWriter.createOrdered(traceDirectory, manifest, TraceEncoding.NDJSON)) {
-      return Simulation.runScenario(target, scenario, new RunObserver() {
-        @Override
-        public void onEvent(long timeMicros, int node, int incarnation, long sequence, Event event) {
-          writer.accept(node, incarnation, sequence, event);
-        }
-      });
+    TraceManifest manifest =
+        new TraceManifest(
+            target.getTarget().getProtocolProfile(), Simulation.getInitialConfiguration(scenario));
+    try (TraceDirectoryWriter writer =
+        TraceDirectoryWriter.createOrdered(traceDirectory, manifest, TraceEncoding.NDJSON)) {
+      return Simulation.runScenario(
+          target,
+          scenario,
+          new RunObserver() {
+            @Override
+            public void onEvent(
+                long timeMicros, int node, int incarnation, long sequence, Event event) {
+              writer.accept(node, incarnation, sequence, event);
+            }
+          });
     }
   }
 
@@ -114,16 +162,34 @@ final class ReplayCommand implements Callable<Integer> {
     PrintWriter output = specification.commandLine().getOut();
     Violation violation = outcome.violation();
     if (json) {
-      ObjectNode result = JsonNodeFactory.instance.objectNode().put("verdict", ValueType.formatName(outcome.verdict())).put("trace_digest", RunResult.formatDigest(outcome.traceDigest()))
-          .put("event_count", outcome.statistics().getEventCount()).put("full_size", outcome.fullSize()).put("same_build", sameBuild).put("cpu_seconds", Main.getCpuSeconds());
+      ObjectNode result =
+          JsonNodeFactory.instance
+              .objectNode()
+              .put("verdict", ValueType.formatName(outcome.verdict()))
+              .put("trace_digest", RunResult.formatDigest(outcome.traceDigest()))
+              .put("event_count", outcome.statistics().getEventCount())
+              .put("full_size", outcome.fullSize())
+              .put("same_build", sameBuild)
+              .put("cpu_seconds", Main.getCpuSeconds());
       if (violation != null) {
-        result.put("id", FindingId.compute(outcome)).put("rule", violation.rule().getId()).put("node", NodeSet.formatNode(violation.node()))
-            .put("data", ValueType.formatName(violation.data())).put("voters", ValueType.formatName(violation.voters()));
+        result
+            .put("id", FindingId.compute(outcome))
+            .put("rule", violation.rule().getId())
+            .put("node", NodeSet.formatNode(violation.node()))
+            .put("data", ValueType.formatName(violation.data()))
+            .put("voters", ValueType.formatName(violation.voters()));
       }
-      output.println(result.put("message", violation == null ? outcome.message() : violation.message()));
+      output.println(
+          result.put("message", violation == null ? outcome.message() : violation.message()));
     } else {
-      output.println(violation == null ? outcome.message() : TerminalReport.formatViolation(violation));
-      output.println(ValueType.formatName(outcome.verdict()) + ": " + outcome.statistics().getEventCount() + " events, trace digest " + RunResult.formatDigest(outcome.traceDigest()));
+      output.println(
+          violation == null ? outcome.message() : TerminalReport.formatViolation(violation));
+      output.println(
+          ValueType.formatName(outcome.verdict())
+              + ": "
+              + outcome.statistics().getEventCount()
+              + " events, trace digest "
+              + RunResult.formatDigest(outcome.traceDigest()));
     }
     return ExitStatus.convertVerdict(outcome.verdict());
   }

@@ -1,23 +1,29 @@
 package io.crashpoint.cli;
 
-import java.util.ArrayList;
 import io.crashpoint.simulator.config.CampaignConfig;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.file.Path;
 import io.crashpoint.simulator.loading.TargetBundle;
-
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that choose the build to check. */
 final class TargetOptions {
   private static final String DEFAULT_TARGET = "raft";
 
-  @Option(names = "--target", paramLabel = "NAME", description = "A bundled target, or the directory of your own (default: the file's target, or raft).")
+  @Option(
+      names = "--target",
+      paramLabel = "NAME",
+      description =
+          "A bundled target, or the directory of your own (default: the file's target, or raft).")
   private @Nullable String target;
 
-  @Option(names = "--library", paramLabel = "JAR", description = "Replaces the target's library jar. May be repeated.")
+  @Option(
+      names = "--library",
+      paramLabel = "JAR",
+      description = "Replaces the target's library jar. May be repeated.")
   private List<Path> libraries = new ArrayList<>();
 
   String getTargetName(CampaignConfig config) {
@@ -30,7 +36,8 @@ final class TargetOptions {
 
   /** Returns these options as command-line arguments. */
   List<String> toArguments() {
-    List<String> arguments = new ArrayList<>(target == null ? List.of() : List.of("--target", target));
+    List<String> arguments =
+        new ArrayList<>(target == null ? List.of() : List.of("--target", target));
     libraries.forEach(library -> arguments.addAll(List.of("--library", library.toString())));
     return arguments;
   }

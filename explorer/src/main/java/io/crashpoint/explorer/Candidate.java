@@ -1,5 +1,6 @@
 package io.crashpoint.explorer;
 
+import io.crashpoint.disk.DiskState;
 import io.crashpoint.model.RecoveryObligation;
 import io.crashpoint.model.TraceValidator;
 import io.crashpoint.simulator.engine.CrashPoint;

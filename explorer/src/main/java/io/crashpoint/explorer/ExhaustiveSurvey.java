@@ -1,5 +1,6 @@
 package io.crashpoint.explorer;
 
+import io.crashpoint.disk.DiskModel;
 import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.simulator.config.CampaignConfig;
 import io.crashpoint.simulator.config.Option;

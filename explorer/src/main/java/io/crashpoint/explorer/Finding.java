@@ -1,5 +1,6 @@
 package io.crashpoint.explorer;
 
+import io.crashpoint.disk.DiskModel;
 import io.crashpoint.model.Violation;
 import io.crashpoint.simulator.config.ScenarioWriter;
 import io.crashpoint.simulator.scenario.Scenario;

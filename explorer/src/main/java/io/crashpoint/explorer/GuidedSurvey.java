@@ -1,5 +1,7 @@
 package io.crashpoint.explorer;
 
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.Loss;
 import io.crashpoint.simulator.config.CampaignConfig;
 import io.crashpoint.simulator.config.Option;
 import io.crashpoint.simulator.config.Profile;

@@ -1,5 +1,8 @@
 package io.crashpoint.explorer;
 
+import io.crashpoint.disk.DiskImage;
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.FileSummary;
 import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.simulator.engine.FileRoles;
 import io.crashpoint.simulator.engine.IsolatedNode;

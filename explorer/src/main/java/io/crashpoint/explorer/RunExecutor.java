@@ -65,7 +65,7 @@ public final class RunExecutor {
     Survey.Report report = survey.finishSurvey();
     Verdict verdict = outcome.verdict();
     String message = outcome.message();
-    
+
     CrashPointCounts counts =
         report
             .counts()

@@ -1,5 +1,7 @@
 package io.crashpoint.explorer;
 
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.Loss;
 import io.crashpoint.simulator.engine.StruckFault;
 import io.crashpoint.simulator.scenario.Action;
 import io.crashpoint.simulator.scenario.CallAddress;

@@ -1,5 +1,8 @@
 package io.crashpoint.explorer;
 
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.DiskState;
+import io.crashpoint.disk.Loss;
 import io.crashpoint.simulator.engine.CrashPoint;
 import io.crashpoint.simulator.engine.RunObserver;
 import io.crashpoint.simulator.engine.StruckFault;

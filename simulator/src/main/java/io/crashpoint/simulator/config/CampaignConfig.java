@@ -25,9 +25,9 @@ public record CampaignConfig(
   public static final int FORMAT_VERSION = 1;
 
   /** The largest run count, which stands for no limit. */
- static final long OPEN_END_RUN_COUNT = 1_000_000_000;
+  static final long OPEN_END_RUN_COUNT = 1_000_000_000;
 
- public long getLong(Option option) {
+  public long getLong(Option option) {
     return options.getOrDefault(option, option.getDefaultValue());
   }
 
@@ -43,7 +43,10 @@ public record CampaignConfig(
     return isSweep() ? Strategy.EXHAUSTIVE : Strategy.values()[getInt(Option.STRATEGY)];
   }
 
-  /** Returns this configuration with as many runs as its time limit allows, unless it sets a run count. */
+  /**
+   * Returns this configuration with as many runs as its time limit allows, unless it sets a run
+   * count.
+   */
   public CampaignConfig withOpenEnd() {
     return options.containsKey(Option.RUNS) ? this : withOption(Option.RUNS, OPEN_END_RUN_COUNT);
   }

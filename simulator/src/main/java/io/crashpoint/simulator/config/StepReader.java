@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.config;
 
+import io.crashpoint.disk.CallKind;
 import io.crashpoint.simulator.scenario.Action;
 import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Fault;

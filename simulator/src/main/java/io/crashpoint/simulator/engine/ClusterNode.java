@@ -1,5 +1,11 @@
 package io.crashpoint.simulator.engine;
 
+import io.crashpoint.disk.DiskImage;
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.DiskState;
+import io.crashpoint.disk.IoFault;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.StorageCall;
 import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.FaultEffect;
 import io.crashpoint.simulator.scenario.FaultKind;
@@ -184,9 +190,12 @@ final class ClusterNode implements IncarnationHost {
           new StruckFault(
               id, address, strike.effect(), strike.armingStep(), current.getDisk().captureState()));
     }
-    recordEvent(
-        new Event.StorageCalled(
-            call.kind().name(), call.path(), call.offset(), call.length(), failed));
+    // How many reads a Files method makes depends on the JDK, so only failed ones enter the trace.
+    if (failed || call.kind().isMutation()) {
+      recordEvent(
+          new Event.StorageCalled(
+              call.kind().name(), call.path(), call.offset(), call.length(), failed));
+    }
     return failed ? error : null;
   }
 

@@ -1,5 +1,7 @@
 package io.crashpoint.simulator.engine;
 
+import io.crashpoint.disk.SimulatedDisk;
+import io.crashpoint.disk.StorageCall;
 import io.crashpoint.model.TraceValidator;
 import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.FaultKind;

@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.engine;
 
+import io.crashpoint.disk.IoFault;
 import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Fault;
 import io.crashpoint.simulator.scenario.FaultEffect;

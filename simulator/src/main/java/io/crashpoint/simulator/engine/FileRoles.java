@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.engine;
 
+import io.crashpoint.disk.CallKind;
 import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Phase;
 import io.crashpoint.target.Target;
@@ -32,7 +33,7 @@ public final class FileRoles {
   Role getRole(String path) {
     Role role = rolesByPath.get(path);
     if (role == null) {
-      String name = path.isEmpty() ? "data-directory" : target.getFileRole(path);
+      String name = path.equals(".") ? "data-directory" : target.getFileRole(path);
       role =
           rolesByName.computeIfAbsent(
               name,

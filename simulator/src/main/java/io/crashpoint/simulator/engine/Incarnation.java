@@ -1,5 +1,11 @@
 package io.crashpoint.simulator.engine;
 
+import io.crashpoint.disk.CallKind;
+import io.crashpoint.disk.DiskImage;
+import io.crashpoint.disk.DiskState;
+import io.crashpoint.disk.IoFault;
+import io.crashpoint.disk.SimulatedDisk;
+import io.crashpoint.disk.StorageCall;
 import io.crashpoint.simulator.loading.Sandbox;
 import io.crashpoint.simulator.scenario.RandomStream;
 import io.crashpoint.simulator.scenario.Setting;

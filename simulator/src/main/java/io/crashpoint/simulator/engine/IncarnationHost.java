@@ -1,5 +1,7 @@
 package io.crashpoint.simulator.engine;
 
+import io.crashpoint.disk.IoFault;
+import io.crashpoint.disk.StorageCall;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import org.jspecify.annotations.Nullable;

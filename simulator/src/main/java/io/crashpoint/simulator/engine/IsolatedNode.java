@@ -1,5 +1,12 @@
 package io.crashpoint.simulator.engine;
 
+import io.crashpoint.disk.DiskImage;
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.FileSummary;
+import io.crashpoint.disk.IoFault;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.ReadSet;
+import io.crashpoint.disk.StorageCall;
 import io.crashpoint.simulator.loading.LoadedTarget;
 import io.crashpoint.simulator.scenario.Scenario;
 import io.crashpoint.target.Target;

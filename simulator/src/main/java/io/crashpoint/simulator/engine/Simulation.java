@@ -70,7 +70,10 @@ public final class Simulation {
     int unreachedFaultCount = cluster.getFaultInjector().getPendingFaultCount();
     if (verdict == Verdict.PASS && unreachedFaultCount > 0) {
       verdict = Verdict.INCONCLUSIVE;
-      message = "the run never made the storage call of " + unreachedFaultCount + " of its addressed faults";
+      message =
+          "the run never made the storage call of "
+              + unreachedFaultCount
+              + " of its addressed faults";
     }
     FailureCause failure = cluster.getLastFailure();
     return new RunOutcome(
@@ -80,6 +83,7 @@ public final class Simulation {
         message,
         recorder.getDigest(),
         statistics.isFullSize(scenario.settings()),
-        unreachedFaultCount, statistics);
+        unreachedFaultCount,
+        statistics);
   }
 }

@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.engine;
 
+import io.crashpoint.disk.DiskState;
 import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.FaultEffect;
 import org.jspecify.annotations.Nullable;

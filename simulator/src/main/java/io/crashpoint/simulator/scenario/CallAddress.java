@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.scenario;
 
+import io.crashpoint.disk.CallKind;
 import io.crashpoint.trace.Digests;
 
 /**

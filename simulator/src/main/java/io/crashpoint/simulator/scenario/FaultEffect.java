@@ -1,5 +1,7 @@
 package io.crashpoint.simulator.scenario;
 
+import io.crashpoint.disk.Loss;
+
 /**
  * What a fault does.
  *

@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.scenario;
 
+import io.crashpoint.disk.IoFault;
 import org.jspecify.annotations.Nullable;
 
 /** What happens to a storage call. */

@@ -9,6 +9,7 @@ import static io.crashpoint.simulator.scenario.ValueType.createEnum;
 import static io.crashpoint.simulator.scenario.ValueType.createInteger;
 import static io.crashpoint.simulator.scenario.ValueType.createSize;
 
+import io.crashpoint.disk.DiskModel;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.scenario;
 
+import io.crashpoint.disk.DiskModel;
 import java.util.List;
 import java.util.function.ToLongFunction;
 

@@ -1,5 +1,7 @@
 package io.crashpoint.simulator.scenario;
 
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.LossKind;
 import io.crashpoint.trace.NodeSet;
 import java.math.BigDecimal;
 import java.util.Arrays;

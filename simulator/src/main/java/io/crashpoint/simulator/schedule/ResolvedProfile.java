@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.schedule;
 
+import io.crashpoint.disk.DiskModel;
 import io.crashpoint.simulator.config.ConfigException;
 import io.crashpoint.simulator.config.Profile;
 import io.crashpoint.simulator.config.ScenarioWriter;

@@ -1,5 +1,8 @@
 package io.crashpoint.simulator.schedule;
 
+import io.crashpoint.disk.CallKind;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.LossKind;
 import io.crashpoint.simulator.config.ConfigException;
 import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Fault;

@@ -3,6 +3,7 @@ package io.crashpoint.simulator.schedule;
 import static io.crashpoint.simulator.schedule.StepList.ALL;
 import static io.crashpoint.simulator.schedule.StepList.LEADER;
 
+import io.crashpoint.disk.Loss;
 import io.crashpoint.simulator.scenario.Action;
 import io.crashpoint.simulator.scenario.ChangeStage;
 import io.crashpoint.simulator.scenario.FaultEffect;
@@ -83,7 +84,7 @@ final class StepGenerator {
       steps.addArmedFault(ALL, steps.drawCrash(steps.drawDuration(), peers), callCount, Phase.ANY);
       if (random.drawPercent(settings.getLong(Setting.RECOVERY_CRASH_PERCENT))) {
         steps.addArmedFault(
-            ALL, steps.drawCrash(steps.drawDuration(), 0), 30, Phase.RECOVERY.ordinal());
+            ALL, steps.drawCrash(steps.drawDuration(), 0), 8, Phase.RECOVERY.ordinal());
       }
     }
     for (int index = 0; index < settings.getInt(Setting.IO_ERRORS); index++) {

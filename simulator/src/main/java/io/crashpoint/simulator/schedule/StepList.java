@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.schedule;
 
+import io.crashpoint.disk.Loss;
 import io.crashpoint.simulator.scenario.Action;
 import io.crashpoint.simulator.scenario.FaultEffect;
 import io.crashpoint.simulator.scenario.FaultKind;
