@@ -33,7 +33,7 @@ public final class Encoding {
 
   /** Appends the checksum of everything before the position of the heap buffer {@code buffer}. */
   public static void putChecksum(ByteBuffer buffer) {
-    buffer.putInt(computeChecksum(buffer.array(), 0, buffer.position()));
+    buffer.putInt(computeChecksum(buffer.array(), buffer.arrayOffset(), buffer.position()));
   }
 
   /** Verifies the trailing checksum of {@code bytes} and returns what precedes it. */
