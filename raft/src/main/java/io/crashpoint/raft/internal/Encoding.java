@@ -31,9 +31,14 @@ public final class Encoding {
     return (int) checksum.getValue();
   }
 
+  /** Returns the CRC-32C of {@code length} bytes at {@code offset} in a heap buffer. */
+  public static int computeChecksum(ByteBuffer buffer, int offset, int length) {
+    return computeChecksum(buffer.array(), buffer.arrayOffset() + offset, length);
+  }
+
   /** Appends the checksum of everything before the position of the heap buffer {@code buffer}. */
   public static void putChecksum(ByteBuffer buffer) {
-    buffer.putInt(computeChecksum(buffer.array(), buffer.arrayOffset(), buffer.position()));
+    buffer.putInt(computeChecksum(buffer, 0, buffer.position()));
   }
 
   /** Verifies the trailing checksum of {@code bytes} and returns what precedes it. */

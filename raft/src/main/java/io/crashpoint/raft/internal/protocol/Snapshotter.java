@@ -98,7 +98,7 @@ final class Snapshotter {
       sourceEnded = source.readBytes(block) < 0;
     }
     block.flip();
-    writer.appendBlock(block, Encoding.computeChecksum(block.array(), 0, block.limit()));
+    writer.appendBlock(block, Encoding.computeChecksum(block, 0, block.limit()));
     if (sourceEnded) {
       store.finishSnapshot(writer, onSynced);
     } else {

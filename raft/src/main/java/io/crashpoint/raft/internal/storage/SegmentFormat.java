@@ -48,7 +48,7 @@ final class SegmentFormat {
       int start = buffer.position();
       buffer.putInt(offset + start).putInt(offset).putInt(Encoding.getSize(entry));
       Encoding.putEntry(buffer, entry);
-      buffer.putInt(Encoding.computeChecksum(buffer.array(), start, buffer.position() - start));
+      buffer.putInt(Encoding.computeChecksum(buffer, start, buffer.position() - start));
     }
   }
 
@@ -92,7 +92,7 @@ final class SegmentFormat {
     return entryBytes >= 0
         && entryBytes <= availableBytes
         && file.getInt(offset + ENTRY_FIELD + entryBytes)
-            == Encoding.computeChecksum(file.array(), offset, ENTRY_FIELD + entryBytes);
+            == Encoding.computeChecksum(file, offset, ENTRY_FIELD + entryBytes);
   }
 
   /** Returns whether a later record proves that the byte at {@code badOffset} was durable. */
