@@ -1,0 +1,46 @@
+# Lost disks
+
+## Problem
+
+Raft assumes that a node never forgets a vote or an acknowledged entry. A node restored from a
+backup, or given an empty disk, has forgotten both. With A,B,C: A and B commit an entry, B loses its
+disk, and B then elects C, which lacks the entry. The node must catch up before it votes, and a
+restart of all nodes must still need no operator.
+
+The options were compared by reasoning; only the last was built.
+
+## Detecting the loss
+
+| Option | Outcome |
+|---|---|
+| Every restarted node abstains until a leader has confirmed it | Detects everything, but after a restart of all nodes nobody can vote |
+| Give the node a new identity and replace it by a membership change, as Kafka does with directory ids | Handles an empty disk. A restored backup has the old identity |
+| A handshake with a majority before the first vote | Adds a round to every start, and blocks a node whose configuration is stale and whose old peers are gone. With three voters it detects no more than the next option: the stale peer alone completes the majority |
+| An incarnation counter, raised at each start and remembered by peers | Misses the commonest case: a backup taken since the last start comes back with a counter that looks new |
+| **A stamp in every message, echoed by the peer** | Chosen |
+
+The stamp counts hard-state writes, not starts, so every term and vote advances it. Two starts from
+one image reach the same count, so the stamp also holds a random storage id, drawn at each start.
+The check needs no extra message: the vote request itself carries the candidate's echo, and is
+handled after the check. A rollback of log entries alone leaves the hard state unchanged; the
+leader's match index in each append request covers that.
+
+Peers save a stamp only when its storage id changes, and that write does not hold back messages.
+Saving every version would make two nodes write in turn for ever, since each write advances the
+writer's own stamp.
+
+## Ending the catch-up
+
+The first idea was to count the node again once it holds the leader's commit index. That is unsafe
+twice over:
+
+- The leader may be stale. The node had promised a higher term and forgot it, and the two would form
+  a quorum. So nothing that the node says is counted while it catches up.
+- The node may have voted for a candidate that is still collecting votes. A second vote in that term
+  could elect a second leader.
+
+So the leader appends a no-op after it learns of the loss, and waits until that commits without the
+node. A quorum then holds an entry that no earlier candidate has, so no such candidate can win. The
+price is that a group of two voters cannot repair a lost disk.
+
+What stays undetectable is listed in `docs/raft-library.md`.
