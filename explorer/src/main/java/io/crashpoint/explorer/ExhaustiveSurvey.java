@@ -31,6 +31,7 @@ final class ExhaustiveSurvey extends Survey {
   private final DiskModel model;
   private final RandomStream sample;
   private final List<Discovery> discoveries = new ArrayList<>();
+  private long lastDiskVersion = -1;
   private boolean lastFaultStruck;
   private @Nullable RecoveryAnswer recovery;
 
@@ -47,7 +48,11 @@ final class ExhaustiveSurvey extends Survey {
 
   @Override
   void surveyPoint(CrashPoint point) {
-    if (isInScope(point.address())) {
+    // A recovering node promises nothing, so a second crash on an unchanged disk is an exact
+    // repeat.
+    if (isInScope(point.address())
+        && (faults.isEmpty() || point.disk().getVersion() != lastDiskVersion)) {
+      lastDiskVersion = point.disk().getVersion();
       for (FaultEffect effect : listCrashes(point.disk().captureState(), model)) {
         if (sample.drawPercent(config.getLong(Option.SWEEP_SAMPLE_PERCENT))) {
           discoveries.add(

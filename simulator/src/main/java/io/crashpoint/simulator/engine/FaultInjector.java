@@ -5,7 +5,6 @@ import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Fault;
 import io.crashpoint.simulator.scenario.FaultEffect;
 import io.crashpoint.simulator.scenario.Parameter;
-import io.crashpoint.simulator.scenario.Phase;
 import io.crashpoint.simulator.scenario.Step;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
@@ -68,9 +67,8 @@ final class FaultInjector {
         return new Strike(pendingFaults.remove(index).effect(), -1);
       }
     }
-    // A crash before a read repeats the disk of the crash before the next write, so outside
-    // recovery only mutations count.
-    if (!address.call().isMutation() && address.phase() != Phase.RECOVERY) {
+    // A crash before a read repeats the disk of the crash before the next mutation.
+    if (!address.call().isMutation()) {
       return null;
     }
     Countdown due = null;
