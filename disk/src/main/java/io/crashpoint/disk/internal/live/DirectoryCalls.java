@@ -20,6 +20,8 @@ import java.util.List;
  * changes nothing and does not reach the interceptor.
  */
 public final class DirectoryCalls {
+  public static final String NOT_A_DIRECTORY = "Not a directory";
+
   private static final int MAXIMUM_NAME_BYTES = 255;
 
   private final Volume volume;
@@ -40,7 +42,7 @@ public final class DirectoryCalls {
       if (inode == null) {
         throw new NoSuchFileException(text);
       } else if (!inode.isDirectory()) {
-        throw new FileSystemException(text, null, "Not a directory");
+        throw new FileSystemException(text, null, NOT_A_DIRECTORY);
       } else if (name.getBytes(StandardCharsets.UTF_8).length > MAXIMUM_NAME_BYTES) {
         throw new FileSystemException(text, null, "File name too long");
       }
@@ -132,7 +134,7 @@ public final class DirectoryCalls {
     if (source.isAlias() || target.isAlias() || ancestors.contains(inode.id)) {
       error = "Invalid argument";
     } else if (replaced != null && replaced.isDirectory() != inode.isDirectory()) {
-      error = inode.isDirectory() ? "Not a directory" : "Is a directory";
+      error = inode.isDirectory() ? NOT_A_DIRECTORY : "Is a directory";
     } else if (replaced != null && replaced.isDirectory() && !replaced.readNames().isEmpty()) {
       error = "Directory not empty";
     }

@@ -119,7 +119,7 @@ public final class Volume {
   public VolumeState captureState() {
     List<InodeState> states = new ArrayList<>(inodes.size());
     for (Inode inode : inodes) {
-      if (inode.hasName() || inode.openCount == 0 || journal.referencesInode(inode.id)) {
+      if (inode.hasName() || journal.referencesInode(inode.id)) {
         states.add(inode.state);
       }
     }

@@ -20,7 +20,9 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileStore;
 import java.nio.file.FileSystem;
+import java.nio.file.FileSystemException;
 import java.nio.file.LinkOption;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.ProviderMismatchException;
@@ -52,6 +54,16 @@ public final class SimulatedProvider extends FileSystemProvider {
       throw new ProviderMismatchException(path + " is on another simulated disk");
     }
     return calls.resolvePath(simulated.getNames(), simulated.toString());
+  }
+
+  private Location resolveDirectory(Path directory) throws IOException {
+    try {
+      return resolvePath(directory);
+    } catch (FileSystemException e) {
+      throw DirectoryCalls.NOT_A_DIRECTORY.equals(e.getReason())
+          ? new NotDirectoryException(directory.toString())
+          : e;
+    }
   }
 
   private static void refuseAttributes(FileAttribute<?>[] attributes) {
@@ -88,7 +100,7 @@ public final class SimulatedProvider extends FileSystemProvider {
   public DirectoryStream<Path> newDirectoryStream(
       Path directory, DirectoryStream.Filter<? super Path> filter) throws IOException {
     List<Path> entries = new ArrayList<>();
-    for (String name : calls.listNames(resolvePath(directory))) {
+    for (String name : calls.listNames(resolveDirectory(directory))) {
       Path entry = directory.resolve(name);
       if (filter.accept(entry)) {
         entries.add(entry);

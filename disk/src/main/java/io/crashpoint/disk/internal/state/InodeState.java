@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param visible the content that reads see; it is {@code current} unless a sync has failed
  * @param damageLimit the offset from which damage would look like a torn write; -1 after a
  *     truncation, which makes the start of the last batch unknown
+ * @param modifiedTransaction the newest transaction when the modification time last changed
  */
 public record InodeState(
     int id,
@@ -22,10 +23,11 @@ public record InodeState(
     Content current,
     Content visible,
     @Nullable Change lastChange,
-    long damageLimit) {
+    long damageLimit,
+    long modifiedTransaction) {
 
   public static InodeState createEmpty(int id, boolean isDirectory) {
-    return new InodeState(id, isDirectory, Content.EMPTY, Content.EMPTY, Content.EMPTY, null, 0);
+    return new InodeState(id, isDirectory, Content.EMPTY, Content.EMPTY, Content.EMPTY, null, 0, 0);
   }
 
   public List<Change> listChanges() {
@@ -58,15 +60,24 @@ public record InodeState(
   }
 
   private InodeState addChange(Change change, Content newVisible) {
-    return new InodeState(id, isDirectory, durable, change.result, newVisible, change, damageLimit);
+    return new InodeState(
+        id,
+        isDirectory,
+        durable,
+        change.result,
+        newVisible,
+        change,
+        damageLimit,
+        change.transaction);
   }
 
   public InodeState completeSync() {
     if (lastChange == null) {
       return this;
     }
-    long limit = lastChange.writeCount == 0 ? -1 : lastChange.lowestOffset;
-    return new InodeState(id, isDirectory, current, current, visible, null, limit);
+    long limit = lastChange.lowestOffset < current.getSize() ? lastChange.lowestOffset : -1;
+    return new InodeState(
+        id, isDirectory, current, current, visible, null, limit, modifiedTransaction);
   }
 
   /** Returns the state after a failed sync: size changes stay pending, but written bytes do not. */
@@ -82,26 +93,44 @@ public record InodeState(
         last = new Change(last, change.kind, start, size, content, change.transaction);
       }
     }
-    return new InodeState(id, isDirectory, durable, content, visible, last, damageLimit);
+    return new InodeState(
+        id, isDirectory, durable, content, visible, last, damageLimit, modifiedTransaction);
   }
 
   /** A file that was synced in one batch and then renamed has no tail that could be torn. */
   public InodeState recordRename() {
     return lastChange != null || damageLimit != 0
         ? this
-        : new InodeState(id, isDirectory, durable, current, visible, null, durable.getSize());
+        : new InodeState(
+            id,
+            isDirectory,
+            durable,
+            current,
+            visible,
+            null,
+            durable.getSize(),
+            modifiedTransaction);
   }
 
   /** Returns the state without the cached bytes that a failed sync discarded. */
   public InodeState evictDiscardedBytes() {
     return visible == current
         ? this
-        : new InodeState(id, isDirectory, durable, current, current, lastChange, damageLimit);
+        : new InodeState(
+            id,
+            isDirectory,
+            durable,
+            current,
+            current,
+            lastChange,
+            damageLimit,
+            modifiedTransaction);
   }
 
   /** Returns the state of inode {@code newId} after a power loss that left {@code content}. */
   public InodeState recoverContent(int newId, Content content) {
-    return new InodeState(newId, isDirectory, content, content, content, null, getDamageableSize());
+    return new InodeState(
+        newId, isDirectory, content, content, content, null, getDamageableSize(), 0);
   }
 
   /** Returns the size of the prefix in which damage cannot be mistaken for a torn write. */

@@ -108,7 +108,7 @@ public final class Journal {
                       && (includesMetadata
                           || operation.isTruncation()
                           || operation.call().kind() == CallKind.CREATE));
-      needed = Math.max(needed, change != null && includesMetadata ? change.transaction : 0);
+      needed = Math.max(needed, includesMetadata ? file.modifiedTransaction() : 0);
     }
     Journal result = commitThrough(needed);
     return change != null && change.hasTruncation

@@ -97,7 +97,7 @@ public final class VolumeState {
       if (!journal.getOperations().isEmpty()) {
         hash += journal.getHash();
         for (InodeState inode : inodes) {
-          hash += Hashes.combineHashes(inode.id(), inode.getHash());
+          hash += Hashes.combineHashes(inode.id(), inode.getHash(), inode.modifiedTransaction());
         }
       }
       fingerprint = hash;

@@ -1,0 +1,86 @@
+package io.crashpoint.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+
+class IoFaultTest {
+  private static void failScript(TestDisk disk, CallKind kind, IoFault fault, String script) {
+    disk.interceptor = call -> call.kind() == kind ? fault : null;
+    assertThatThrownBy(() -> disk.runScript(script))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining(fault == IoFault.EIO ? "Input/output error" : "No space left");
+    disk.interceptor = CallInterceptor.NONE;
+  }
+
+  @Test
+  void failedWriteMayBePartial() throws IOException {
+    TestDisk disk = TestDisk.createDurable("append f a");
+
+    failScript(disk, CallKind.WRITE, IoFault.EIO, "append f bc");
+    failScript(disk, CallKind.WRITE, IoFault.ENOSPC, "append f de");
+
+    assertThat(Files.readString(disk.getPath("f"))).isEqualTo("ad");
+  }
+
+  @Test
+  void shortWriteReturnsItsCountAndStreamsRetry() throws IOException {
+    TestDisk disk = new TestDisk();
+    disk.interceptor = call -> IoFault.SHORT_WRITE;
+
+    disk.runScript("append f abcde");
+    Files.writeString(disk.getPath("g"), "abcde");
+
+    assertThat(disk.collectListedOutcomes(DiskModel.PROCESS)).containsOnly("f=abc g=abcde");
+  }
+
+  @Test
+  void retryAfterAFailedSyncSucceedsWithoutStoringTheBytes() throws IOException {
+    TestDisk disk = TestDisk.createDurable("append f a").runScript("append f bc");
+
+    failScript(disk, CallKind.SYNC, IoFault.EIO, "fsync f");
+    assertThat(disk.collectAllOutcomes(DiskModel.LINUX)).containsOnly("f=a", "f=a00");
+    disk.runScript("fsync f");
+
+    assertThat(Files.readString(disk.getPath("f"))).isEqualTo("abc");
+    assertThat(disk.collectAllOutcomes(DiskModel.LINUX)).containsOnly("f=a00");
+    assertThat(disk.disk.captureState().describeLoss(DiskModel.LINUX, Loss.NONE))
+        .containsExactly("f: bytes [1, 3) lost by a failed sync");
+  }
+
+  @Test
+  void laterWriteStoresOnlyTheDiscardedBytesOfItsOwnBlock() throws IOException {
+    TestDisk disk = TestDisk.createDurable("append f a*96").runScript("append f b*4100");
+    failScript(disk, CallKind.DATA_SYNC, IoFault.ENOSPC, "fdatasync f");
+
+    disk.runScript("append f c*10; fdatasync f");
+
+    assertThat(disk.collectAllOutcomes(DiskModel.LINUX)).containsOnly("f=a*96+0*4000+b*100+c*10");
+  }
+
+  @Test
+  void restartAfterAFailedSyncDoesNotSeeTheDiscardedBytes() throws IOException {
+    TestDisk disk = TestDisk.createDurable("append f ab").runScript("write f 1 XY");
+    failScript(disk, CallKind.SYNC, IoFault.EIO, "fsync f");
+
+    assertThat(disk.collectAllOutcomes(DiskModel.PROCESS)).containsOnly("f=ab0");
+  }
+
+  @Test
+  void failedDirectoryCallsChangeNothing() throws IOException {
+    TestDisk disk = TestDisk.createDurable("append f a").runScript("rename f g");
+    DiskState before = disk.disk.captureState();
+
+    failScript(disk, CallKind.SYNC_DIRECTORY, IoFault.EIO, "fsync .");
+    failScript(disk, CallKind.RENAME, IoFault.ENOSPC, "rename g h");
+    failScript(disk, CallKind.CREATE, IoFault.ENOSPC, "append h x");
+    failScript(disk, CallKind.CREATE_DIRECTORY, IoFault.ENOSPC, "mkdir d");
+    failScript(disk, CallKind.DELETE, IoFault.EIO, "unlink g");
+    failScript(disk, CallKind.TRUNCATE, IoFault.EIO, "truncate g 0");
+
+    assertThat(disk.disk.captureState()).isSameAs(before);
+  }
+}
