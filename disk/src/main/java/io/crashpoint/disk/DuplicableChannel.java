@@ -1,12 +1,13 @@
 package io.crashpoint.disk;
 
+import java.io.IOException;
 import java.nio.channels.FileChannel;
 
-/** Implemented by every file channel of a simulated disk. */
+/** Implemented by every {@link FileChannel} of a simulated disk, for emulating a mapped file. */
 public interface DuplicableChannel {
   /**
-   * Returns another handle on the same inode, which stays open when this one is closed, as a memory
-   * mapping does. It is not a storage call.
+   * Opens a second channel on the same inode with the same options, at position 0. It stays usable
+   * after this channel is closed and after the file is renamed or deleted. It is no storage call.
    */
-  FileChannel duplicateChannel();
+  FileChannel duplicateChannel() throws IOException;
 }

@@ -42,9 +42,10 @@ final class FileRecovery {
     }
     FileRecovery recovery = new FileRecovery(plan, file);
     if (!last.hasTruncation) {
-      if (recovery.loss == FileLoss.DROP_ALL) {
+      if (recovery.loss.equals(FileLoss.DROP_ALL)) {
         return file.durable();
-      } else if (recovery.loss == FileLoss.KEEP_ALL && plan.canAllocateAfter(last.transaction)) {
+      } else if (recovery.loss.equals(FileLoss.KEEP_ALL)
+          && plan.canAllocateAfter(last.transaction)) {
         return file.current();
       }
     }
