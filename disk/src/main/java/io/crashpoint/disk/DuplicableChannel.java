@@ -1,13 +1,12 @@
 package io.crashpoint.disk;
 
-import java.io.IOException;
 import java.nio.channels.FileChannel;
 
-/** Implemented by every {@link FileChannel} of a simulated disk, for emulating a mapped file. */
+/** Implemented by every file channel of a simulated disk. */
 public interface DuplicableChannel {
   /**
-   * Opens a second channel on the same inode with the same options, at position 0. It stays usable
-   * after this channel is closed and after the file is renamed or deleted. It is no storage call.
+   * Returns another handle on the same inode, which stays open when this one is closed, as a memory
+   * mapping does. It is not a storage call.
    */
-  FileChannel duplicateChannel() throws IOException;
+  FileChannel duplicateChannel();
 }
