@@ -186,6 +186,21 @@ class SimulatedDiskTest {
     }
     assertThat(Files.readAttributes(file, "*")).containsEntry("size", 3L);
     assertThat(Files.getLastModifiedTime(file).toMillis()).isZero();
+    Files.setLastModifiedTime(file, FileTime.fromMillis(7));
+    assertThat(Files.getLastModifiedTime(file).toMillis()).isEqualTo(7);
+  }
+
+  @Test
+  void duplicatedChannelSurvivesCloseAndRename() throws IOException {
+    TestDisk disk = TestDisk.createDurable("append f a");
+    FileChannel original = FileChannel.open(disk.getPath("f"), WRITE);
+    try (FileChannel duplicate = ((DuplicableChannel) original).duplicateChannel()) {
+      original.close();
+      disk.runScript("rename f g");
+      duplicate.write(TestDisk.encodeText("b"));
+    }
+
+    assertThat(Files.readString(disk.getPath("g"))).isEqualTo("b");
   }
 
   @Test
@@ -200,7 +215,7 @@ class SimulatedDiskTest {
     calls.put("createLink", () -> Files.createLink(disk.getPath("g"), file));
     calls.put("createSymbolicLink", () -> Files.createSymbolicLink(disk.getPath("g"), file));
     calls.put("getFileStore", () -> Files.getFileStore(file));
-    calls.put("setLastModifiedTime", () -> Files.setLastModifiedTime(file, FileTime.fromMillis(1)));
+
     calls.put("setAttribute", () -> Files.setAttribute(file, "dos:hidden", true));
     calls.put("PosixFileAttributes", () -> Files.getPosixFilePermissions(file));
     calls.put("unix:mode", () -> Files.getAttribute(file, "unix:mode"));

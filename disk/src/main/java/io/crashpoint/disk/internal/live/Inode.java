@@ -30,6 +30,9 @@ public final class Inode {
 
   int openCount;
 
+  /** Changes only when it is set explicitly, and is not part of a captured state. */
+  private long modifiedMillis;
+
   Inode(InodeState state, PageWriter writer) {
     this.state = state;
     this.writer = writer;
@@ -51,6 +54,14 @@ public final class Inode {
   /** Returns the size without recording it in the read set. */
   public long peekSize() {
     return state.visible().getSize();
+  }
+
+  public long getModifiedMillis() {
+    return modifiedMillis;
+  }
+
+  public void setModifiedMillis(long modifiedMillis) {
+    this.modifiedMillis = modifiedMillis;
   }
 
   boolean hasName() {

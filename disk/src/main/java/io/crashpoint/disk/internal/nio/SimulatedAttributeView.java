@@ -8,8 +8,9 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import org.jspecify.annotations.Nullable;
 
-/** The basic attribute view, which is read-only. */
-record SimulatedAttributeView(Path path) implements BasicFileAttributeView {
+/** The basic attribute view, in which only the modification time can be set. */
+record SimulatedAttributeView(SimulatedProvider provider, Path path)
+    implements BasicFileAttributeView {
   @Override
   public String name() {
     return "basic";
@@ -22,7 +23,12 @@ record SimulatedAttributeView(Path path) implements BasicFileAttributeView {
 
   @Override
   public void setTimes(
-      @Nullable FileTime modified, @Nullable FileTime accessed, @Nullable FileTime created) {
-    throw Unsupported.createException("Files.setLastModifiedTime or setTimes");
+      @Nullable FileTime modified, @Nullable FileTime accessed, @Nullable FileTime created)
+      throws IOException {
+    if (accessed != null || created != null) {
+      throw Unsupported.createException("setTimes with an access or creation time");
+    } else if (modified != null) {
+      provider.statInode(path).setModifiedMillis(modified.toMillis());
+    }
   }
 }

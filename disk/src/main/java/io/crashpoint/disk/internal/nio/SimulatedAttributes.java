@@ -8,7 +8,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Basic attributes. All times are the epoch, because the disk has no clock.
+ * Basic attributes. The disk has no clock, so all times are the epoch, except a modification time
+ * that was set explicitly.
  *
  * <p>The size enters the read set only when it is asked for, so a test such as {@code
  * Files.isRegularFile} does not make a recovery depend on it.
@@ -18,10 +19,12 @@ final class SimulatedAttributes implements BasicFileAttributes {
 
   private final Inode inode;
   private final long size;
+  private final FileTime modifiedTime;
 
   SimulatedAttributes(Inode inode) {
     this.inode = inode;
     size = inode.peekSize();
+    modifiedTime = FileTime.fromMillis(inode.getModifiedMillis());
   }
 
   /** Returns the attributes that {@code selection} names, as in {@code Files.readAttributes}. */
@@ -39,7 +42,8 @@ final class SimulatedAttributes implements BasicFileAttributes {
                     "size,creationTime,lastAccessTime,lastModifiedTime,"
                         + "isDirectory,isRegularFile,isSymbolicLink,isOther"));
         case "size" -> values.put(name, size());
-        case "creationTime", "lastAccessTime", "lastModifiedTime" -> values.put(name, EPOCH);
+        case "creationTime", "lastAccessTime" -> values.put(name, EPOCH);
+        case "lastModifiedTime" -> values.put(name, modifiedTime);
         case "isDirectory" -> values.put(name, isDirectory());
         case "isRegularFile" -> values.put(name, isRegularFile());
         case "isSymbolicLink", "isOther" -> values.put(name, false);
@@ -78,7 +82,7 @@ final class SimulatedAttributes implements BasicFileAttributes {
 
   @Override
   public FileTime lastModifiedTime() {
-    return EPOCH;
+    return modifiedTime;
   }
 
   @Override

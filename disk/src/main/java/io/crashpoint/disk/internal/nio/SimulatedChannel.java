@@ -25,7 +25,7 @@ final class SimulatedChannel extends FileChannel implements DuplicableChannel {
   private final boolean isWritable;
   private final boolean isAppending;
   private final boolean isSynchronous;
-  private final boolean syncsMetadata;
+
   private long position;
 
   SimulatedChannel(OpenFile file, OpenMode mode) {
@@ -35,7 +35,6 @@ final class SimulatedChannel extends FileChannel implements DuplicableChannel {
     isWritable = mode.isWritable();
     isAppending = mode.isAppending();
     isSynchronous = mode.isSynchronous();
-    syncsMetadata = mode.syncsMetadata();
   }
 
   private void checkUsable(boolean needsRead, boolean needsWrite) throws IOException {
@@ -91,7 +90,7 @@ final class SimulatedChannel extends FileChannel implements DuplicableChannel {
     long count =
         file.writeBytes(isAppending ? file.getInode().readSize() : offset, sources, length);
     if (isSynchronous) {
-      file.syncInode(syncsMetadata);
+      file.syncInode(mode.syncsMetadata());
     }
     return count;
   }

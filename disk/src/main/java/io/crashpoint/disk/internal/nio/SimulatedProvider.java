@@ -56,6 +56,10 @@ public final class SimulatedProvider extends FileSystemProvider {
     return calls.resolvePath(simulated.getNames(), simulated.toString());
   }
 
+  Inode statInode(Path path) throws IOException {
+    return calls.statInode(resolvePath(path));
+  }
+
   private Location resolveDirectory(Path directory) throws IOException {
     try {
       return resolvePath(directory);
@@ -168,8 +172,7 @@ public final class SimulatedProvider extends FileSystemProvider {
   @Override
   public boolean isSameFile(Path first, Path second) throws IOException {
     return first.equals(second)
-        || (second.getFileSystem().provider() == this
-            && calls.statInode(resolvePath(first)) == calls.statInode(resolvePath(second)));
+        || (second.getFileSystem().provider() == this && statInode(first) == statInode(second));
   }
 
   @Override
@@ -179,7 +182,7 @@ public final class SimulatedProvider extends FileSystemProvider {
 
   @Override
   public void checkAccess(Path path, AccessMode... modes) throws IOException {
-    Inode inode = calls.statInode(resolvePath(path));
+    Inode inode = statInode(path);
     if (!inode.isDirectory() && Arrays.asList(modes).contains(AccessMode.EXECUTE)) {
       throw new AccessDeniedException(path.toString());
     }
@@ -189,7 +192,7 @@ public final class SimulatedProvider extends FileSystemProvider {
   public <V extends FileAttributeView> @Nullable V getFileAttributeView(
       Path path, Class<V> type, LinkOption... options) {
     return type == BasicFileAttributeView.class
-        ? type.cast(new SimulatedAttributeView(path))
+        ? type.cast(new SimulatedAttributeView(this, path))
         : null;
   }
 
@@ -199,13 +202,13 @@ public final class SimulatedProvider extends FileSystemProvider {
     if (type != BasicFileAttributes.class) {
       throw Unsupported.createException(type.getSimpleName());
     }
-    return type.cast(new SimulatedAttributes(calls.statInode(resolvePath(path))));
+    return type.cast(new SimulatedAttributes(statInode(path)));
   }
 
   @Override
   public Map<String, Object> readAttributes(Path path, String attributes, LinkOption... options)
       throws IOException {
-    return new SimulatedAttributes(calls.statInode(resolvePath(path))).selectAttributes(attributes);
+    return new SimulatedAttributes(statInode(path)).selectAttributes(attributes);
   }
 
   @Override
