@@ -19,7 +19,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
@@ -32,7 +31,6 @@ import org.apache.kafka.raft.QuorumStateStore;
 import org.apache.kafka.raft.RaftUtil;
 import org.apache.kafka.raft.ReplicaKey;
 import org.apache.kafka.raft.VoterSet;
-import org.apache.kafka.raft.internals.BatchMemoryPool;
 import org.apache.kafka.raft.internals.KRaftControlRecordStateMachine;
 import org.apache.kafka.raft.internals.KafkaRaftLog;
 import org.apache.kafka.server.common.KRaftVersion;
@@ -42,10 +40,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One incarnation of a controller: a {@link KafkaRaftClient} over its real log and vote file. */
 final class KafkaNode implements TargetNode {
-  /** Buffers of 8 MB are too expensive to allocate for each incarnation. */
-  private static final ThreadLocal<MemoryPool> MEMORY_POOL =
-      ThreadLocal.withInitial(() -> new BatchMemoryPool(4, KafkaRaftClient.MAX_BATCH_SIZE_BYTES));
-
+  private final GrowingBufferPool bufferPool = new GrowingBufferPool();
   private final NodeEnvironment environment;
   private final int nodeId;
   private final ObservedLog log;
@@ -82,7 +77,7 @@ final class KafkaNode implements TargetNode {
         new SimulatedNetwork(
             environment, KafkaSettings.loadBootstrapServers(environment), this::reportStateChanges);
     client = createClient();
-    listener = new StateMachineListener(environment, client, log);
+    listener = new StateMachineListener(environment, client, log, bufferPool);
     QuorumStateStore store =
         new FileQuorumStateStore(new File(logDirectory, FileQuorumStateStore.DEFAULT_FILE_NAME)) {
           @Override
@@ -113,7 +108,7 @@ final class KafkaNode implements TargetNode {
               network,
               eventLoop,
               log,
-              MEMORY_POOL.get(),
+              bufferPool,
               Time.SYSTEM,
               eventLoop,
               Math.toIntExact(settings.heartbeatIntervalMillis()),

@@ -26,6 +26,9 @@ final class ObservedLog implements RaftLog {
   private final Consumer<Event.Claim> claims;
   private long commitIndex;
 
+  /** The end of the log when the node last became the leader. */
+  private OffsetAndEpoch epochStart = new OffsetAndEpoch(0, 0);
+
   ObservedLog(RaftLog log, Consumer<Event.Claim> claims) {
     this.log = log;
     this.claims = claims;
@@ -59,19 +62,21 @@ final class ObservedLog implements RaftLog {
 
   @Override
   public LogAppendInfo appendAsLeader(Records records, int epoch) {
-    reportAppends(records, epoch);
+    // The log counts an epoch from its election on, before the epoch's first record.
+    boolean startsEpoch = endOffset().offset() == epochStart.offset();
+    reportAppends(records, epoch, startsEpoch ? epochStart.epoch() : epoch);
     return log.appendAsLeader(records, epoch);
   }
 
   @Override
   public LogAppendInfo appendAsFollower(Records records, int epoch) {
-    reportAppends(records, epoch);
+    reportAppends(records, epoch, lastFetchedEpoch());
     return log.appendAsFollower(records, epoch);
   }
 
   /** The log ignores everything from the first batch of a later epoch than {@code epoch}. */
-  private void reportAppends(Records records, int epoch) {
-    long previousTerm = lastFetchedEpoch();
+  private void reportAppends(Records records, int epoch, int lastEpoch) {
+    long previousTerm = lastEpoch;
     for (RecordBatch batch : records.batches()) {
       if (batch.partitionLeaderEpoch() > epoch) {
         return;
@@ -100,6 +105,7 @@ final class ObservedLog implements RaftLog {
   @Override
   public void initializeLeaderEpoch(int epoch) {
     claims.accept(new Event.BecameLeader(epoch));
+    epochStart = new OffsetAndEpoch(endOffset().offset(), lastFetchedEpoch());
     log.initializeLeaderEpoch(epoch);
   }
 

@@ -142,6 +142,9 @@ final class SimulatedNetwork implements NetworkChannel {
           fetch.topics().get(0).partitions().get(0);
       if (partition.unalignedRecords() instanceof UnalignedFileRecords file) {
         partition.setUnalignedRecords(readRecords(file, "position"));
+      } else if (partition.unalignedRecords() == null) {
+        // An error response leaves this field null, which the wire format cannot express.
+        partition.setUnalignedRecords(MemoryRecords.EMPTY);
       }
     }
     beforeSend.run();

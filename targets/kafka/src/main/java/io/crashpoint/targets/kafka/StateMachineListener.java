@@ -31,6 +31,7 @@ final class StateMachineListener implements RaftClient.Listener<byte[]> {
   private final NodeEnvironment environment;
   private final RaftClient<byte[]> client;
   private final ObservedLog log;
+  private final GrowingBufferPool bufferPool;
   private final TaskExecutor applyExecutor;
   private final TaskExecutor snapshotExecutor;
 
@@ -42,7 +43,12 @@ final class StateMachineListener implements RaftClient.Listener<byte[]> {
   private long snapshotOffset;
   private boolean writingSnapshot;
 
-  StateMachineListener(NodeEnvironment environment, RaftClient<byte[]> client, ObservedLog log) {
+  StateMachineListener(
+      NodeEnvironment environment,
+      RaftClient<byte[]> client,
+      ObservedLog log,
+      GrowingBufferPool bufferPool) {
+    this.bufferPool = bufferPool;
     this.environment = environment;
     this.client = client;
     this.log = log;
@@ -141,10 +147,12 @@ final class StateMachineListener implements RaftClient.Listener<byte[]> {
       SnapshotSource source, long remainingBytes, SnapshotWriter<byte[]> writer) {
     long remaining = remainingBytes;
     for (int count = 0; count < RECORDS_PER_TASK && remaining > 0; count++) {
+      bufferPool.setExpectedBytes(remaining);
       byte[] record = new byte[(int) Math.min(remaining, SNAPSHOT_RECORD_BYTES)];
       remaining -= source.readBytes(ByteBuffer.wrap(record));
       writer.append(List.of(record));
     }
+    bufferPool.setExpectedBytes(0);
     long nextRemainingBytes = remaining;
     snapshotExecutor.execute(
         remaining > 0
