@@ -26,6 +26,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       CheckCommand.class,
       ReplayCommand.class,
+      ValidateCommand.class,
     })
 public final class Main {
   private Main() {}

@@ -58,15 +58,19 @@ final class AcknowledgementRules {
     Entry entry = findAcknowledged(model, term, message);
     Entry tip = node.tip;
     if (tip == null) {
-      // The response may have waited for a sync while a hidden truncation removed its entries.
       if (entry != null) {
-        node.promises.raiseAcknowledged(entry, message.term());
-        node.promises.owedUncertain = true;
+        // A hidden truncation may have removed the uncommitted part while the response waited.
+        node.promises.raiseAcknowledged(
+            model.history.getCommonPrefix(entry, model.history.getCommittedThrough(message.term())),
+            message.term());
       }
-    } else if (entry == null
-        ? model.complete || message.index() > tip.index
-        : entry.isMissingFrom(tip)) {
-      if (!late && !mayBeTruncatedByLaterLeader(node, message)) {
+    } else if (entry == null ? model.complete : entry.isMissingFrom(tip)) {
+      // A response may wait for a sync while a later leader truncates its entries.
+      boolean superseded = late || node.receivedTerm > message.term();
+      if (!superseded
+          || entry == null
+          || !node.mayHaveHeld(entry)
+          || entry.isPrefixOf(model.history.getCommittedThrough(message.term()))) {
         rejectAcknowledgement(
             model,
             node,
@@ -74,7 +78,10 @@ final class AcknowledgementRules {
             "entries-not-in-log",
             "its log does not hold that entry and ends at " + tip);
       }
-    } else {
+      if (entry != null) {
+        node.promises.raiseAcknowledged(model.history.getCommonPrefix(entry, tip), message.term());
+      }
+    } else if (entry != null) {
       if (message.index() > node.durable.index) {
         rejectAcknowledgement(
             model,
@@ -83,14 +90,10 @@ final class AcknowledgementRules {
             "entries-not-durable",
             "its durability notices end at " + node.durable);
       }
-      if (entry != null && entry.isPrefixOf(tip)) {
+      if (entry.isPrefixOf(tip)) {
         node.promises.raiseAcknowledged(entry, node.term);
       }
     }
-  }
-
-  private static boolean mayBeTruncatedByLaterLeader(NodeState node, Message message) {
-    return node.receivedTerm > message.term() && message.index() <= node.highestIndex;
   }
 
   private static void rejectAcknowledgement(

@@ -18,7 +18,7 @@ final class CommitRules {
     }
     Entry entry = node.findEntry(index);
     if (entry == null) {
-      if (node.tip != null && index > node.tip.index && !node.installHidden) {
+      if (node.tip != null && index > node.tip.index && !node.gapSeen) {
         model.reject(
             node,
             Rule.UNSAVED_ENTRY_COMMITTED,

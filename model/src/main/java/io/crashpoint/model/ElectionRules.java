@@ -101,7 +101,7 @@ final class ElectionRules {
     }
     recordLeader(model, node, term);
     // The message carries an entry that was appended after the last gap, so the node led then.
-    if (node.installHidden
+    if (node.gapSeen
         && node.tip != null
         && node.tip.term == term
         && term.number >= node.term

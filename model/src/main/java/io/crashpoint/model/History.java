@@ -118,9 +118,10 @@ final class History {
 
   /** Returns the last entry known to be committed by a leader of {@code term} or earlier. */
   Entry getCommittedThrough(long term) {
-    for (Term earlier : terms.headMap(term, true).descendingMap().values()) {
-      if (earlier.committed != null) {
-        return earlier.committed;
+    Map.Entry<Long, Term> earlier = terms.floorEntry(term);
+    for (; earlier != null; earlier = terms.lowerEntry(earlier.getKey())) {
+      if (earlier.getValue().committed != null) {
+        return earlier.getValue().committed;
       }
     }
     return root;

@@ -71,22 +71,19 @@ final class LifecycleRules {
     node.commitKnown = commit != null;
     node.commit = Objects.requireNonNullElse(commit, snapshot);
     CommitRules.acceptSaved(model, node, node.commit);
-    adoptState(model, node, state, snapshot, tip);
+    adoptState(node, state, snapshot, tip);
   }
 
   /**
    * What a recovery returns may still be unsynced, so it raises no promise. The node may
    * acknowledge it without a further notice, and owes it from then on.
    */
-  private static void adoptState(
-      Model model, NodeState node, RecoveredState state, Entry snapshot, Entry tip) {
+  private static void adoptState(NodeState node, RecoveredState state, Entry snapshot, Entry tip) {
     Promises promises = node.promises;
     if (node.tip == null || !node.tip.isPrefixOf(tip)) {
       promises.addHistory(node.tip);
     }
-    if (promises.owedUncertain) {
-      promises.lowerOwed(model.history, tip);
-    }
+
     node.phase = NodeState.Phase.SERVING;
     node.formatted = false;
     node.diskReplaced = false;
@@ -105,7 +102,8 @@ final class LifecycleRules {
     node.adoptedSnapshot = snapshot;
     node.install = null;
     node.lastInstall = null;
-    node.installHidden = false;
+    node.gapSeen = false;
+    node.heldHistories.clear();
     node.configuration = state.configuration();
     node.captures = new HashSet<>();
     node.appliedIndex = state.state().lastCommandIndex();

@@ -19,7 +19,7 @@ final class LogRules {
         && parent == node.install
         && node.tip != null
         && !parent.isPrefixOf(node.tip)) {
-      node.promises.addHistory(node.tip);
+      node.addHistory(node.tip);
       node.durable = model.history.getCommonPrefix(node.durable, parent);
       node.tip = parent;
     }
@@ -49,6 +49,14 @@ final class LogRules {
               + " whose content or predecessor differs from another copy");
       return;
     }
+    Entry known = node.install == null ? node.commit : node.install;
+    if (entry.index <= known.index && entry.isMissingFrom(known)) {
+      model.reject(
+          node,
+          Rule.SAVED_ENTRY_LOST,
+          "append-replaces-saved-entry",
+          "appended " + entry + ", but knows another history to be saved through " + known);
+    }
     if (node.leadership != entry.term) {
       node.leadership = null;
     }
@@ -71,21 +79,23 @@ final class LogRules {
     }
     Entry kept = tip == null ? null : tip.findAncestor(Math.max(0, firstRemovedIndex - 1));
     if (tip == null || kept == null) {
-      node.forgetState();
+      node.forgetState(model.history);
       return;
     }
     Entry install = node.install;
     Entry removed = tip.findAncestor(kept.index + 1);
     // Entries that an incoming snapshot replaces may leave memory early, but the disk still owes
     // them.
-    boolean replaced = install != null && removed != null && !removed.isMissingFrom(install);
-    if (!replaced && !(node.installHidden && node.gapIndex >= tip.index)) {
-      checkDiscard(model, node, kept, "truncation");
-    }
+    boolean replaced =
+        install != null
+            && node.installMayBeAdopted
+            && removed != null
+            && !removed.isMissingFrom(install);
     if (!replaced) {
+      checkDiscard(model, node, kept, "truncation");
       node.promises.lowerOwed(model.history, kept);
     }
-    node.promises.addHistory(tip);
+    node.addHistory(tip);
     node.tip = kept;
     node.gapIndex = Math.min(node.gapIndex, kept.index);
     node.durable = model.history.getCommonPrefix(node.durable, kept);
@@ -129,7 +139,7 @@ final class LogRules {
   private static boolean mayConflictWithLeader(Model model, NodeState node, Entry removed) {
     if (removed.isPrefixOf(model.history.getCommittedThrough(node.term))) {
       return false;
-    } else if (node.receivedTerm == Long.MAX_VALUE || node.promises.owedUncertain) {
+    } else if (node.receivedTerm == Long.MAX_VALUE) {
       return true;
     }
     for (long number = Math.max(node.term, node.receivedTerm); number >= node.term; ) {
@@ -161,22 +171,17 @@ final class LogRules {
   /** A notice that arrives after its entry was truncated covers only what the log still shares. */
   static void recordDurable(Model model, NodeState node, Event.LogDurable event) {
     Entry entry = model.findEntry(event.index(), event.term());
-    if (entry == null) {
+    if (entry == null || !node.mayHaveHeld(entry)) {
       model.reject(
           node,
           Rule.LOG_MISMATCH,
           "notice-for-unknown-entry",
           "reported "
               + Entry.formatPosition(event.index(), event.term())
-              + " durable, but no such entry exists");
+              + " durable, but it never held that entry");
       return;
     }
     if (node.tip == null) {
-      // Whatever was truncated meanwhile, no leader from this term on removes a committed entry.
-      if (entry.index > node.promises.owed.index && node.promises.owed.isPrefixOf(entry)) {
-        node.promises.raiseOwed(entry, node.term);
-        node.promises.owedUncertain = true;
-      }
       return;
     }
     Entry covered = entry.findCommonPrefix(node.tip);
@@ -187,7 +192,7 @@ final class LogRules {
     if (covered.index > node.durable.index) {
       node.durable = covered;
     }
-    node.promises.raiseOwed(covered, node.term);
+    node.promises.raiseOwed(covered);
     node.truncationPending &= covered != entry;
   }
 }

@@ -101,10 +101,19 @@ final class MembershipRules {
     Configuration actual = node.configuration;
     Entry tip = node.tip;
     Entry last = model.isEffectiveOnAppend() ? tip : node.commit;
-    if (actual == null || tip == null || last == null || last.membership == null) {
+    if (tip == null || last == null || last.membership == null) {
       return;
     }
     Membership expected = last.membership;
+    if (actual == null) {
+      // However a gap is filled, any other configuration would break this rule now.
+      boolean determined =
+          model.isEffectiveOnAppend()
+              && node.install == null
+              && !(node.joining && expected.entry().index == 0);
+      node.configuration = determined ? expected.configuration() : null;
+      return;
+    }
     if (model.isEffectiveOnAppend()
         ? expected.matches(actual, node.joining)
         : !node.commitKnown

@@ -4,7 +4,9 @@ import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.StateDigest;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +88,9 @@ final class NodeState {
 
   boolean truncationPending;
 
+  /** The earlier tips and incoming snapshots of this incarnation, which a late notice may name. */
+  final List<Entry> heldHistories = new ArrayList<>();
+
   /** A lower bound of the commit point; exact if {@link #commitKnown}. */
   Entry commit;
 
@@ -105,8 +110,8 @@ final class NodeState {
   /** Whether memory may already reflect {@link #install}: the old log has not grown since. */
   boolean installMayBeAdopted;
 
-  /** Whether a gap may hide the start of an install. */
-  boolean installHidden;
+  /** Whether the trace has a gap since recovery, which may hide an install or a truncation. */
+  boolean gapSeen;
 
   /** The configuration that the library claims is in force. */
   @Nullable Configuration configuration;
@@ -161,20 +166,35 @@ final class NodeState {
     highestIndex = Math.max(highestIndex, newTip.index);
   }
 
+  /** Records a history beside the log that a notice may name and a recovery may return. */
+  void addHistory(@Nullable Entry history) {
+    promises.addHistory(history);
+    if (history != null) {
+      heldHistories.add(history);
+    }
+  }
+
+  /** Returns whether this incarnation may have held {@code entry}. */
+  boolean mayHaveHeld(Entry entry) {
+    return gapSeen
+        || tip == null
+        || !entry.isMissingFrom(tip)
+        || heldHistories.stream().anyMatch(entry::isPrefixOf);
+  }
+
   /** Returns the entry at {@code index} of the log or of the snapshot being installed, if known. */
   @Nullable Entry findEntry(long index) {
-    Entry last = install != null && index <= install.index ? install : tip;
+    boolean inLog = tip != null && index <= tip.index && !installMayBeAdopted;
+    Entry last = install != null && index <= install.index && !inLog ? install : tip;
     return last == null ? null : last.findAncestor(index);
   }
 
   /** Makes unknown everything that unobserved events may have changed. */
-  void forgetState() {
+  void forgetState(History history) {
     if (phase != Phase.SERVING) {
       phase = Phase.UNKNOWN;
     }
-    promises.owedUncertain = true;
-    promises.otherHistories = null;
-    promises.requestedVotes = null;
+    promises.weakenForGap(history);
     receivedTerm = Long.MAX_VALUE;
     highestIndex = Long.MAX_VALUE;
     highestIndexInEarlierTerms = Long.MAX_VALUE;
@@ -184,7 +204,7 @@ final class NodeState {
     tip = null;
     commitKnown = false;
     install = null;
-    installHidden = true;
+    gapSeen = true;
     configuration = null;
     captures = null;
   }

@@ -1,7 +1,6 @@
 package io.crashpoint.model;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,11 +12,8 @@ final class Promises {
   /** The part of {@link #owed} that a leader may have counted. */
   Entry acknowledged;
 
-  /** A lower bound of the node's term when {@link #owed} was last raised. */
-  long owedTerm;
-
-  /** Whether a gap since then may hide a legal truncation. */
-  boolean owedUncertain;
+  /** A lower bound of the node's term when {@link #acknowledged} was last raised. */
+  private long acknowledgedTerm;
 
   Vote vote = Vote.NONE;
 
@@ -35,14 +31,9 @@ final class Promises {
     acknowledged = root;
   }
 
-  void raiseOwed(Entry entry, long term) {
-    if (entry.index >= owed.index || (owedUncertain && !entry.isPrefixOf(owed))) {
-      if (owedUncertain && !acknowledged.isPrefixOf(entry)) {
-        acknowledged = Objects.requireNonNullElse(acknowledged.findCommonPrefix(entry), entry);
-      }
+  void raiseOwed(Entry entry) {
+    if (entry.index >= owed.index) {
       owed = entry;
-      owedTerm = term;
-      owedUncertain = false;
       // A durable entry rules out every history that lacks it.
       if (otherHistories != null && !otherHistories.isEmpty()) {
         otherHistories =
@@ -54,10 +45,24 @@ final class Promises {
   }
 
   void raiseAcknowledged(Entry entry, long term) {
-    raiseOwed(entry, term);
-    if (entry.index > acknowledged.index) {
+    raiseOwed(entry);
+    if (entry.index >= acknowledged.index) {
       acknowledged = entry;
+      acknowledgedTerm = term;
     }
+  }
+
+  /**
+   * Keeps the promises that hold however a gap is filled. A hidden truncation of an acknowledged
+   * entry needs a leader of the acknowledgement's term or later, and each of those holds what was
+   * committed through that term.
+   */
+  void weakenForGap(History history) {
+    acknowledged =
+        history.getCommonPrefix(acknowledged, history.getCommittedThrough(acknowledgedTerm));
+    owed = acknowledged;
+    otherHistories = null;
+    requestedVotes = null;
   }
 
   /** Releases the node from the entries that are not in {@code kept}. */

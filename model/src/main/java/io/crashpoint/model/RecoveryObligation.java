@@ -42,12 +42,7 @@ public final class RecoveryObligation {
     formatted = state.formatted;
     diskReplaced = state.diskReplaced;
     joining = state.joining;
-    // A hidden truncation is legal only for a leader of owedTerm or later, and each of those holds
-    // what was committed through owedTerm.
-    owed =
-        promises.owedUncertain
-            ? history.getCommonPrefix(promises.owed, history.getCommittedThrough(promises.owedTerm))
-            : promises.owed;
+    owed = promises.owed;
     acknowledged = promises.acknowledged;
     vote = promises.vote;
     tip = state.tip;

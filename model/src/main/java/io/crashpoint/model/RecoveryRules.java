@@ -221,15 +221,15 @@ final class RecoveryRules {
     }
     // A library may record the term's leader as its vote, which can no longer affect the election.
     Term term = model.history.terms.get(vote.term());
+    boolean leaderHidden = !model.complete && (term == null || term.leader == NodeSet.NO_NODE);
     boolean plausible =
         vote.candidate() == NodeSet.NO_NODE
             || vote.candidate() == obligation.node
             || vote.equals(obligation.vote)
             || obligation.requestedVotes == null
             || obligation.requestedVotes.contains(vote)
-            || (term == null || term.leader == NodeSet.NO_NODE
-                ? !model.complete
-                : term.leader == vote.candidate());
+            || leaderHidden
+            || (term != null && term.leader == vote.candidate());
     return plausible
         ? null
         : new Defect(

@@ -54,7 +54,7 @@ final class SnapshotRules {
     node.install = entry;
     node.lastInstall = entry;
     node.installMayBeAdopted = true;
-    node.promises.addHistory(entry);
+    node.addHistory(entry);
     if (!entry.isPrefixOf(node.promises.owed)) {
       node.promises.lowerOwed(model.history, entry);
     }
@@ -88,20 +88,20 @@ final class SnapshotRules {
       kept = tip == null ? null : tip.findAncestor(event.lastIndex());
     }
     if (kept == null) {
-      node.forgetState();
+      node.forgetState(model.history);
     } else {
       if (kept.isPrefixOf(node.promises.acknowledged) || kept.index < node.commit.index) {
         LogRules.checkDiscard(model, node, kept, "install");
       }
       node.promises.lowerOwed(model.history, kept);
       if (tip != kept) {
-        node.promises.addHistory(tip);
+        node.addHistory(tip);
       }
       node.setTip(kept, kept);
       Entry durable = model.history.getCommonPrefix(node.durable, kept);
       node.durable = durable.index > entry.index ? durable : entry;
     }
-    node.promises.raiseOwed(entry, node.term);
+    node.promises.raiseOwed(entry);
     if (entry.index > node.commit.index) {
       node.commit = entry;
     }

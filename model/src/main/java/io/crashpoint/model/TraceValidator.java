@@ -8,7 +8,6 @@ import io.crashpoint.trace.ProtocolProfile;
 import io.crashpoint.trace.RecoveredState;
 import io.crashpoint.trace.StateDigest;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks a trace against the protocol model, one event at a time. Not thread-safe. */
 public final class TraceValidator implements EventSink {
   private final Model model;
-  private final NodeState[] nodes = new NodeState[NodeSet.MAX_NODE_COUNT];
+  private final @Nullable NodeState[] nodes = new NodeState[NodeSet.MAX_NODE_COUNT];
   private final List<Violation> violations = new ArrayList<>();
 
   /**
@@ -39,19 +38,23 @@ public final class TraceValidator implements EventSink {
 
   TraceValidator(Model model) {
     this.model = model;
-    Configuration initial = model.initialConfiguration;
-    Arrays.setAll(
-        nodes,
-        id ->
-            new NodeState(
-                id,
-                model.history.root,
-                !NodeSet.contains(initial.voters() | initial.learners(), id)));
+  }
+
+  NodeState getNode(int id) {
+    NodeState node = nodes[id];
+    if (node == null) {
+      Configuration initial = model.initialConfiguration;
+      node =
+          new NodeState(
+              id, model.history.root, !NodeSet.contains(initial.voters() | initial.learners(), id));
+      nodes[id] = node;
+    }
+    return node;
   }
 
   @Override
   public void accept(int node, int incarnation, long sequence, Event event) {
-    NodeState state = nodes[node];
+    NodeState state = getNode(node);
     if (incarnation != state.incarnation || sequence != state.sequence + 1) {
       handleDiscontinuity(state, incarnation, sequence, event);
     }
@@ -112,7 +115,7 @@ public final class TraceValidator implements EventSink {
 
   private void skipEvents(NodeState node) {
     model.complete = false;
-    node.forgetState();
+    node.forgetState(model.history);
   }
 
   private void addViolation(Violation violation) {
@@ -142,7 +145,8 @@ public final class TraceValidator implements EventSink {
     List<NodeCoverage> coverage = new ArrayList<>();
     double surplusCount = 0;
     long members = model.history.getMembers();
-    for (NodeState node : nodes) {
+    for (int id = 0; id < nodes.length; id++) {
+      NodeState node = getNode(id);
       if (node.eventCount > 0 || NodeSet.contains(members, node.id)) {
         coverage.add(
             new NodeCoverage(
@@ -165,7 +169,7 @@ public final class TraceValidator implements EventSink {
 
   /** Returns what {@code node} would owe if it crashed now. */
   public RecoveryObligation captureObligation(int node) {
-    return new RecoveryObligation(model, nodes[node]);
+    return new RecoveryObligation(model, getNode(node));
   }
 
   /**
@@ -188,7 +192,7 @@ public final class TraceValidator implements EventSink {
 
   /** Returns the view of {@code node}; until it has recovered, that of its previous incarnation. */
   public NodeView getNodeView(int node) {
-    NodeState state = nodes[node];
+    NodeState state = getNode(node);
     Entry tip = Objects.requireNonNullElse(state.tip, model.history.root);
     Vote vote = Objects.requireNonNullElse(state.durableVote, Vote.NONE);
     Membership membership = tip.membership;

@@ -39,9 +39,7 @@ final class VoteRules {
     NodeState.VoteRequest previous = node.voteRequests[candidate];
     // A vote that may have been cast earlier is repeated without a comparison of logs.
     boolean undecided = node.durableVote != null && !node.durableVote.covers(requested);
-    if (undecided
-        && !node.promises.owedUncertain
-        && (previous == null || previous.message().term() < message.term())) {
+    if (undecided && (previous == null || previous.message().term() < message.term())) {
       node.voteRequests[candidate] = new NodeState.VoteRequest(message, node.promises.owed);
     }
   }
@@ -53,10 +51,8 @@ final class VoteRules {
     if (request == null || request.message().term() != vote.term()) {
       return;
     }
-    if (!node.promises.owedUncertain) {
-      Entry owed = model.history.getCommonPrefix(request.owed(), node.promises.owed);
-      checkCandidateLog(model, node, candidate, request.message(), owed, "candidate-log-behind");
-    }
+    Entry owed = model.history.getCommonPrefix(request.owed(), node.promises.owed);
+    checkCandidateLog(model, node, candidate, request.message(), owed, "candidate-log-behind");
     checkLostDisk(model, node, candidate, request.message());
   }
 

@@ -1,0 +1,169 @@
+package io.crashpoint.cli;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crashpoint.model.NodeCoverage;
+import io.crashpoint.model.TraceValidator;
+import io.crashpoint.model.UnorderedValidator;
+import io.crashpoint.model.ValidationResult;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.model.Violation;
+import io.crashpoint.report.TerminalReport;
+import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.codec.TraceDirectoryReader;
+import io.crashpoint.trace.codec.TraceFormatException;
+import io.crashpoint.trace.codec.TraceManifest;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Checks a recorded or exported trace against the model. */
+@Command(
+    name = "validate",
+    description = "Checks a recorded trace, which may have gaps, against the protocol model.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class ValidateCommand implements Callable<Integer> {
+  @Spec private CommandSpec specification;
+
+  @Parameters(
+      paramLabel = "TRACE_DIR",
+      description = "Holds manifest.json and a NODE.ndjson file for each node.")
+  private Path directory;
+
+  @Option(names = "--json", description = "Prints one JSON object.")
+  private boolean json;
+
+  @Override
+  public Integer call() throws IOException {
+    PrintWriter output = specification.commandLine().getOut();
+    try {
+      var reader = new TraceDirectoryReader(directory);
+      TraceManifest manifest = reader.getManifest();
+      var validator = new TraceValidator(manifest.profile(), manifest.initialConfiguration(), true);
+      boolean ordered = reader.readByStep(validator);
+      ValidationResult result =
+          ordered
+              ? validator.finish()
+              : UnorderedValidator.validateTrace(
+                  manifest.profile(), manifest.initialConfiguration(), reader::readByNode);
+      output.println(json ? formatJson(result, ordered) : formatText(result, ordered));
+      return ExitStatus.convertVerdict(result.verdict());
+    } catch (TraceFormatException exception) {
+      if (json) {
+        output.println(createJson(Verdict.ERROR).put("message", exception.getMessage()));
+      }
+      throw new IllegalArgumentException(exception.getMessage(), exception);
+    }
+  }
+
+  private static ObjectNode createJson(Verdict verdict) {
+    return JsonNodeFactory.instance.objectNode().put("verdict", ValueType.formatName(verdict));
+  }
+
+  private static String formatJson(ValidationResult result, boolean ordered) {
+    ObjectNode root =
+        createJson(result.verdict())
+            .put("event_count", countEvents(result))
+            .put("totally_ordered", ordered);
+    ArrayNode violations = root.putArray("violations");
+    for (Violation violation : result.violations()) {
+      violations
+          .addObject()
+          .put("rule", violation.rule().getId())
+          .put("cause", violation.cause())
+          .put("node", NodeSet.formatNode(violation.node()))
+          .put("incarnation", violation.incarnation())
+          .put("sequence", violation.sequence())
+          .put("data", ValueType.formatName(violation.data()))
+          .put("voters", ValueType.formatName(violation.voters()))
+          .put("message", violation.message());
+    }
+    ArrayNode nodes = root.putArray("nodes");
+    for (NodeCoverage node : result.coverage()) {
+      nodes
+          .addObject()
+          .put("node", NodeSet.formatNode(node.node()))
+          .put("event_count", node.eventCount())
+          .put("missing_event_count", node.missingEventCount())
+          .put("lost_tail_count", node.lostTailCount())
+          .put("restart_count", node.restartCount())
+          .put("checked_recovery_count", node.recoveryCount());
+    }
+    return root.toString();
+  }
+
+  private static String formatText(ValidationResult result, boolean ordered) {
+    List<String> lines = new ArrayList<>();
+    for (Violation violation : result.violations()) {
+      lines.add(TerminalReport.formatViolation(violation).stripTrailing());
+      lines.add(
+          "  at incarnation "
+              + violation.incarnation()
+              + ", sequence "
+              + violation.sequence()
+              + "\n");
+    }
+    result.coverage().forEach(node -> addUnobserved(lines, node));
+    if (!ordered) {
+      lines.add(
+          "not observed: an order across nodes, so reads and followers' commits were not compared with the time of a leader's commit");
+    }
+    lines.add(
+        ValueType.formatName(result.verdict())
+            + ": "
+            + countEvents(result)
+            + " events"
+            + (result.verdict() == Verdict.INCONCLUSIVE
+                ? "; the trace shows no saved entry, or lacks at least half of its events"
+                : ""));
+    return String.join("\n", lines);
+  }
+
+  private static void addUnobserved(List<String> lines, NodeCoverage node) {
+    List<String> parts = new ArrayList<>();
+    if (node.eventCount() == 0) {
+      parts.add("any event");
+    }
+    if (node.missingEventCount() > 0) {
+      parts.add(
+          node.missingEventCount()
+              + " of "
+              + (node.eventCount() + node.missingEventCount())
+              + " events");
+    }
+    if (node.lostTailCount() > 0) {
+      parts.add(
+          "the end of "
+              + node.lostTailCount()
+              + " of "
+              + (node.restartCount() + 1)
+              + " incarnations");
+    }
+    if (node.recoveryCount() < node.restartCount()) {
+      parts.add(
+          "a recovery from the node's own disk after "
+              + (node.restartCount() - node.recoveryCount())
+              + " of "
+              + node.restartCount()
+              + " restarts");
+    }
+    if (!parts.isEmpty()) {
+      lines.add(
+          "not observed on " + NodeSet.formatNode(node.node()) + ": " + String.join("; ", parts));
+    }
+  }
+
+  private static long countEvents(ValidationResult result) {
+    return result.coverage().stream().mapToLong(NodeCoverage::eventCount).sum();
+  }
+}

@@ -1,0 +1,56 @@
+package io.crashpoint.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * -Dcrashpoint.search=NODES,TERMS,CRASHES,STEPS sets other bounds for the search with all guards.
+ */
+class ModelSearchTest {
+  private static ModelSearch.Bounds parseBounds(String text) {
+    int[] values = Arrays.stream(text.split(",")).mapToInt(Integer::parseInt).toArray();
+    return new ModelSearch.Bounds(values[0], values[1], values[2], values[3]);
+  }
+
+  @Test
+  void keepsThePromisesWithAllGuards() {
+    ModelSearch.Result result =
+        new ModelSearch(parseBounds(System.getProperty("crashpoint.search", "4,2,1,8")), Set.of())
+            .searchStates();
+    System.out.println(result);
+    assertThat(result.counterexample()).isEmpty();
+    assertThat(result.reachedSteps())
+        .contains(
+            "changeToJoint",
+            "changeToNew",
+            "elect",
+            "finishInstall",
+            "recoverLog",
+            "recoverSnapshot");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "COMMIT_WITHOUT_QUORUM|3,2,0,9|promise 1",
+        "ACKNOWLEDGED_BEFORE_DURABLE|3,2,1,9|promise 1",
+        "DURABLE_ENTRY_LOST|3,2,1,9|promise 1",
+        "ACKNOWLEDGED_ENTRY_DISCARDED|3,2,0,9|promise 1",
+        "VOTE_FOR_STALE_LOG|3,2,0,9|promise 1",
+        "LEADER_WITHOUT_QUORUM|3,2,0,9|promise 1",
+        "UNSAFE_MEMBERSHIP_CHANGE|4,2,0,9|promise 1",
+        "INCOHERENT_RECOVERY|3,2,1,9|promise 2",
+        "WRONG_RECOVERED_VOTERS|3,2,1,9|promise 2"
+      })
+  void findsACounterexampleWithoutOneGuard(Rule guard, String bounds, String promise) {
+    ModelSearch.Result result = new ModelSearch(parseBounds(bounds), Set.of(guard)).searchStates();
+    System.out.println(guard.getId() + ": " + result.counterexample());
+    assertThat(result.counterexample()).last().asString().startsWith(promise);
+  }
+}

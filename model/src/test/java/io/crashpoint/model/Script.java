@@ -1,0 +1,373 @@
+package io.crashpoint.model;
+
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Digests;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.LogEntry;
+import io.crashpoint.trace.Message;
+import io.crashpoint.trace.Message.Kind;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.ProtocolProfile;
+import io.crashpoint.trace.SnapshotMetadata;
+import io.crashpoint.trace.StateDigest;
+import io.crashpoint.trace.codec.TraceRecord;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Writes traces from protocol steps. It checks nothing, so it can write illegal ones too. */
+final class Script {
+  static final int A = 0;
+  static final int B = 1;
+  static final int C = 2;
+  static final int D = 3;
+  static final int E = 4;
+  static final Configuration ABC = new Configuration(0b0111, 0, 0);
+  static final Configuration ABD = new Configuration(0b1011, 0, 0);
+  static final Configuration JOINT = new Configuration(ABD.voters(), ABC.voters(), 0);
+
+  final ProtocolProfile profile;
+  final Configuration initial;
+  final ScriptNode[] nodes;
+  final List<TraceRecord> records = new ArrayList<>();
+
+  /** Starts {@code nodeCount} empty nodes. */
+  Script(ProtocolProfile profile, Configuration initial, int nodeCount) {
+    this.profile = profile;
+    this.initial = initial;
+    nodes = new ScriptNode[nodeCount];
+    for (int node = 0; node < nodeCount; node++) {
+      nodes[node] = new ScriptNode();
+      start(node).recover(node, 0);
+    }
+  }
+
+  /** Continues {@code original} with an empty list of records. */
+  Script(Script original) {
+    profile = original.profile;
+    initial = original.initial;
+    nodes = original.nodes.clone();
+    Arrays.setAll(nodes, node -> nodes[node].copyNode());
+  }
+
+  /**
+   * Returns voters A, B and C and the spares D and E; A leads term 1 and all voters committed index
+   * 1.
+   */
+  static Script createCluster(ProtocolProfile profile) {
+    return new Script(profile, ABC, 5).elect(A, 1, B).save(A, B, C);
+  }
+
+  static Script createCluster() {
+    return createCluster(ProtocolProfile.JOINT_CONSENSUS);
+  }
+
+  Script emit(int node, Event event) {
+    records.add(
+        new TraceRecord(
+            node, nodes[node].incarnation, nodes[node].sequence++, TraceRecord.NO_STEP, event));
+    return this;
+  }
+
+  Script send(int sender, int receiver, Message message) {
+    return emit(sender, new Event.MessageSent(createMessageId(sender), receiver, message));
+  }
+
+  Script deliver(int sender, int receiver, Message message) {
+    long messageId = createMessageId(sender);
+    return send(sender, receiver, message)
+        .emit(receiver, new Event.MessageReceived(messageId, sender, message));
+  }
+
+  private long createMessageId(int sender) {
+    return (nodes[sender].sequence * 1000 + nodes[sender].incarnation) * 100 + sender;
+  }
+
+  Script storeVote(int node, long term, int votedFor) {
+    nodes[node].term = term;
+    nodes[node].votedFor = votedFor;
+    nodes[node].leader = false;
+    return emit(node, new Event.VoteDurable(term, votedFor));
+  }
+
+  Script requestVote(int candidate, int voter) {
+    return deliver(
+        candidate, voter, createMessage(Kind.VOTE_REQUEST, candidate, nodes[candidate].log.size()));
+  }
+
+  Script grantVote(int voter, int candidate) {
+    long term = nodes[candidate].term;
+    return requestVote(candidate, voter)
+        .storeVote(voter, term, candidate)
+        .deliver(voter, candidate, new Message(Kind.VOTE_RESPONSE, term, 0, 0, true));
+  }
+
+  /** The new leader appends and syncs an empty entry. */
+  Script lead(int node) {
+    nodes[node].leader = true;
+    return emit(node, new Event.BecameLeader(nodes[node].term)).propose(node, 0, null).sync(node);
+  }
+
+  Script elect(int candidate, long term, int... voters) {
+    storeVote(candidate, term, candidate);
+    Arrays.stream(voters).forEach(voter -> grantVote(voter, candidate));
+    return lead(candidate);
+  }
+
+  Script write(int leader) {
+    return propose(leader, 100 * nodes[leader].term + nodes[leader].log.size() + 1, null);
+  }
+
+  Script change(int leader, Configuration configuration) {
+    return propose(leader, 0, configuration);
+  }
+
+  private Script propose(int leader, long commandHash, Configuration configuration) {
+    return append(
+            leader,
+            new LogEntry(
+                nodes[leader].log.size() + 1, nodes[leader].term, commandHash, configuration))
+        .updateConfiguration(leader);
+  }
+
+  Script append(int node, LogEntry entry) {
+    List<LogEntry> log = new ArrayList<>(nodes[node].log);
+    emit(node, new Event.EntryAppended(entry, getTerm(log, log.size())));
+    log.add(entry);
+    nodes[node].log = log;
+    return this;
+  }
+
+  Script truncate(int node, int firstRemovedIndex) {
+    nodes[node].log = nodes[node].log.subList(0, firstRemovedIndex - 1);
+    return emit(node, new Event.LogTruncated(firstRemovedIndex));
+  }
+
+  Script updateConfiguration(int node) {
+    Configuration newest = getConfiguration(nodes[node].log);
+    boolean onAppend =
+        profile.configurationEffect() == ProtocolProfile.ConfigurationEffect.ON_APPEND;
+    return onAppend && !newest.equals(nodes[node].configuration) ? configure(node, newest) : this;
+  }
+
+  Script configure(int node, Configuration configuration) {
+    nodes[node].configuration = configuration;
+    return emit(node, new Event.ConfigurationChanged(configuration));
+  }
+
+  Script sync(int node) {
+    List<LogEntry> log = nodes[node].log;
+    return emit(node, new Event.LogDurable(log.size(), getTerm(log, log.size())));
+  }
+
+  /** Delivers a request of {@code leader}, whose term {@code follower} then stores. */
+  Script contact(int leader, int follower, Kind kind, int index) {
+    deliver(leader, follower, createMessage(kind, leader, index));
+    return nodes[follower].term < nodes[leader].term
+        ? storeVote(follower, nodes[leader].term, NodeSet.NO_NODE)
+        : this;
+  }
+
+  /** Copies the leader's log through {@code index} into the follower's memory. */
+  Script copyEntries(int leader, int follower, int index) {
+    contact(leader, follower, Kind.APPEND_REQUEST, index);
+    for (LogEntry entry : nodes[leader].log.subList(0, index)) {
+      int position = (int) entry.index() - 1;
+      if (position < nodes[follower].log.size()
+          && !nodes[follower].log.get(position).equals(entry)) {
+        truncate(follower, position + 1);
+      }
+      if (position == nodes[follower].log.size()) {
+        append(follower, entry);
+      }
+    }
+    return this;
+  }
+
+  Script receive(int leader, int follower) {
+    return copyEntries(leader, follower, nodes[leader].log.size()).updateConfiguration(follower);
+  }
+
+  Script acknowledge(int follower, int leader, int index) {
+    return deliver(
+        follower, leader, new Message(Kind.APPEND_RESPONSE, nodes[leader].term, index, 0, true));
+  }
+
+  Script replicate(int leader, int... followers) {
+    Arrays.stream(followers)
+        .forEach(
+            follower ->
+                receive(leader, follower)
+                    .sync(follower)
+                    .acknowledge(follower, leader, nodes[leader].log.size()));
+    return this;
+  }
+
+  Script commit(int node, int index) {
+    nodes[node].commitIndex = index;
+    return emit(node, new Event.Committed(index));
+  }
+
+  Script apply(int node) {
+    ScriptNode state = nodes[node];
+    while (state.appliedIndex < state.commitIndex) {
+      LogEntry entry = state.log.get(state.appliedIndex++);
+      if (entry.commandHash() != 0) {
+        emit(
+            node,
+            new Event.Applied(
+                entry.index(), entry.commandHash(), getState(node, state.appliedIndex).digest()));
+      }
+    }
+    return this;
+  }
+
+  /** Replicates, commits and applies the leader's whole log. */
+  Script save(int leader, int... followers) {
+    int index = nodes[leader].log.size();
+    sync(leader).replicate(leader, followers).commit(leader, index).apply(leader);
+    Arrays.stream(followers).forEach(follower -> commit(follower, index).apply(follower));
+    return this;
+  }
+
+  Script saveSnapshot(int node) {
+    int index = nodes[node].commitIndex;
+    nodes[node].snapshotIndex = index;
+    return emit(node, new Event.SnapshotCaptured(getState(node, index)))
+        .emit(node, new Event.SnapshotSaved(getMetadata(nodes[node].log.subList(0, index))));
+  }
+
+  Script startInstall(int leader, int follower) {
+    nodes[follower].install = nodes[leader].log.subList(0, nodes[leader].snapshotIndex);
+    return contact(leader, follower, Kind.SNAPSHOT_CHUNK, nodes[leader].snapshotIndex)
+        .emit(follower, new Event.InstallStarted(getMetadata(nodes[follower].install)));
+  }
+
+  Script finishInstall(int node, boolean keepMatchingSuffix) {
+    ScriptNode state = nodes[node];
+    List<LogEntry> snapshot = state.install;
+    state.install = null;
+    state.log = keepMatchingSuffix && isPrefix(snapshot, state.log) ? state.log : snapshot;
+    state.snapshotIndex = snapshot.size();
+    state.commitIndex = snapshot.size();
+    state.appliedIndex = snapshot.size();
+    return emit(node, new Event.SnapshotRestored(getState(node, snapshot.size()), 1))
+        .emit(node, new Event.InstallFinished(getMetadata(snapshot), state.log.size()));
+  }
+
+  Script install(int leader, int follower) {
+    return startInstall(leader, follower)
+        .finishInstall(follower, true)
+        .updateConfiguration(follower)
+        .acknowledge(follower, leader, nodes[leader].snapshotIndex);
+  }
+
+  Script crash(int node) {
+    return emit(node, new Event.Crashed(true));
+  }
+
+  Script start(int node) {
+    return start(node, Event.DiskOrigin.RETAINED);
+  }
+
+  Script start(int node, Event.DiskOrigin origin) {
+    nodes[node].incarnation++;
+    nodes[node].sequence = 0;
+    nodes[node].leader = false;
+    if (origin == Event.DiskOrigin.REPLACED) {
+      nodes[node].term = 0;
+      nodes[node].votedFor = NodeSet.NO_NODE;
+      nodes[node].snapshotIndex = 0;
+    }
+    return emit(node, new Event.Started(origin));
+  }
+
+  /** Recovers the node's own log through {@code lastIndex}. */
+  Script recover(int node, int lastIndex) {
+    return recover(
+        node, nodes[node].log.subList(0, lastIndex), nodes[node].snapshotIndex, state -> {});
+  }
+
+  /**
+   * Recovers {@code history} with a snapshot at {@code snapshotIndex}, as altered by {@code edit}.
+   */
+  Script recover(int node, List<LogEntry> history, int snapshotIndex, Consumer<Recovery> edit) {
+    ScriptNode state = nodes[node];
+    state.log = history;
+    state.install = null;
+    state.snapshotIndex = snapshotIndex;
+    state.commitIndex = snapshotIndex;
+    state.appliedIndex = snapshotIndex;
+    var recovery = new Recovery(this, node);
+    edit.accept(recovery);
+    state.configuration = recovery.configuration;
+    return emit(node, new Event.Recovered(recovery.createState()));
+  }
+
+  Script restart(int node) {
+    return restart(node, recovery -> {});
+  }
+
+  Script restart(int node, Consumer<Recovery> edit) {
+    return crash(node).start(node).recover(node, nodes[node].log, nodes[node].snapshotIndex, edit);
+  }
+
+  Message createMessage(Kind kind, int sender, int index) {
+    return new Message(kind, nodes[sender].term, index, getTerm(nodes[sender].log, index), false);
+  }
+
+  StateDigest getState(int node, int index) {
+    StateDigest state = StateDigest.EMPTY;
+    for (LogEntry entry : nodes[node].log.subList(0, index)) {
+      if (entry.commandHash() != 0) {
+        state =
+            new StateDigest(
+                entry.index(), Digests.extendState(state.digest(), entry.commandHash()), true);
+      }
+    }
+    return state;
+  }
+
+  SnapshotMetadata getMetadata(List<LogEntry> history) {
+    return new SnapshotMetadata(
+        history.size(), getTerm(history, history.size()), getConfiguration(history));
+  }
+
+  Configuration getConfiguration(List<LogEntry> history) {
+    Configuration newest = initial;
+    for (LogEntry entry : history) {
+      newest = entry.configuration() == null ? newest : entry.configuration();
+    }
+    return newest;
+  }
+
+  static long getTerm(List<LogEntry> history, int index) {
+    return index == 0 ? 0 : history.get(index - 1).term();
+  }
+
+  static boolean isPrefix(List<LogEntry> prefix, List<LogEntry> history) {
+    return prefix.size() <= history.size() && history.subList(0, prefix.size()).equals(prefix);
+  }
+
+  TraceValidator validateInOrder() {
+    var validator = new TraceValidator(profile, initial, true);
+    records.forEach(record -> record.sendTo(validator));
+    return validator;
+  }
+
+  /** Validates {@code kept}, a subset of the records, as it would be read from one file a node. */
+  ValidationResult validateByNode(List<TraceRecord> kept) {
+    List<TraceRecord> sorted =
+        kept.stream().sorted(Comparator.comparingInt(TraceRecord::node)).toList();
+    try {
+      return UnorderedValidator.validateTrace(
+          profile, initial, sink -> sorted.forEach(record -> record.sendTo(sink)));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}
