@@ -26,6 +26,7 @@
     <module>explorer</module>
     <module>ledger</module>
     <module>report</module>
+    <module>launcher</module>
     <module>cli</module>
   </modules>
 
@@ -83,6 +84,11 @@
       <dependency>
         <groupId>io.crashpoint</groupId>
         <artifactId>crashpoint-report</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.crashpoint</groupId>
+        <artifactId>crashpoint-launcher</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
