@@ -22,6 +22,7 @@
     <module>target-api</module>
     <module>targets/raft</module>
     <module>targets/kafka</module>
+    <module>targets/microraft</module>
     <module>simulator</module>
     <module>explorer</module>
     <module>ledger</module>

@@ -70,7 +70,11 @@ final class EventDispatcher {
   }
 
   private static void dispatchSent(Model model, NodeState node, int receiver, Message message) {
-    if (node.phase == NodeState.Phase.SERVING) {
+    // An acknowledgement uses no quorum, so a follower may send it before it adopts the entry.
+    boolean mayPrecedeAdoption =
+        node.configurationJustAppended && message.kind() == Message.Kind.APPEND_RESPONSE;
+    node.configurationJustAppended = false;
+    if (node.phase == NodeState.Phase.SERVING && !mayPrecedeAdoption) {
       MembershipRules.checkConfiguration(model, node);
     }
     switch (message.kind()) {

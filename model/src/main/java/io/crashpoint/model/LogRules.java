@@ -62,6 +62,7 @@ final class LogRules {
     }
     if (content.configuration() != null) {
       MembershipRules.checkChange(model, node, parent, content.configuration());
+      node.configurationJustAppended = true;
     }
     node.setTip(entry, parent);
     node.installMayBeAdopted = false;

@@ -110,6 +110,9 @@ final class NodeState {
   /** Whether memory may already reflect {@link #install}: the old log has not grown since. */
   boolean installMayBeAdopted;
 
+  /** Whether the node has appended a configuration entry since its last message. */
+  boolean configurationJustAppended;
+
   /** Whether the trace has a gap since recovery, which may hide an install or a truncation. */
   boolean gapSeen;
 

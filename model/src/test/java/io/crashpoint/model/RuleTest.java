@@ -357,6 +357,13 @@ class RuleTest {
         omitStep(
             Rule.WRONG_VOTERS,
             "configuration-entry-ignored",
+            () ->
+                createCluster().change(A, JOINT).copyEntries(A, B, 2).sync(B).acknowledge(B, A, 2),
+            script -> script.updateConfiguration(B),
+            script -> script.acknowledge(B, A, 2)),
+        omitStep(
+            Rule.WRONG_VOTERS,
+            "configuration-entry-ignored",
             () -> createCluster().change(A, JOINT).copyEntries(A, B, 2),
             script -> script.updateConfiguration(B),
             script -> script.send(B, A, OTHER)),

@@ -4,6 +4,8 @@ package io.crashpoint.target;
 public enum Capability {
   LINEARIZABLE_READS,
   LEADERSHIP_TRANSFER,
+  /** A node that was removed may be added again under the same id. */
+  REJOIN_AFTER_REMOVAL,
   /** A node that returns with an empty disk rejoins without breaking a promise. */
   LOST_DISK_RECOVERY,
   /** The library stops, or recovers correctly, when a storage call fails. */

@@ -3,6 +3,7 @@ package io.crashpoint.target;
 import io.crashpoint.trace.Message;
 import java.nio.file.Path;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 
 /** Everything outside the library that one incarnation may use. */
 public interface NodeEnvironment {
@@ -12,6 +13,12 @@ public interface NodeEnvironment {
 
   /** Returns the node's existing data directory. Every call on its file system is a crash point. */
   Path getDataDirectory();
+
+  /**
+   * Gives the following storage calls {@code role} instead of their file's; null ends that. {@link
+   * DeclaredStore} uses it to tell apart the calls that share its journal.
+   */
+  void setStorageRole(@Nullable String role);
 
   /** Returns the node's monotonic clock, whose offset and rate differ between nodes. */
   long getTimeMillis();

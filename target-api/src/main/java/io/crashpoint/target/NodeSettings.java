@@ -22,4 +22,22 @@ public record NodeSettings(
     return Objects.requireNonNull(
         library.get(name), () -> "library setting '" + name + "' is not declared");
   }
+
+  /** Returns the library setting {@code name} as an integer. */
+  public int getLibraryInteger(String name) {
+    try {
+      return Integer.parseInt(getLibrarySetting(name));
+    } catch (NumberFormatException exception) {
+      throw new InvalidSettingException(name, getLibrarySetting(name), "an integer");
+    }
+  }
+
+  /** Returns the library setting {@code name} as a boolean. */
+  public boolean isLibraryEnabled(String name) {
+    String value = getLibrarySetting(name);
+    if (!value.equalsIgnoreCase("true") && !value.equalsIgnoreCase("false")) {
+      throw new InvalidSettingException(name, value, "true or false");
+    }
+    return Boolean.parseBoolean(value);
+  }
 }

@@ -1,9 +1,24 @@
 package io.crashpoint.target;
 
+import java.util.concurrent.CompletionStage;
+
 /** Receives the outcome of a client operation, at most once. */
 public interface OperationCallback {
   void onSuccess(long index);
 
   /** The operation was refused, or its outcome is unknown. */
   void onFailure();
+
+  /** Reports the outcome of {@code index} when that stage completes. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes reach this callback.
+  default void reportOutcome(CompletionStage<Long> index) {
+    index.whenComplete(
+        (value, failure) -> {
+          if (failure == null) {
+            onSuccess(value);
+          } else {
+            onFailure();
+          }
+        });
+  }
 }

@@ -1,6 +1,8 @@
 package io.crashpoint.target;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Streams the bytes of one captured state. */
 public final class SnapshotSource {
@@ -18,6 +20,17 @@ public final class SnapshotSource {
 
   public long getTotalBytes() {
     return totalBytes;
+  }
+
+  /** Returns the remaining bytes in arrays of at most {@code chunkBytes}. */
+  public List<byte[]> readChunks(int chunkBytes) {
+    List<byte[]> chunks = new ArrayList<>();
+    while (offset < totalBytes) {
+      byte[] chunk = new byte[(int) Math.min(chunkBytes, totalBytes - offset)];
+      readBytes(ByteBuffer.wrap(chunk));
+      chunks.add(chunk);
+    }
+    return chunks;
   }
 
   /** Fills {@code destination} as far as bytes remain; returns their count, or -1 at the end. */

@@ -151,7 +151,9 @@ final class ClusterNode implements IncarnationHost {
       installing = false;
       installEnding = false;
     }
-    FileRoles.Role role = roles.getRole(call.path());
+    String declaredRole = current.getStorageRole();
+    FileRoles.Role role =
+        declaredRole == null ? roles.getRole(call.path()) : roles.getRoleByName(declaredRole);
     CallAddress address =
         new CallAddress(
             id,
@@ -194,7 +196,11 @@ final class ClusterNode implements IncarnationHost {
     if (failed || call.kind().isMutation()) {
       recordEvent(
           new Event.StorageCalled(
-              call.kind().name(), call.path(), call.offset(), call.length(), failed));
+              call.kind().name(),
+              declaredRole == null ? call.path() : call.path() + ":" + declaredRole,
+              call.offset(),
+              call.length(),
+              failed));
     }
     return failed ? error : null;
   }

@@ -34,13 +34,15 @@ public final class FileRoles {
     Role role = rolesByPath.get(path);
     if (role == null) {
       String name = path.equals(".") ? "data-directory" : target.getFileRole(path);
-      role =
-          rolesByName.computeIfAbsent(
-              name,
-              key -> new Role(key, CallAddress.hashRole(key), new int[KIND_COUNT * PHASE_COUNT]));
+      role = getRoleByName(name);
       rolesByPath.put(path, role);
     }
     return role;
+  }
+
+  Role getRoleByName(String name) {
+    return rolesByName.computeIfAbsent(
+        name, key -> new Role(key, CallAddress.hashRole(key), new int[KIND_COUNT * PHASE_COUNT]));
   }
 
   /** Counts a call and returns its occurrence. */

@@ -11,6 +11,7 @@ import io.crashpoint.simulator.scenario.RandomStream;
 import io.crashpoint.simulator.scenario.Setting;
 import io.crashpoint.simulator.scenario.Settings;
 import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.target.InvalidSettingException;
 import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.NodeObserver;
@@ -60,6 +61,7 @@ final class Incarnation implements NodeEnvironment, NodeObserver {
   private final List<SimulatedExecutor> backgroundExecutors = new ArrayList<>();
   private SimulatedExecutor currentExecutor;
   private @Nullable TargetNode targetNode;
+  private @Nullable String storageRole;
   private long taskElapsedMicros;
   private int silentTaskCount;
   private boolean alive = true;
@@ -234,6 +236,9 @@ final class Incarnation implements NodeEnvironment, NodeObserver {
     if (exception instanceof OutOfMemoryError error) {
       throw error;
     }
+    if (exception instanceof InvalidSettingException badInput) {
+      throw badInput;
+    }
     if (exception instanceof StackOverflowError || context.sandbox().isBudgetExceeded()) {
       reportHang();
     } else if (alive) {
@@ -260,6 +265,16 @@ final class Incarnation implements NodeEnvironment, NodeObserver {
   @Override
   public Path getDataDirectory() {
     return disk.getRoot();
+  }
+
+  @Override
+  public void setStorageRole(@Nullable String role) {
+    storageRole = role;
+  }
+
+  /** Returns the role that the adapter declared for the current storage call, or null. */
+  @Nullable String getStorageRole() {
+    return storageRole;
   }
 
   @Override

@@ -26,6 +26,9 @@ final class StepRunner {
   private final long heartbeatMicros;
   private boolean diskLost;
 
+  /** The started nodes that some voter change has left out. */
+  private long removedNodes;
+
   StepRunner(RunContext context, Cluster cluster, Recorder recorder) {
     this.context = context;
     this.cluster = cluster;
@@ -60,7 +63,7 @@ final class StepRunner {
       case TRANSFER -> transferLeadership(nodes);
       case CHANGE_VOTERS ->
           changeVoters(
-              step.getArgument(Parameter.TO),
+              excludeRemovedNodes(step.getArgument(Parameter.TO)),
               ChangeStage.values()[(int) step.getArgument(Parameter.UNTIL)]);
       case SNAPSHOT -> takeSnapshots(selected, step.getArgument(Parameter.WAIT) != 0);
       case ISOLATE -> network.isolateNodes(nodes);
@@ -164,6 +167,26 @@ final class StepRunner {
       leader.submitCall(
           library -> library.transferLeadership(Long.numberOfTrailingZeros(successors)));
     }
+  }
+
+  /**
+   * Where a removed node must not return, no change names it again. If too few voters would remain,
+   * the change names every node that is still eligible.
+   */
+  private long excludeRemovedNodes(long voters) {
+    if (context.target().getTarget().getCapabilities().contains(Capability.REJOIN_AFTER_REMOVAL)) {
+      return voters;
+    }
+    long startedNodes = 0;
+    for (ClusterNode node : cluster.getNodes()) {
+      startedNodes |= node.wasStarted() ? NodeSet.createSingleton(node.getId()) : 0;
+    }
+    long eligible = voters & ~removedNodes;
+    if (Long.bitCount(eligible) < Math.min(3, Long.bitCount(voters))) {
+      eligible |= startedNodes & ~removedNodes;
+    }
+    removedNodes |= startedNodes & ~eligible;
+    return eligible;
   }
 
   private void changeVoters(long voters, ChangeStage stage) {

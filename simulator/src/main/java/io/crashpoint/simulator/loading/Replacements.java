@@ -68,7 +68,7 @@ final class Replacements {
   private static final Pattern THREAD_CALLS =
       compileAlternatives(
           "java/lang/Thread\\.(start|sleep|join|of[A-Z])",
-          "java/lang/Object\\.wait",
+          "java/lang/Object\\.wait\\(",
           "java/lang/ref/Cleaner\\.create",
           "java/util/Timer\\.<init>",
           "java/util/concurrent/(Executors\\.new|ForkJoinPool\\.commonPool|TimeUnit\\.sleep)",

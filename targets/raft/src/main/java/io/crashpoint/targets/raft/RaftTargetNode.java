@@ -4,7 +4,6 @@ import io.crashpoint.raft.Message;
 import io.crashpoint.raft.RaftNode;
 import io.crashpoint.target.OperationCallback;
 import io.crashpoint.target.TargetNode;
-import java.util.concurrent.CompletableFuture;
 
 /** Forwards the harness's calls to a {@link RaftNode}. */
 final class RaftTargetNode implements TargetNode {
@@ -23,13 +22,12 @@ final class RaftTargetNode implements TargetNode {
 
   @Override
   public void proposeCommand(byte[] command, OperationCallback callback) {
-    reportOutcome(
-        node.proposeCommand(command).thenApply(KeyValueAdapter::getResultIndex), callback);
+    callback.reportOutcome(node.proposeCommand(command).thenApply(KeyValueAdapter::getResultIndex));
   }
 
   @Override
   public void requestRead(OperationCallback callback) {
-    reportOutcome(node.executeQuery(EMPTY_QUERY).thenApply(value -> 0L), callback);
+    callback.reportOutcome(node.executeQuery(EMPTY_QUERY).thenApply(value -> 0L));
   }
 
   @Override
@@ -48,18 +46,5 @@ final class RaftTargetNode implements TargetNode {
   @SuppressWarnings("FutureReturnValueIgnored") // The request may be ignored.
   public void transferLeadership(int successor) {
     node.transferLeadership(successor);
-  }
-
-  @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes reach the callback.
-  private static void reportOutcome(CompletableFuture<Long> index, OperationCallback callback) {
-    index.handle(
-        (value, failure) -> {
-          if (failure == null) {
-            callback.onSuccess(value);
-          } else {
-            callback.onFailure();
-          }
-          return null;
-        });
   }
 }

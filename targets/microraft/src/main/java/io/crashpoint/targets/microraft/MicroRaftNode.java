@@ -1,0 +1,147 @@
+package io.crashpoint.targets.microraft;
+
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.NodeSettings;
+import io.crashpoint.target.OperationCallback;
+import io.crashpoint.target.TargetNode;
+import io.crashpoint.trace.Configuration;
+import io.microraft.MembershipChangeMode;
+import io.microraft.Ordered;
+import io.microraft.QueryPolicy;
+import io.microraft.RaftConfig;
+import io.microraft.RaftNode;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.message.RaftMessage;
+import java.io.IOException;
+import java.util.Optional;
+
+/** Starts a {@link RaftNode} as an application would, and forwards the harness's calls to it. */
+@SuppressWarnings("FutureReturnValueIgnored") // Requests other than client calls may be ignored.
+final class MicroRaftNode implements TargetNode {
+  private final NodeSettings settings;
+  private final JournaledStore store;
+  private final RaftNode node;
+  private final RaftState state;
+
+  MicroRaftNode(NodeEnvironment environment, long initialMembers) throws IOException {
+    settings = environment.getSettings();
+    ClaimReporter reporter = new ClaimReporter(environment);
+    SimulatedRuntime runtime = new SimulatedRuntime(environment, reporter);
+    store = new JournaledStore(environment, reporter);
+    RaftNode.RaftNodeBuilder builder =
+        RaftNode.newBuilder()
+            .setGroupId("group")
+            .setConfig(createConfig())
+            .setExecutor(runtime)
+            .setTransport(runtime)
+            .setClock(runtime)
+            .setRandom(environment.getRandom())
+            .setStateMachine(new KeyValueAdapter(environment, reporter))
+            .setStore(store);
+    try {
+      store
+          .restoreState()
+          .ifPresentOrElse(
+              builder::setRestoredState,
+              () ->
+                  builder
+                      .setLocalEndpoint(new Endpoint(environment.getNodeId()))
+                      .setInitialGroupMembers(Endpoint.toEndpoints(initialMembers)));
+      node = builder.build();
+    } catch (Throwable failure) {
+      releaseResources();
+      throw failure;
+    }
+    state = ((RaftNodeImpl) node).state();
+    reporter.observeState(state);
+    node.start()
+        .exceptionally(
+            failure -> {
+              environment.getObserver().reportFailure(failure);
+              return null;
+            });
+  }
+
+  /**
+   * MicroRaft cannot turn periodic snapshots off, so an interval of 0 selects a library setting.
+   */
+  private RaftConfig createConfig() {
+    long heartbeatMillis = settings.heartbeatIntervalMillis();
+    int interval = settings.snapshotIntervalEntries();
+    return RaftConfig.newBuilder()
+        .setLeaderHeartbeatPeriodSecs(1)
+        .setLeaderHeartbeatTimeoutSecs(
+            Math.max(1, settings.electionTimeoutMillis() / heartbeatMillis))
+        .setLeaderElectionTimeoutMillis(settings.electionTimeoutMillis() * 500 / heartbeatMillis)
+        .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
+        .setCommitCountToTakeSnapshot(
+            interval > 0 ? interval : settings.getLibraryInteger("default_snapshot_interval"))
+        .setAppendEntriesRequestBatchSize(settings.getLibraryInteger("batch_entries"))
+        .setMaxPendingLogEntryCount(settings.getLibraryInteger("max_pending_entries"))
+        .setTransferSnapshotsFromFollowersEnabled(
+            settings.isLibraryEnabled("snapshots_from_followers"))
+        .build();
+  }
+
+  @Override
+  public void receiveMessage(int sender, Object payload) {
+    node.handle((RaftMessage) payload);
+  }
+
+  @Override
+  public void proposeCommand(byte[] command, OperationCallback callback) {
+    callback.reportOutcome(node.replicate(command).thenApply(Ordered::getCommitIndex));
+  }
+
+  @Override
+  public void requestRead(OperationCallback callback) {
+    callback.reportOutcome(
+        node.query(
+                KeyValueAdapter.NO_OP, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
+            .thenApply(Ordered::getCommitIndex));
+  }
+
+  /** Removes surplus learners, whose number is limited; then adds voters; then removes voters. */
+  @Override
+  public void changeVoters(long voters) {
+    Configuration current = TraceConversions.convertMembers(state.effectiveGroupMembers());
+    long surplusLearners = current.learners() & ~voters;
+    long missingVoters = voters & ~current.voters();
+    if (surplusLearners != 0) {
+      changeMember(surplusLearners, MembershipChangeMode.REMOVE_MEMBER);
+    } else if (current.learners() != 0) {
+      changeMember(current.learners(), MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
+    } else if (missingVoters != 0) {
+      changeMember(
+          missingVoters,
+          settings.isLibraryEnabled("join_as_learner")
+              ? MembershipChangeMode.ADD_LEARNER
+              : MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
+    } else if (current.voters() != voters) {
+      changeMember(current.voters() & ~voters, MembershipChangeMode.REMOVE_MEMBER);
+    }
+  }
+
+  private void changeMember(long candidates, MembershipChangeMode mode) {
+    node.changeMembership(
+        new Endpoint(Long.numberOfTrailingZeros(candidates)),
+        mode,
+        state.committedGroupMembers().getLogIndex());
+  }
+
+  @Override
+  public void requestSnapshot() {
+    node.takeSnapshot();
+  }
+
+  @Override
+  public void transferLeadership(int successor) {
+    node.transferLeadership(new Endpoint(successor));
+  }
+
+  @Override
+  public void releaseResources() {
+    store.close();
+  }
+}

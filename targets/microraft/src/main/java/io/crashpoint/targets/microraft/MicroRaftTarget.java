@@ -1,0 +1,70 @@
+package io.crashpoint.targets.microraft;
+
+import io.crashpoint.target.Capability;
+import io.crashpoint.target.DeclaredStore;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.Target;
+import io.crashpoint.target.TargetNode;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.ProtocolProfile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Starts MicroRaft nodes inside the simulator. */
+public final class MicroRaftTarget implements Target {
+  /** Stands for the application's configuration file, which lists the initial members. */
+  private static final String MEMBERS_FILE = "initial-members";
+
+  @Override
+  public ProtocolProfile getProtocolProfile() {
+    return new ProtocolProfile(
+        ProtocolProfile.MembershipChange.SINGLE_SERVER,
+        ProtocolProfile.ConfigurationEffect.ON_APPEND,
+        ProtocolProfile.CommitQuorum.HALF_OF_EVEN,
+        true);
+  }
+
+  @Override
+  public Set<Capability> getCapabilities() {
+    return EnumSet.of(Capability.LINEARIZABLE_READS, Capability.LEADERSHIP_TRANSFER);
+  }
+
+  @Override
+  public List<String> getDiskModels() {
+    return List.of("process", "linux");
+  }
+
+  @Override
+  public SortedMap<String, List<String>> getSettingChoices() {
+    SortedMap<String, List<String>> choices = new TreeMap<>();
+    choices.put("store", List.of("model", "model", "model", "sqlite"));
+    choices.put("truncate_stale_data", List.of("false", "true"));
+    choices.put("default_snapshot_interval", List.of("30", "100"));
+    choices.put("batch_entries", List.of("16", "1", "3", "256"));
+    choices.put("max_pending_entries", List.of("100", "10"));
+    choices.put("snapshots_from_followers", List.of("false", "true"));
+    choices.put("join_as_learner", List.of("false", "true"));
+    return choices;
+  }
+
+  @Override
+  public void formatNode(NodeEnvironment environment, Configuration initialConfiguration)
+      throws IOException {
+    DeclaredStore.formatJournal(environment);
+    Files.writeString(
+        environment.getDataDirectory().resolve(MEMBERS_FILE),
+        Long.toString(initialConfiguration.voters()));
+  }
+
+  @Override
+  public TargetNode startNode(NodeEnvironment environment) throws IOException {
+    long members =
+        Long.parseLong(Files.readString(environment.getDataDirectory().resolve(MEMBERS_FILE)));
+    return new MicroRaftNode(environment, members);
+  }
+}
