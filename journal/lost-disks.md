@@ -29,6 +29,11 @@ Peers save a stamp only when its storage id changes, and that write does not hol
 Saving every version would make two nodes write in turn for ever, since each write advances the
 writer's own stamp.
 
+One hole showed only under the checker, in 68 of 3,000 runs of a scenario that restores an old copy:
+with pre-vote off, the restored node could time out before any peer reached it, and vote for itself
+in a term in which it had voted before. Its peers rejected the request, but it had voted before it
+caught up. A node now uses pre-vote after every start, until a leader or a quorum has accepted its stamp.
+
 ## Ending the catch-up
 
 The first idea was to count the node again once it holds the leader's commit index. That is unsafe

@@ -39,6 +39,13 @@ acknowledged, and under `torn` an unsynced overwrite can destroy it even when th
 So recovery writes the intact records to a temporary file and renames it over the segment. This costs
 at most one segment of I/O at each start, and removes the torn tail in the same step.
 
+The copy had a flaw of its own, found by the `corrupt` model in 31 of 11,641 runs. The copied records
+kept their old synced offsets, so damage to the last of them still passed for a torn write, although
+the whole file had been synced before its rename. A marker record at the end of the copy would not
+survive a zeroed last sector. Starting a new segment after each recovery leaves a window before that
+segment exists. So the header now holds the size at the rename, and a truncation below that size
+replaces the file instead of shortening it.
+
 ## Deletions
 
 Under `portable`, unsynced deletions persist in any order, so deleting three old segments can leave

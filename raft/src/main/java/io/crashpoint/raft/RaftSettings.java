@@ -12,7 +12,8 @@ package io.crashpoint.raft;
  * @param heartbeatIntervalMillis the period of a leader's heartbeats
  * @param electionTimeoutMillis the minimum election timeout; the maximum is twice as long
  * @param catchUpTimeoutMillis how long a voter change waits for new voters before it is abandoned
- * @param preVote whether a node polls the voters before it increments its term
+ * @param preVote whether a node polls the voters before it increments its term. After a start it
+ *     does so in any case, until it has heard from a leader or a quorum
  */
 public record RaftSettings(
     int segmentBytes,

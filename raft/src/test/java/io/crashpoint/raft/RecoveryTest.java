@@ -56,7 +56,17 @@ class RecoveryTest {
   void stopsOnDamageBeforeLastBatch() throws IOException {
     TestFiles.flipBit(getLastFile("log"), 40);
 
-    assertThat(cluster.startNode(0).failure).hasMessageContaining("synced record at offset 28");
+    assertThat(cluster.startNode(0).failure).hasMessageContaining("synced record at offset 32");
+  }
+
+  @Test
+  void stopsOnDamageToLastBatchThatRecoveryRewrote() throws IOException {
+    cluster.startNode(0);
+    cluster.stopNode(0);
+    Path segment = getLastFile("log");
+    TestFiles.flipBit(segment, (int) Files.size(segment) - 1);
+
+    assertThat(cluster.startNode(0).failure).hasMessageContaining("synced record");
   }
 
   @Test

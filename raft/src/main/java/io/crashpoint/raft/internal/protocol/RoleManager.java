@@ -16,6 +16,10 @@ final class RoleManager {
   private Role role = Role.FOLLOWER;
   private int leaderId = RaftNode.NO_NODE;
   private long leaderContactMillis;
+
+  /** Whether a leader or a quorum has accepted this node's storage stamp since it started. */
+  private boolean stampAccepted;
+
   private @Nullable Follower follower;
   private @Nullable Campaign campaign;
   private @Nullable Leader leader;
@@ -72,6 +76,7 @@ final class RoleManager {
     if (role != Role.FOLLOWER || leaderId != senderId) {
       changeRole(Role.FOLLOWER, senderId);
     }
+    stampAccepted = true;
     leaderContactMillis = context.getTimeMillis();
     timer.restartTimer();
     if (follower == null) {
@@ -135,7 +140,8 @@ final class RoleManager {
     if (!hardState.isDurable() || !canCampaign()) {
       return;
     }
-    if (context.settings().preVote()) {
+    // A node that runs on an old copy of its disk learns of it from the pre-vote.
+    if (context.settings().preVote() || !stampAccepted) {
       changeRole(Role.PRE_CANDIDATE, RaftNode.NO_NODE);
       startCampaign(true, false);
     } else {
@@ -165,6 +171,7 @@ final class RoleManager {
     if (campaign == null || !campaign.isWon()) {
       return;
     }
+    stampAccepted = true;
     if (campaign.isPreVote()) {
       startElection(false);
     } else {

@@ -15,6 +15,9 @@ final class Segment {
 
   private int entryCount;
 
+  /** The size with which the file got its name. No crash can tear these bytes. */
+  private int sealedSize;
+
   /** Describes an empty segment that follows the entry at {@code baseIndex}. */
   Segment(Path path, long baseIndex, long baseTerm) {
     this.path = path;
@@ -40,6 +43,14 @@ final class Segment {
 
   int getSize() {
     return endOffsets[entryCount];
+  }
+
+  int getSealedSize() {
+    return sealedSize;
+  }
+
+  void setSealedSize(int sealedSize) {
+    this.sealedSize = sealedSize;
   }
 
   /** A segment takes at least one entry, however small {@code segmentBytes} is. */

@@ -12,16 +12,17 @@ import java.util.List;
  * The bytes of a log segment: a header, then one record for each entry.
  *
  * <pre>
- * header: magic, version, base index, base term, checksum
+ * header: magic, version, base index, base term, sealed size, checksum
  * record: own offset, synced offset, entry size, entry, checksum
  * </pre>
  *
  * <p>The synced offset is how much of the file was durable when the record was written. A power
  * loss can leave intact records behind a torn one, but only from the same unsynced batch. So an
- * intact record whose synced offset is past a bad one proves damage to durable data.
+ * intact record whose synced offset is past a bad one proves damage to durable data. So does a bad
+ * record within the sealed size, which was synced before the file got its name.
  */
 final class SegmentFormat {
-  static final int HEADER_BYTES = 3 * Integer.BYTES + 2 * Long.BYTES;
+  static final int HEADER_BYTES = 4 * Integer.BYTES + 2 * Long.BYTES;
 
   private static final int MAGIC = 0x43504c47;
   private static final int VERSION = 1;
@@ -34,7 +35,8 @@ final class SegmentFormat {
 
   static ByteBuffer encodeHeader(Segment segment) {
     ByteBuffer buffer = ByteBuffer.allocate(HEADER_BYTES).putInt(MAGIC).putInt(VERSION);
-    Encoding.putChecksum(buffer.putLong(segment.getBaseIndex()).putLong(segment.getBaseTerm()));
+    buffer.putLong(segment.getBaseIndex()).putLong(segment.getBaseTerm());
+    Encoding.putChecksum(buffer.putInt(segment.getSealedSize()));
     return buffer.flip();
   }
 
@@ -62,6 +64,7 @@ final class SegmentFormat {
       ByteBuffer header = Encoding.verifyChecksum(Arrays.copyOf(content, HEADER_BYTES));
       Encoding.verifyFormat(header, MAGIC, VERSION);
       Segment segment = new Segment(path, Encoding.getCounter(header), Encoding.getCounter(header));
+      segment.setSealedSize(header.getInt());
       ByteBuffer file = ByteBuffer.wrap(content);
       while (isRecordIntact(file, segment.getSize())) {
         int entryBytes = file.getInt(segment.getSize() + ENTRY_SIZE_FIELD);
@@ -73,7 +76,7 @@ final class SegmentFormat {
         entries.add(entry);
         segment.addRecord(RECORD_OVERHEAD_BYTES + entryBytes);
       }
-      if (wasSynced(file, segment.getSize())) {
+      if (segment.getSize() < segment.getSealedSize() || wasSynced(file, segment.getSize())) {
         throw new CorruptStorageException(
             path, "the synced record at offset " + segment.getSize() + " is damaged");
       }

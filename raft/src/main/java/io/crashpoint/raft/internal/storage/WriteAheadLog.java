@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Compaction deletes from the front; truncation and reset delete from the back. The directory
  *       is synced after each deletion, because unsynced deletions may persist in any order.
  *   <li>A shortened segment is synced before it is appended to, so no removed record can reappear.
+ *       One that is cut below its sealed size is replaced instead, because its header changes.
  * </ul>
  *
  * <p>Public methods queue a job. All fields are confined to the log executor.
@@ -79,8 +80,7 @@ public final class WriteAheadLog {
    * Rewriting them in place could tear records that were acknowledged.
    */
   void rewriteLastSegment(byte[] content) throws IOException {
-    Segment segment = segments.getLast();
-    publishSegment(segment, ByteBuffer.wrap(content, 0, segment.getSize()));
+    publishSegment(segments.getLast(), content);
   }
 
   private void writeBatch(List<LogEntry> entries, long previousTerm) throws IOException {
@@ -123,12 +123,15 @@ public final class WriteAheadLog {
     Path path = directory.resolve(StorageFiles.formatFileName(baseIndex + 1, SEGMENT_SUFFIX));
     Segment segment = new Segment(path, baseIndex, baseTerm);
     segments.addLast(segment);
-    publishSegment(segment, SegmentFormat.encodeHeader(segment));
+    publishSegment(segment, new byte[SegmentFormat.HEADER_BYTES]);
   }
 
-  private void publishSegment(Segment segment, ByteBuffer content) throws IOException {
+  /** Writes the records of {@code segment} from {@code content}, under a new header. */
+  private void publishSegment(Segment segment, byte[] content) throws IOException {
+    segment.setSealedSize(segment.getSize());
+    ByteBuffer buffer = ByteBuffer.wrap(content, 0, segment.getSize());
     TemporaryFile file = new TemporaryFile(files, segment.getPath());
-    file.appendBytes(content);
+    file.appendBytes(buffer.put(SegmentFormat.encodeHeader(segment)).rewind());
     queue.insertSteps(file::syncContent, file::renameToTarget, this::syncDirectory);
   }
 
@@ -143,8 +146,13 @@ public final class WriteAheadLog {
   private void shortenLastSegment(long lastIndex) throws IOException {
     Segment segment = segments.getLast();
     segment.removeRecordsAfter(lastIndex);
-    getLastChannel().truncate(segment.getSize());
-    queue.insertSteps(this::syncLastSegment);
+    if (segment.getSize() < segment.getSealedSize()) {
+      closeLastChannel();
+      publishSegment(segment, Files.readAllBytes(segment.getPath()));
+    } else {
+      getLastChannel().truncate(segment.getSize());
+      queue.insertSteps(this::syncLastSegment);
+    }
   }
 
   private void deleteSegmentsThrough(long index) throws IOException {
