@@ -1,31 +1,27 @@
 package io.crashpoint.cli;
 
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.Finding;
-import io.crashpoint.explorer.FindingGroup;
 import io.crashpoint.explorer.LocalRunner;
 import io.crashpoint.explorer.ResultStore;
 import io.crashpoint.explorer.RunExecutor;
-import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.Tally;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.CampaignReport;
-import io.crashpoint.report.SummaryWriter;
-import io.crashpoint.report.TerminalReport;
+import io.crashpoint.report.ReplayCommands;
+import io.crashpoint.report.ReportedFinding;
+import io.crashpoint.report.terminal.Progress;
+import io.crashpoint.report.terminal.TerminalReport;
 import io.crashpoint.simulator.config.CampaignConfig;
 import io.crashpoint.simulator.config.ConfigReader;
 import io.crashpoint.simulator.config.Option;
-import io.crashpoint.simulator.loading.LoadedTarget;
-import io.crashpoint.simulator.loading.TargetBundle;
 import io.crashpoint.simulator.scenario.Setting;
 import io.crashpoint.simulator.scenario.ValueType;
-import java.io.BufferedWriter;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -100,59 +96,72 @@ final class CheckCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     CampaignConfig config = readConfig();
-    Duration limit =
-        timeLimit == null
-            ? null
-            : Duration.ofMillis(
-                Main.parseOption(
-                        "--time-limit",
-                        timeLimit,
-                        ValueType.createDuration(
-                            ValueType.MILLISECOND, 1_000 * 3_600 * ValueType.SECOND))
-                    / ValueType.MILLISECOND);
+    Duration limit = parseTimeLimit();
     int threadCount = chooseThreadCount(config);
-    TargetBundle bundle = targetOptions.locateBundle(config);
-    Campaign campaign =
-        new Campaign(targetOptions.getTargetName(config), bundle.computeBuildId(), config);
-    try (LoadedTarget target = LoadedTarget.load(bundle)) {
-      RunExecutor executor = new RunExecutor(campaign, target);
-      Files.createDirectories(outputDirectory);
-      Tally tally;
-      try (BufferedWriter runWriter =
-          Files.newBufferedWriter(outputDirectory.resolve("runs.ndjson"))) {
-        tally =
-            new LocalRunner(campaign, executor, ResultStore.NONE)
-                .runCampaign(
-                    threadCount,
-                    limit,
-                    (progress, round, results) -> {
-                      writeRuns(runWriter, results);
-                      return !failFast || progress.getRunCount(Verdict.VIOLATION) == 0;
-                    });
+    try (Build build = targetOptions.loadBuild(config)) {
+      Campaign campaign = build.createCampaign(config);
+      RunExecutor executor = new RunExecutor(campaign, build.target());
+      try (OutputDirectory output = new OutputDirectory(outputDirectory, configFile)) {
+        Tally tally;
+        try (Progress progress = new Progress(config, Boolean.getBoolean("crashpoint.terminal"))) {
+          tally =
+              runCampaign(
+                  campaign,
+                  executor,
+                  threadCount,
+                  limit,
+                  (current, round, results) -> {
+                    output.appendRuns(results);
+                    progress.showTally(current);
+                    return !failFast || current.getRunCount(Verdict.VIOLATION) == 0;
+                  });
+        }
+        ReplayCommands commands = targetOptions.createReplayCommands(configFile);
+        FindingConfirmer confirmer =
+            new FindingConfirmer(build, campaign, commands, outputDirectory);
+        List<ReportedFinding> findings =
+            new ArrayList<>(
+                failFast
+                    ? confirmer.confirmFirstGroup(executor, tally.getFindingGroups())
+                    : confirmer.confirmGroups(executor, tally.getFindingGroups(), threadCount));
+        findings.sort(Comparator.comparing(reported -> reported.finding().violation().rule()));
+        CampaignReport report =
+            new CampaignReport(
+                campaign,
+                tally,
+                findings,
+                confirmer.getProblems(),
+                commands,
+                Main.getCpuSeconds() + confirmer.getChildCpuSeconds(),
+                (System.nanoTime() - startNanos) / 1e9);
+        output.writeReports(report);
+        specification
+            .commandLine()
+            .getOut()
+            .append(TerminalReport.formatCampaign(report, outputDirectory))
+            .flush();
+        return ExitStatus.convertVerdict(report.getVerdict());
       }
-      FindingConfirmer confirmer =
-          new FindingConfirmer(
-              campaign, executor, targetOptions.toArguments(), outputDirectory.resolve("findings"));
-      List<FindingGroup> groups = tally.getFindingGroups();
-      List<Finding> findings = confirmer.confirmGroups(groups, threadCount);
-      List<String> replayArguments =
-          new ArrayList<>(
-              configFile == null ? List.of() : List.of("--config", configFile.toString()));
-      replayArguments.addAll(targetOptions.toArguments());
-      CampaignReport report =
-          new CampaignReport(
-              campaign,
-              tally,
-              findings,
-              confirmer.getProblems(),
-              replayArguments,
-              Main.getCpuSeconds() + confirmer.getChildCpuSeconds(),
-              (System.nanoTime() - startNanos) / 1e9);
-      Files.writeString(
-          outputDirectory.resolve("summary.json"), SummaryWriter.formatSummary(report));
-      TerminalReport.printCampaign(report, specification.commandLine().getOut());
-      return ExitStatus.convertVerdict(report.getVerdict());
     }
+  }
+
+  private Tally runCampaign(
+      Campaign campaign,
+      RunExecutor executor,
+      int threadCount,
+      @Nullable Duration limit,
+      LocalRunner.RoundListener listener)
+      throws InterruptedException {
+    return new LocalRunner(campaign, executor, ResultStore.NONE)
+        .runCampaign(threadCount, limit, listener);
+  }
+
+  private @Nullable Duration parseTimeLimit() {
+    ValueType type =
+        ValueType.createDuration(ValueType.MILLISECOND, 1_000 * 3_600 * ValueType.SECOND);
+    return timeLimit == null
+        ? null
+        : Duration.of(Main.parseOption("--time-limit", timeLimit, type), ChronoUnit.MICROS);
   }
 
   private CampaignConfig readConfig() {
@@ -184,15 +193,5 @@ final class CheckCommand implements Callable<Integer> {
         Runtime.getRuntime().maxMemory()
             / (HEAP_PER_THREAD_BYTES + HEAP_PER_SNAPSHOT_BYTE * snapshotBytes);
     return (int) Math.max(1, Math.min(Runtime.getRuntime().availableProcessors(), fitting));
-  }
-
-  private static void writeRuns(BufferedWriter writer, List<RunResult> results) {
-    try {
-      for (RunResult result : results) {
-        writer.write(SummaryWriter.formatRun(result) + "\n");
-      }
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
   }
 }

@@ -1,18 +1,19 @@
 package io.crashpoint.cli;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.Finding;
 import io.crashpoint.explorer.FindingGroup;
 import io.crashpoint.explorer.RunExecutor;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.Shrinker;
+import io.crashpoint.report.ReplayCommands;
+import io.crashpoint.report.ReportedFinding;
+import io.crashpoint.report.evidence.Evidence;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -22,80 +23,88 @@ import java.util.concurrent.atomic.DoubleAdder;
 
 /** Shrinks groups of violations, and confirms each by replaying its finding file in a fresh JVM. */
 final class FindingConfirmer {
+  private final Build build;
   private final Campaign campaign;
-  private final RunExecutor executor;
-  private final List<String> targetArguments;
-  private final Path findingDirectory;
+  private final ReplayCommands commands;
+  private final Path outputDirectory;
   private final DoubleAdder childCpuSeconds = new DoubleAdder();
   private final List<String> problems = new ArrayList<>();
 
-  FindingConfirmer(
-      Campaign campaign,
-      RunExecutor executor,
-      List<String> targetArguments,
-      Path findingDirectory) {
+  FindingConfirmer(Build build, Campaign campaign, ReplayCommands commands, Path outputDirectory) {
+    this.build = build;
     this.campaign = campaign;
-    this.executor = executor;
-    this.targetArguments = targetArguments;
-    this.findingDirectory = findingDirectory;
+    this.commands = commands;
+    this.outputDirectory = outputDirectory;
   }
 
-  /** Returns the confirmed findings, most severe first, and writes a file for each. */
-  List<Finding> confirmGroups(List<FindingGroup> groups, int threadCount)
+  /** Returns the confirmed findings, and writes a file for each. */
+  List<ReportedFinding> confirmGroups(
+      RunExecutor executor, List<FindingGroup> groups, int threadCount)
       throws InterruptedException {
     ExecutorService pool = Executors.newFixedThreadPool(threadCount);
-    List<Future<Finding>> futures =
-        groups.stream().map(group -> pool.submit(() -> confirmGroup(group))).toList();
+    List<Future<ReportedFinding>> futures =
+        groups.stream()
+            .map(group -> pool.submit(() -> confirmFinding(Shrinker.shrinkGroup(executor, group))))
+            .toList();
     pool.shutdown();
-    List<Finding> findings = new ArrayList<>();
+    List<ReportedFinding> findings = new ArrayList<>();
     for (int index = 0; index < groups.size(); index++) {
       try {
         findings.add(futures.get(index).get());
       } catch (ExecutionException exception) {
         problems.add(
-            groups.get(index).id() + " is not reported as a finding: " + exception.getCause());
+            groups.get(index).id()
+                + " (seed "
+                + groups.get(index).example().seed()
+                + ") is not reported as a finding: "
+                + exception.getCause());
       }
     }
-    findings.sort(Comparator.comparing(finding -> finding.violation().rule()));
     return findings;
   }
 
-  private Finding confirmGroup(FindingGroup group) throws IOException, InterruptedException {
-    Finding finding = Shrinker.shrinkGroup(executor, group);
-    Path file = Files.createDirectories(findingDirectory).resolve(group.id() + ".yaml");
-    Files.writeString(file, finding.formatFile(campaign));
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-XX:TieredStopAtLevel=1",
-                "-XX:+UseSerialGC",
-                "-XX:-OmitStackTraceInFastThrow",
-                "-Xmx" + Runtime.getRuntime().maxMemory(),
-                "-Dcrashpoint.home=" + Main.getHome(),
-                "-cp",
-                System.getProperty("java.class.path"),
-                Main.class.getName(),
-                "replay",
-                "--json"));
-    command.addAll(targetArguments);
-    command.add(file.toAbsolutePath().toString());
-    Process process =
-        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
-    JsonNode replay = new ObjectMapper().readTree(process.getInputStream());
-    childCpuSeconds.add(replay.path("cpu_seconds").asDouble());
-    String expectedDigest = RunResult.formatDigest(finding.traceDigest());
-    if (process.waitFor() != ExitStatus.VIOLATION
-        || !replay.path("trace_digest").asText().equals(expectedDigest)) {
-      throw new IllegalStateException(
-          "a fresh JVM did not replay "
-              + file
-              + " to a violation with trace digest "
-              + expectedDigest
-              + ": "
-              + replay);
+  /** Returns the first group that can be confirmed, as a list of at most one finding. */
+  List<ReportedFinding> confirmFirstGroup(RunExecutor executor, List<FindingGroup> groups)
+      throws InterruptedException {
+    for (FindingGroup group : groups) {
+      List<ReportedFinding> findings = confirmGroups(executor, List.of(group), 1);
+      if (!findings.isEmpty()) {
+        return findings;
+      }
     }
-    return finding;
+    return List.of();
+  }
+
+  private ReportedFinding confirmFinding(Finding finding) throws IOException, InterruptedException {
+    Path file = OutputDirectory.locateFinding(outputDirectory, finding.group().id());
+    Path unconfirmed =
+        Files.writeString(
+            file.resolveSibling(finding.group().id() + ".unconfirmed"),
+            finding.formatFile(campaign));
+    try {
+      FreshReplay.Result replay =
+          FreshReplay.replayFile(unconfirmed, campaign.target(), build.libraryOverrides());
+      childCpuSeconds.add(replay.cpuSeconds());
+      Evidence evidence =
+          build.collectEvidence(finding.scenario(), (node, incarnation, sequence, event) -> {});
+      String expectedDigest = RunResult.formatDigest(finding.traceDigest());
+      if (!replay.findingId().equals(finding.group().id())
+          || !replay.traceDigest().equals(expectedDigest)
+          || evidence.outcome().traceDigest() != finding.traceDigest()) {
+        throw new IllegalStateException(
+            "expected trace digest "
+                + expectedDigest
+                + ", but a fresh JVM gave "
+                + replay.traceDigest()
+                + " and this JVM "
+                + RunResult.formatDigest(evidence.outcome().traceDigest())
+                + "; the target is not deterministic");
+      }
+      Files.move(unconfirmed, file, StandardCopyOption.ATOMIC_MOVE);
+      return new ReportedFinding(finding, evidence, commands.formatFileCommand(file));
+    } finally {
+      Files.deleteIfExists(unconfirmed);
+    }
   }
 
   /** Returns why groups were not confirmed. */

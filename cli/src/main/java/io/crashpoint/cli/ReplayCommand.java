@@ -5,29 +5,26 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crashpoint.explorer.FindingId;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.model.Violation;
-import io.crashpoint.report.TerminalReport;
+import io.crashpoint.report.Formats;
+import io.crashpoint.report.ReplayCommands;
+import io.crashpoint.report.evidence.Evidence;
+import io.crashpoint.report.terminal.ViolationText;
 import io.crashpoint.simulator.config.CampaignConfig;
 import io.crashpoint.simulator.config.ConfigException;
 import io.crashpoint.simulator.config.ConfigReader;
 import io.crashpoint.simulator.config.ScenarioWriter;
-import io.crashpoint.simulator.engine.RunObserver;
 import io.crashpoint.simulator.engine.RunOutcome;
 import io.crashpoint.simulator.engine.Simulation;
-import io.crashpoint.simulator.loading.LoadedTarget;
-import io.crashpoint.simulator.loading.TargetBundle;
 import io.crashpoint.simulator.scenario.Scenario;
 import io.crashpoint.simulator.scenario.Setting;
 import io.crashpoint.simulator.scenario.ValueType;
 import io.crashpoint.simulator.schedule.ScenarioFactory;
-import io.crashpoint.simulator.schedule.Schedule;
 import io.crashpoint.simulator.schedule.SeedToken;
-import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.codec.TraceDirectoryWriter;
 import io.crashpoint.trace.codec.TraceEncoding;
 import io.crashpoint.trace.codec.TraceManifest;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.TreeMap;
@@ -92,16 +89,13 @@ final class ReplayCommand implements Callable<Integer> {
           source
               + " holds a campaign, not one scenario; run it with check, or replay one of its seeds with --config");
     }
-    TargetBundle bundle = targetOptions.locateBundle(config);
-    String buildId = bundle.computeBuildId();
-    try (LoadedTarget target = LoadedTarget.load(bundle)) {
-      ScenarioFactory factory = new ScenarioFactory(config, target.getTarget(), buildId);
+    try (Build build = targetOptions.loadBuild(config)) {
+      String buildId = build.id();
+      ScenarioFactory factory = new ScenarioFactory(config, build.target().getTarget(), buildId);
       Scenario scenario =
-          factory.createScenario(
-              token == null
-                  ? Schedule.createFresh(
-                      0, config.getLong(io.crashpoint.simulator.config.Option.SEED))
-                  : factory.getSchedule(token));
+          token == null
+              ? FreshReplay.createScenario(config, build.target())
+              : factory.createScenario(factory.getSchedule(token));
       boolean sameBuild =
           token == null
               ? config.finding().getOrDefault("build", buildId).equals(buildId)
@@ -132,65 +126,66 @@ final class ReplayCommand implements Callable<Integer> {
             .flush();
         return ExitStatus.PASS;
       }
-      return printOutcome(runScenario(target, scenario), sameBuild);
+      Evidence evidence = runScenario(build, scenario);
+      ReplayCommands commands = targetOptions.createReplayCommands(configFile);
+      String command =
+          isFile ? commands.formatFileCommand(Path.of(source)) : commands.formatSeedCommand(source);
+      specification
+          .commandLine()
+          .getOut()
+          .println(
+              json ? formatJson(evidence.outcome(), sameBuild) : formatText(evidence, command));
+      return ExitStatus.convertVerdict(evidence.outcome().verdict());
     }
   }
 
-  private RunOutcome runScenario(LoadedTarget target, Scenario scenario) throws IOException {
+  private Evidence runScenario(Build build, Scenario scenario) throws IOException {
     if (traceDirectory == null) {
-      return Simulation.runScenario(target, scenario, RunObserver.NONE);
+      return build.collectEvidence(scenario, (node, incarnation, sequence, event) -> {});
     }
     TraceManifest manifest =
         new TraceManifest(
-            target.getTarget().getProtocolProfile(), Simulation.getInitialConfiguration(scenario));
+            build.target().getTarget().getProtocolProfile(),
+            Simulation.getInitialConfiguration(scenario));
     try (TraceDirectoryWriter writer =
         TraceDirectoryWriter.createOrdered(traceDirectory, manifest, TraceEncoding.NDJSON)) {
-      return Simulation.runScenario(
-          target,
-          scenario,
-          new RunObserver() {
-            @Override
-            public void onEvent(
-                long timeMicros, int node, int incarnation, long sequence, Event event) {
-              writer.accept(node, incarnation, sequence, event);
-            }
-          });
+      return build.collectEvidence(scenario, writer);
     }
   }
 
-  private int printOutcome(RunOutcome outcome, boolean sameBuild) {
-    PrintWriter output = specification.commandLine().getOut();
+  private static String formatJson(RunOutcome outcome, boolean sameBuild) {
     Violation violation = outcome.violation();
-    if (json) {
-      ObjectNode result =
-          JsonNodeFactory.instance
-              .objectNode()
-              .put("verdict", ValueType.formatName(outcome.verdict()))
-              .put("trace_digest", RunResult.formatDigest(outcome.traceDigest()))
-              .put("event_count", outcome.statistics().getEventCount())
-              .put("full_size", outcome.fullSize())
-              .put("same_build", sameBuild)
-              .put("cpu_seconds", Main.getCpuSeconds());
-      if (violation != null) {
-        result
-            .put("id", FindingId.compute(outcome))
-            .put("rule", violation.rule().getId())
-            .put("node", NodeSet.formatNode(violation.node()))
-            .put("data", ValueType.formatName(violation.data()))
-            .put("voters", ValueType.formatName(violation.voters()));
-      }
-      output.println(
-          result.put("message", violation == null ? outcome.message() : violation.message()));
-    } else {
-      output.println(
-          violation == null ? outcome.message() : TerminalReport.formatViolation(violation));
-      output.println(
-          ValueType.formatName(outcome.verdict())
-              + ": "
-              + outcome.statistics().getEventCount()
-              + " events, trace digest "
-              + RunResult.formatDigest(outcome.traceDigest()));
+    ObjectNode result =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("verdict", ValueType.formatName(outcome.verdict()))
+            .put("trace_digest", RunResult.formatDigest(outcome.traceDigest()))
+            .put("event_count", outcome.statistics().getEventCount())
+            .put("full_size", outcome.fullSize())
+            .put("same_build", sameBuild)
+            .put("cpu_seconds", Main.getCpuSeconds());
+    if (violation != null) {
+      result
+          .put("id", FindingId.compute(outcome))
+          .put("rule", violation.rule().getId())
+          .put("node", NodeSet.formatNode(violation.node()))
+          .put("data", ValueType.formatName(violation.data()))
+          .put("voters", ValueType.formatName(violation.voters()));
     }
-    return ExitStatus.convertVerdict(outcome.verdict());
+    return Formats.formatJson(
+        result.put("message", violation == null ? outcome.message() : violation.message()), false);
+  }
+
+  private static String formatText(Evidence evidence, String command) {
+    RunOutcome outcome = evidence.outcome();
+    return (outcome.violation() == null
+            ? ""
+            : ViolationText.formatViolation(evidence, command) + "\n")
+        + ValueType.formatName(outcome.verdict())
+        + ": "
+        + (outcome.message().isEmpty() ? "" : outcome.message() + "; ")
+        + Formats.formatCount(outcome.statistics().getEventCount(), "event")
+        + ", trace digest "
+        + RunResult.formatDigest(outcome.traceDigest());
   }
 }

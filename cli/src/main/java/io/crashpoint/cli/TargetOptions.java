@@ -1,5 +1,6 @@
 package io.crashpoint.cli;
 
+import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.simulator.config.CampaignConfig;
 import io.crashpoint.simulator.loading.TargetBundle;
 import java.nio.file.Path;
@@ -32,6 +33,15 @@ final class TargetOptions {
 
   TargetBundle locateBundle(CampaignConfig config) {
     return TargetBundle.locate(Main.getHome(), getTargetName(config), libraries);
+  }
+
+  Build loadBuild(CampaignConfig config) {
+    return Build.loadBuild(getTargetName(config), libraries);
+  }
+
+  ReplayCommands createReplayCommands(@Nullable Path configFile) {
+    return new ReplayCommands(
+        System.getProperty("crashpoint.program", "crashpoint"), configFile, toArguments());
   }
 
   /** Returns these options as command-line arguments. */

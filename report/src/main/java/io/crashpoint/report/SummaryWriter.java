@@ -20,15 +20,16 @@ public final class SummaryWriter {
   private SummaryWriter() {}
 
   public static String formatRun(RunResult result) {
-    return JsonNodeFactory.instance
-        .objectNode()
-        .put("run_id", result.runId())
-        .put("seed", result.seed())
-        .put("verdict", ValueType.formatName(result.verdict()))
-        .put("trace_digest", RunResult.formatDigest(result.traceDigest()))
-        .put("event_count", result.eventCount())
-        .put("full_size", result.fullSize())
-        .toString();
+    return Formats.formatJson(
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("run_id", result.runId())
+            .put("seed", result.seed())
+            .put("verdict", ValueType.formatName(result.verdict()))
+            .put("trace_digest", RunResult.formatDigest(result.traceDigest()))
+            .put("event_count", result.eventCount())
+            .put("full_size", result.fullSize()),
+        false);
   }
 
   public static String formatSummary(CampaignReport report) {
@@ -71,7 +72,8 @@ public final class SummaryWriter {
       reached.put(ValueType.formatName(situation), tally.getReachCount(situation));
     }
     ArrayNode findings = summary.putArray("findings");
-    for (Finding finding : report.findings()) {
+    for (ReportedFinding reported : report.findings()) {
+      Finding finding = reported.finding();
       Violation violation = finding.violation();
       findings
           .addObject()
@@ -87,8 +89,9 @@ public final class SummaryWriter {
           .put("first_run_id", finding.group().firstRunId())
           .put("disk_model", ValueType.formatName(finding.mildestModel()))
           .put("step_count", finding.scenario().steps().size())
-          .put("crash_count", finding.crashCount());
+          .put("crash_count", finding.crashCount())
+          .put("replay", reported.replayCommand());
     }
-    return summary.toPrettyString() + "\n";
+    return Formats.formatJson(summary, true) + "\n";
   }
 }

@@ -1,6 +1,5 @@
 package io.crashpoint.simulator.config;
 
-import com.fasterxml.jackson.databind.node.TextNode;
 import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Fault;
 import io.crashpoint.simulator.scenario.Parameter;
@@ -9,6 +8,7 @@ import io.crashpoint.simulator.scenario.Setting;
 import io.crashpoint.simulator.scenario.Step;
 import io.crashpoint.simulator.scenario.ValueType;
 import io.crashpoint.trace.NodeSet;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,8 +101,19 @@ public final class ScenarioWriter {
     }
   }
 
-  /** A JSON string is a YAML string too. */
+  /** Escapes all but printable ASCII, because YAML forbids or folds several other characters. */
   private static String quoteText(String text) {
-    return text.matches("[A-Za-z0-9][A-Za-z0-9_.-]*") ? text : TextNode.valueOf(text).toString();
+    if (text.matches("[A-Za-z0-9][A-Za-z0-9_.-]*")) {
+      return text;
+    }
+    StringBuilder quoted = new StringBuilder("\"");
+    for (char character : text.toCharArray()) {
+      if (character < ' ' || character > '~' || character == '"' || character == '\\') {
+        quoted.append("\\u").append(HexFormat.of().toHexDigits(character));
+      } else {
+        quoted.append(character);
+      }
+    }
+    return quoted.append('"').toString();
   }
 }

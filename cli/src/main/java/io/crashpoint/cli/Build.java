@@ -1,0 +1,37 @@
+package io.crashpoint.cli;
+
+import io.crashpoint.explorer.Campaign;
+import io.crashpoint.report.evidence.Evidence;
+import io.crashpoint.simulator.config.CampaignConfig;
+import io.crashpoint.simulator.loading.LoadedTarget;
+import io.crashpoint.simulator.loading.TargetBundle;
+import io.crashpoint.simulator.scenario.Scenario;
+import io.crashpoint.trace.EventSink;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The build under test, loaded.
+ *
+ * @param libraryOverrides the jars of --library
+ */
+record Build(TargetBundle bundle, List<Path> libraryOverrides, String id, LoadedTarget target)
+    implements AutoCloseable {
+  static Build loadBuild(String targetName, List<Path> libraryOverrides) {
+    TargetBundle bundle = TargetBundle.locate(Main.getHome(), targetName, libraryOverrides);
+    return new Build(bundle, libraryOverrides, bundle.computeBuildId(), LoadedTarget.load(bundle));
+  }
+
+  Campaign createCampaign(CampaignConfig config) {
+    return new Campaign(bundle.name(), id, config);
+  }
+
+  Evidence collectEvidence(Scenario scenario, EventSink sink) {
+    return Evidence.collectEvidence(target, bundle.libraryJars(), scenario, sink);
+  }
+
+  @Override
+  public void close() {
+    target.close();
+  }
+}

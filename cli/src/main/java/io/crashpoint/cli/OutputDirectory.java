@@ -1,0 +1,127 @@
+package io.crashpoint.cli;
+
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.report.CampaignReport;
+import io.crashpoint.report.SummaryWriter;
+import io.crashpoint.simulator.config.ConfigException;
+import java.io.BufferedWriter;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The directory of one campaign's reports. Opening it moves an earlier campaign's reports to
+ * previous/, so that they cannot be mistaken for this one's; summary.json is written last.
+ */
+final class OutputDirectory implements Closeable {
+  static final String SUMMARY = "summary.json";
+  static final String RUNS = "runs.ndjson";
+  static final String HTML = "report.html";
+  static final String JUNIT = "junit.xml";
+  private static final String FINDINGS = "findings";
+
+  /** Its presence shows that the reports are ours; its lock keeps a second campaign out. */
+  private static final String LOCK = "crashpoint.lock";
+
+  private final Path path;
+  private final FileChannel lock;
+  private final BufferedWriter runWriter;
+
+  /** Opens {@code path}; {@code inputFile}, which may be an earlier finding, is never moved. */
+  OutputDirectory(Path path, @Nullable Path inputFile) throws IOException {
+    this.path = path;
+    boolean usedBefore = Files.exists(path.resolve(LOCK));
+    try {
+      lock =
+          FileChannel.open(
+              Files.createDirectories(path).resolve(LOCK),
+              StandardOpenOption.CREATE,
+              StandardOpenOption.WRITE);
+    } catch (IOException exception) {
+      throw new ConfigException("--output: " + path + " is not a writable directory: " + exception);
+    }
+    if (lock.tryLock() == null) {
+      lock.close();
+      throw new ConfigException("--output: another campaign is writing to " + path);
+    }
+    List<Path> reports = listEarlierReports(inputFile);
+    if (!reports.isEmpty()) {
+      // Files of unknown origin get a directory of their own, which nothing overwrites later.
+      Path destination =
+          usedBefore ? path.resolve("previous") : Files.createTempDirectory(path, "replaced-");
+      for (Path report : reports) {
+        Path moved = destination.resolve(path.relativize(report));
+        Files.createDirectories(moved.getParent());
+        Files.move(report, moved, StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+    Files.createDirectories(path.resolve(FINDINGS));
+    runWriter = Files.newBufferedWriter(path.resolve(RUNS));
+  }
+
+  static Path locateFinding(Path directory, String findingId) {
+    return directory.resolve(FINDINGS).resolve(findingId + ".yaml");
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  void appendRuns(List<RunResult> results) {
+    try {
+      for (RunResult result : results) {
+        runWriter.write(SummaryWriter.formatRun(result) + "\n");
+      }
+      runWriter.flush();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  void writeReports(CampaignReport report) throws IOException {
+    writeFile(SUMMARY, SummaryWriter.formatSummary(report));
+  }
+
+  private void writeFile(String name, String text) throws IOException {
+    Path partial =
+        Files.write(path.resolve(name + ".partial"), text.getBytes(StandardCharsets.UTF_8));
+    Files.move(partial, path.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private List<Path> listEarlierReports(@Nullable Path inputFile) throws IOException {
+    List<Path> reports =
+        new ArrayList<>(
+            Stream.of(SUMMARY, RUNS, HTML, JUNIT)
+                .map(path::resolve)
+                .filter(Files::exists)
+                .toList());
+    if (Files.isDirectory(path.resolve(FINDINGS))) {
+      try (Stream<Path> files = Files.list(path.resolve(FINDINGS))) {
+        for (Path file : files.toList()) {
+          if (file.getFileName().toString().matches("[a-z-]+-[0-9a-f]{6}\\.yaml")
+              && (inputFile == null || !Files.isSameFile(file, inputFile))) {
+            reports.add(file);
+          }
+        }
+      }
+    }
+    return reports;
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (lock) {
+      runWriter.close();
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.crashpoint.report.evidence;
+
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.model.Violation;
+import io.crashpoint.simulator.engine.RunOutcome;
+import io.crashpoint.simulator.engine.Simulation;
+import io.crashpoint.simulator.loading.LoadedTarget;
+import io.crashpoint.simulator.scenario.Scenario;
+import io.crashpoint.simulator.scenario.Step;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.EventSink;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one run shows.
+ *
+ * @param faults the run's last faults, oldest first
+ * @param events the run's last events, without timers and heartbeats
+ * @param violationFrames the library code that was running when the rule was broken
+ * @param lastCall the last call with which the violating node changed its disk, or null
+ */
+public record Evidence(
+    Scenario scenario,
+    RunOutcome outcome,
+    List<FaultEvidence> faults,
+    List<TimedEvent> events,
+    List<SourceLine> violationFrames,
+    @Nullable TracedCall lastCall) {
+  /** An event of {@code node} in virtual time. */
+  public record TimedEvent(long timeMicros, int node, Event event) {}
+
+  /** Runs {@code scenario} once; {@code sink} receives its whole trace. */
+  public static Evidence collectEvidence(
+      LoadedTarget target, List<Path> libraryJars, Scenario scenario, EventSink sink) {
+    EvidenceRecorder recorder =
+        new EvidenceRecorder(new SourceLookup(target, libraryJars), scenario, sink);
+    return recorder.createEvidence(Simulation.runScenario(target, scenario, recorder));
+  }
+
+  /** Returns the violation; the run must have one. */
+  public Violation getViolation() {
+    return Objects.requireNonNull(outcome.violation());
+  }
+
+  /** Returns the last {@code count} faults, preferring those of the violating node. */
+  public List<FaultEvidence> selectFaults(int count) {
+    List<FaultEvidence> selected = new ArrayList<>(faults);
+    while (selected.size() > count) {
+      selected.remove(
+          selected.stream()
+              .filter(fault -> fault.fault().node() != getViolation().node())
+              .findFirst()
+              .orElse(selected.get(0)));
+    }
+    return selected;
+  }
+
+  /** Names the disk model that the run's faults need, and says where such faults happen. */
+  public String describeDiskModel() {
+    return switch (faults.stream()
+        .map(FaultEvidence::model)
+        .max(Comparator.naturalOrder())
+        .orElse(DiskModel.PROCESS)) {
+      case PROCESS -> "process: needs no power loss, so it happens on any file system";
+      case LINUX -> "linux: a power loss on ext4 or XFS can do this";
+      case PORTABLE ->
+          "portable: a power loss can do this where only a directory sync makes a name durable";
+      case TORN -> "torn: needs a device that tears sectors or exposes garbage";
+      case CORRUPT -> "corrupt: needs damage to synced data";
+    };
+  }
+
+  /** Returns the scenario's steps as a finding file spells them. */
+  public List<String> formatSteps() {
+    return scenario.steps().stream().map(Step::toString).toList();
+  }
+}

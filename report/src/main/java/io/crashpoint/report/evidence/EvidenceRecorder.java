@@ -1,0 +1,151 @@
+package io.crashpoint.report.evidence;
+
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.StorageCall;
+import io.crashpoint.model.RecoveryCheck;
+import io.crashpoint.model.TraceValidator;
+import io.crashpoint.model.Violation;
+import io.crashpoint.simulator.engine.CrashPoint;
+import io.crashpoint.simulator.engine.RunObserver;
+import io.crashpoint.simulator.engine.RunOutcome;
+import io.crashpoint.simulator.engine.StruckFault;
+import io.crashpoint.simulator.scenario.FaultKind;
+import io.crashpoint.simulator.scenario.Scenario;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.EventSink;
+import io.crashpoint.trace.Message;
+import io.crashpoint.trace.RecoveredState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects {@link Evidence} in one pass and bounded memory, so that a debugger stops at each
+ * breakpoint once. Stacks are captured at every storage call, and resolved only around faults.
+ */
+final class EvidenceRecorder implements RunObserver {
+  private static final int MAX_PRECEDING_CALL_COUNT = 4;
+  private static final int MAX_FAULT_COUNT = 32;
+  private static final int MAX_EVENT_COUNT = 20_000;
+
+  private record CapturedCall(StorageCall call, Throwable stack) {}
+
+  private final SourceLookup sources;
+  private final Scenario scenario;
+  private final EventSink sink;
+  private final Map<Integer, ArrayDeque<CapturedCall>> mutationsByNode = new HashMap<>();
+  private final Set<Integer> recoveredNodes = new HashSet<>();
+  private final List<FaultEvidence> faults = new ArrayList<>();
+  private final ArrayDeque<Evidence.TimedEvent> events = new ArrayDeque<>();
+  private @Nullable CapturedCall pendingCall;
+  private @Nullable TraceValidator validator;
+  private List<SourceLine> violationFrames = List.of();
+  private long nowMicros;
+
+  EvidenceRecorder(SourceLookup sources, Scenario scenario, EventSink sink) {
+    this.sources = sources;
+    this.scenario = scenario;
+    this.sink = sink;
+  }
+
+  @Override
+  public void onCrashPoint(CrashPoint point) {
+    validator = point.validator();
+    pendingCall = new CapturedCall(point.call(), new Throwable());
+  }
+
+  @Override
+  public void onFault(StruckFault fault) {
+    boolean powerLoss = fault.effect().kind() == FaultKind.POWER_LOSS;
+    faults.add(
+        new FaultEvidence(
+            fault,
+            powerLoss ? scenario.settings().getDiskModel() : DiskModel.PROCESS,
+            nowMicros,
+            getMutations(fault.node()).stream().map(this::resolveCall).toList(),
+            fault.address() == null || pendingCall == null ? null : resolveCall(pendingCall),
+            validator != null && recoveredNodes.contains(fault.node())
+                ? validator.getNodeView(fault.node())
+                : null,
+            null));
+    if (faults.size() > MAX_FAULT_COUNT) {
+      faults.remove(0);
+    }
+  }
+
+  @Override
+  public void onRecovery(int node, RecoveredState state, RecoveryCheck check) {
+    recoveredNodes.add(node);
+    faults.replaceAll(
+        fault ->
+            fault.fault().node() == node && fault.recovered() == null
+                ? fault.withRecovered(state)
+                : fault);
+  }
+
+  @Override
+  public void onEvent(long timeMicros, int node, int incarnation, long sequence, Event event) {
+    sink.accept(node, incarnation, sequence, event);
+    nowMicros = timeMicros;
+    if (event instanceof Event.Started) {
+      getMutations(node).clear();
+      recoveredNodes.remove(node);
+    } else if (event instanceof Event.StorageCalled called
+        && !called.failed()
+        && pendingCall != null) {
+      appendBounded(getMutations(node), pendingCall, MAX_PRECEDING_CALL_COUNT);
+    }
+    boolean violated = validator != null && validator.getFirstViolation() != null;
+    if (violated && !(event instanceof Event.Recovered)) {
+      violationFrames = sources.listLibraryFrames(new Throwable());
+    }
+    if (violated || !isIdleEvent(event)) {
+      appendBounded(events, new Evidence.TimedEvent(timeMicros, node, event), MAX_EVENT_COUNT);
+    }
+  }
+
+  Evidence createEvidence(RunOutcome outcome) {
+    Violation violation = outcome.violation();
+    CapturedCall lastCall = violation == null ? null : getMutations(violation.node()).peekLast();
+    return new Evidence(
+        scenario,
+        outcome,
+        List.copyOf(faults),
+        List.copyOf(events),
+        violationFrames,
+        lastCall == null ? null : resolveCall(lastCall));
+  }
+
+  private static boolean isIdleEvent(Event event) {
+    Message message = null;
+    if (event instanceof Event.MessageSent sent) {
+      message = sent.message();
+    } else if (event instanceof Event.MessageReceived received) {
+      message = received.message();
+    }
+    return message == null
+        ? event instanceof Event.TimerFired
+        : message.kind() == Message.Kind.HEARTBEAT
+            || message.kind() == Message.Kind.HEARTBEAT_RESPONSE;
+  }
+
+  private ArrayDeque<CapturedCall> getMutations(int node) {
+    return mutationsByNode.computeIfAbsent(node, unused -> new ArrayDeque<>());
+  }
+
+  private TracedCall resolveCall(CapturedCall captured) {
+    return new TracedCall(captured.call(), sources.listLibraryFrames(captured.stack()));
+  }
+
+  private static <T> void appendBounded(ArrayDeque<T> queue, T element, int maxSize) {
+    queue.add(element);
+    if (queue.size() > maxSize) {
+      queue.remove();
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.crashpoint.report.evidence;
+
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.FileSummary;
+import io.crashpoint.model.NodeView;
+import io.crashpoint.simulator.engine.StruckFault;
+import io.crashpoint.simulator.scenario.CallAddress;
+import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.RecoveredState;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One crash or I/O error, and what it did to the disk.
+ *
+ * @param precedingCalls the incarnation's last completed calls that change the disk, oldest first
+ * @param struckCall the call that did not happen or that failed; null for a crash between tasks
+ * @param viewBefore the node as the model knew it at that instant, or null during a recovery
+ * @param recovered what the node's next finished recovery returned, or null
+ */
+public record FaultEvidence(
+    StruckFault fault,
+    DiskModel model,
+    long timeMicros,
+    List<TracedCall> precedingCalls,
+    @Nullable TracedCall struckCall,
+    @Nullable NodeView viewBefore,
+    @Nullable RecoveredState recovered) {
+  /** A file's size before and after the fault; null where it does not exist. */
+  public record FileChange(
+      String path, @Nullable FileSummary before, @Nullable FileSummary after) {}
+
+  public boolean isCrash() {
+    return fault.effect().kind().getIoFault() == null;
+  }
+
+  /** Returns a phrase such as "power-loss (loss: all) on B, phase install". */
+  public String formatFault() {
+    CallAddress address = fault.address();
+    return fault.effect()
+        + " on "
+        + NodeSet.formatNode(fault.node())
+        + (address == null
+            ? ", between two tasks"
+            : ", phase " + ValueType.formatName(address.phase()));
+  }
+
+  /** Returns one line for each lost operation and each affected file. */
+  public List<String> describeLoss() {
+    return isCrash() ? fault.disk().describeLoss(model, fault.effect().loss()) : List.of();
+  }
+
+  /** Returns every file that exists before or after the fault, sorted by path. */
+  public List<FileChange> compareFiles() {
+    SortedMap<String, FileChange> changes = new TreeMap<>();
+    for (FileSummary file : fault.disk().listFiles()) {
+      changes.put(file.path(), new FileChange(file.path(), file, null));
+    }
+    for (FileSummary file : fault.disk().createImage(model, fault.effect().loss()).listFiles()) {
+      changes.merge(
+          file.path(),
+          new FileChange(file.path(), null, file),
+          (existing, unused) -> new FileChange(file.path(), existing.before(), file));
+    }
+    return List.copyOf(changes.values());
+  }
+
+  FaultEvidence withRecovered(RecoveredState state) {
+    return new FaultEvidence(
+        fault, model, timeMicros, precedingCalls, struckCall, viewBefore, state);
+  }
+}

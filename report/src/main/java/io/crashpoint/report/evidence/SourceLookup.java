@@ -1,0 +1,69 @@
+package io.crashpoint.report.evidence;
+
+import io.crashpoint.simulator.engine.FailureCause;
+import io.crashpoint.simulator.loading.LoadedTarget;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+
+/** Finds a library's source lines: in its jars, or in a NAME-sources.jar beside NAME.jar. */
+final class SourceLookup {
+  private static final int MAX_FRAME_COUNT = 3;
+
+  private final LoadedTarget target;
+  private final List<Path> jars;
+  private final Map<String, List<String>> linesByFile = new HashMap<>();
+
+  SourceLookup(LoadedTarget target, List<Path> libraryJars) {
+    this.target = target;
+    jars =
+        libraryJars.stream()
+            .flatMap(
+                jar ->
+                    Stream.of(jar, Path.of(jar.toString().replaceFirst("\\.jar$", "-sources.jar"))))
+            .filter(Files::isRegularFile)
+            .toList();
+  }
+
+  /** Returns the innermost library frames of {@code stack}. */
+  List<SourceLine> listLibraryFrames(Throwable stack) {
+    return Arrays.stream(stack.getStackTrace())
+        .filter(frame -> target.isLibraryClass(frame.getClassName()))
+        .limit(MAX_FRAME_COUNT)
+        .map(frame -> new SourceLine(FailureCause.formatFrame(frame), findCode(frame)))
+        .toList();
+  }
+
+  private String findCode(StackTraceElement frame) {
+    String className = frame.getClassName();
+    String directory = className.substring(0, className.lastIndexOf('.') + 1).replace('.', '/');
+    List<String> lines =
+        linesByFile.computeIfAbsent(directory + frame.getFileName(), this::readLines);
+    int number = frame.getLineNumber();
+    return number >= 1 && number <= lines.size() ? lines.get(number - 1).strip() : "";
+  }
+
+  private List<String> readLines(String entryName) {
+    for (Path jar : jars) {
+      try (ZipFile zipFile = new ZipFile(jar.toFile())) {
+        ZipEntry entry = zipFile.getEntry(entryName);
+        if (entry != null) {
+          byte[] content = zipFile.getInputStream(entry).readAllBytes();
+          return new String(content, StandardCharsets.UTF_8).lines().toList();
+        }
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+    return List.of();
+  }
+}

@@ -1,0 +1,130 @@
+package io.crashpoint.report.terminal;
+
+import io.crashpoint.explorer.FindingGroup;
+import io.crashpoint.model.Answer;
+import io.crashpoint.model.Violation;
+import io.crashpoint.report.Formats;
+import io.crashpoint.report.ReportedFinding;
+import io.crashpoint.report.evidence.Evidence;
+import io.crashpoint.report.evidence.FaultEvidence;
+import io.crashpoint.report.evidence.SourceLine;
+import io.crashpoint.report.evidence.TracedCall;
+import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.trace.NodeSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Formats a violation like a compiler error: a headline, then labelled lines. */
+public final class ViolationText {
+  private static final int LABEL_WIDTH = 12;
+  private static final int MAX_FAULT_COUNT = 3;
+  private static final int MAX_LOSS_COUNT = 6;
+  private static final int MAX_STEP_COUNT = 30;
+
+  private final StringBuilder text = new StringBuilder();
+
+  private ViolationText() {}
+
+  /** Explains the violation in {@code evidence}. */
+  public static String formatViolation(Evidence evidence, String replayCommand) {
+    return describeEvidence(evidence).appendField("replay", replayCommand).getText();
+  }
+
+  /** Explains {@code reported}, with the runs that showed it. */
+  public static String formatFinding(ReportedFinding reported) {
+    FindingGroup group = reported.finding().group();
+    return describeEvidence(reported.evidence())
+        .appendField(
+            "finding",
+            group.id()
+                + ", in "
+                + Formats.formatCount(group.runCount(), "run")
+                + " of "
+                + String.join(", ", group.profiles()))
+        .appendField("seed", reported.finding().seed())
+        .appendField("replay", reported.replayCommand())
+        .getText();
+  }
+
+  private static ViolationText describeEvidence(Evidence evidence) {
+    Violation violation = evidence.getViolation();
+    ViolationText result = new ViolationText();
+    result
+        .text
+        .append("violation[")
+        .append(violation.rule().getId())
+        .append("]: ")
+        .append(violation.message())
+        .append('\n');
+    result.appendField("promise", violation.rule().getPromise());
+    result.appendField(
+        "node", NodeSet.formatNode(violation.node()) + ", incarnation " + violation.incarnation());
+    result.appendFrames(evidence.violationFrames());
+    evidence.selectFaults(MAX_FAULT_COUNT).forEach(result::appendFault);
+    if (evidence.faults().isEmpty()) {
+      result.appendField("crash", "none is needed");
+      result.appendCall("  last call", evidence.lastCall());
+    }
+    result.appendAnswer("data", violation.data(), violation.expectedData(), violation.actualData());
+    result.appendAnswer(
+        "voters", violation.voters(), violation.expectedVoters(), violation.actualVoters());
+    result.appendList("steps", evidence.formatSteps(), MAX_STEP_COUNT);
+    return result.appendField("disk model", evidence.describeDiskModel());
+  }
+
+  private void appendFault(FaultEvidence fault) {
+    appendField(fault.isCrash() ? "crash" : "I/O error", fault.formatFault());
+    List<TracedCall> preceding = fault.precedingCalls();
+    appendCall("  after", preceding.isEmpty() ? null : preceding.get(preceding.size() - 1));
+    appendCall(fault.isCrash() ? "  before" : "  failed", fault.struckCall());
+    appendList("  lost", fault.describeLoss(), MAX_LOSS_COUNT);
+  }
+
+  private void appendCall(String label, @Nullable TracedCall call) {
+    if (call != null) {
+      appendField(label, call.formatCall());
+      appendFrames(call.frames());
+    }
+  }
+
+  private void appendFrames(List<SourceLine> frames) {
+    for (SourceLine line : frames) {
+      appendField("", "  at " + line.frame());
+      if (!line.code().isEmpty()) {
+        appendField("", "     | " + line.code());
+      }
+    }
+  }
+
+  private void appendAnswer(String label, Answer answer, String expected, String actual) {
+    appendField(
+        label,
+        ValueType.formatName(answer)
+            + (answer == Answer.CORRECT && !actual.isEmpty() ? ": " + actual : ""));
+    if (answer != Answer.CORRECT && !(expected.isEmpty() && actual.isEmpty())) {
+      appendField("  expected", expected).appendField("  actual", actual);
+    }
+  }
+
+  private void appendList(String label, List<String> lines, int maxCount) {
+    for (int index = 0; index < Math.min(lines.size(), maxCount); index++) {
+      appendField(index == 0 ? label : "", lines.get(index));
+    }
+    if (lines.size() > maxCount) {
+      appendField("", "and " + (lines.size() - maxCount) + " more");
+    }
+  }
+
+  private ViolationText appendField(String label, String value) {
+    text.append("  ")
+        .append(label)
+        .append(" ".repeat(LABEL_WIDTH - label.length()))
+        .append(value)
+        .append('\n');
+    return this;
+  }
+
+  private String getText() {
+    return Formats.replaceControlCharacters(text.toString());
+  }
+}
