@@ -28,6 +28,7 @@
     <module>ledger</module>
     <module>report</module>
     <module>launcher</module>
+    <module>raft-server</module>
     <module>cli</module>
   </modules>
 

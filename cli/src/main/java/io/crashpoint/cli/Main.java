@@ -21,6 +21,9 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     exitCodeOnExecutionException = ExitStatus.UNDECIDED,
+    footerHeading =
+        "  server    Runs one node of the key-value service.%n"
+            + "  cluster   Creates, runs and tests a cluster of the key-value service.%n",
     footer =
         "%nExit status: 0 pass, 1 violation, 2 bad usage or input, 3 inconclusive, incomplete or error.",
     subcommands = {

@@ -1,0 +1,50 @@
+package io.crashpoint.server;
+
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code crashpoint server} and {@code crashpoint cluster}. */
+@Command(
+    name = "crashpoint",
+    version = "crashpoint 0.1.0",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {ServerCommand.class, Main.ClusterCommands.class})
+public final class Main {
+  static final int VIOLATION_STATUS = 1;
+  static final int BAD_INPUT_STATUS = 2;
+  static final int ERROR_STATUS = 3;
+
+  @Command(
+      name = "cluster",
+      description = "Creates, runs and tests a cluster of the key-value service.",
+      subcommands = {ClusterUpCommand.class, ClusterInitCommand.class, ClusterLoadCommand.class})
+  static final class ClusterCommands {}
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    int status = ERROR_STATUS;
+    try {
+      status = createCommandLine().execute(arguments);
+    } catch (Error error) {
+      LoggerFactory.getLogger(Main.class).error("crashpoint failed", error);
+    }
+    System.exit(status);
+  }
+
+  static CommandLine createCommandLine() {
+    return new CommandLine(new Main())
+        .setExecutionExceptionHandler(
+            (exception, commandLine, parseResult) -> {
+              boolean badInput = exception instanceof IllegalArgumentException;
+              boolean described = badInput || exception instanceof IllegalStateException;
+              commandLine
+                  .getErr()
+                  .println("error: " + (described ? exception.getMessage() : exception));
+              return badInput ? BAD_INPUT_STATUS : ERROR_STATUS;
+            });
+  }
+}

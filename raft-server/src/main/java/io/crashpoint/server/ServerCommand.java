@@ -1,0 +1,134 @@
+package io.crashpoint.server;
+
+import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.launcher.ProcessSupervisor;
+import io.crashpoint.server.config.AddressBook;
+import io.crashpoint.server.config.ClusterConfig;
+import io.crashpoint.server.config.ClusterDirectory;
+import io.crashpoint.server.config.NodeAddress;
+import io.crashpoint.server.config.NodeNames;
+import io.crashpoint.server.http.HttpApi;
+import io.crashpoint.server.http.HttpConnection;
+import io.crashpoint.server.network.NodeListener;
+import io.crashpoint.server.network.PeerConnections;
+import io.crashpoint.server.network.PeerReceiver;
+import io.crashpoint.server.node.KeyValueNode;
+import io.crashpoint.server.node.TraceRecorder;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code crashpoint server}: one node. It has no shutdown path, so every start is a recovery. */
+@Command(name = "server", description = "Runs one node of the key-value service.")
+final class ServerCommand implements Callable<Integer> {
+  private static final long CONNECT_INTERVAL_MILLIS = 100;
+  private static final long RELOAD_INTERVAL_MILLIS = 1000;
+
+  @Mixin private DataOption data = new DataOption();
+
+  @Option(
+      names = "--node",
+      required = true,
+      paramLabel = "NAME",
+      description = "The node's name in cluster.json.")
+  private String nodeName = "";
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST",
+      description = "The interface to bind. Default: the node's host in cluster.json.")
+  private @Nullable String listenHost;
+
+  @Option(
+      names = "--trace-output",
+      paramLabel = "DIR",
+      description = "The trace directory. Default: trace/ under --data.")
+  private @Nullable Path traceDirectory;
+
+  @Option(
+      names = "--restored",
+      description = "Records in the trace that the node's directory is an older copy.")
+  private boolean restored;
+
+  @Override
+  public Integer call() throws IOException {
+    ProcessSupervisor.exitWithSupervisor();
+    ClusterDirectory directory = data.getDirectory();
+    ClusterConfig config = directory.readConfig();
+    int nodeId = NodeNames.parseName(nodeName);
+    NodeAddress address = config.getAddresses().get(nodeId);
+    if (address == null) {
+      throw new IllegalArgumentException(
+          "node " + nodeName + " has no address in " + directory.getConfigFile());
+    }
+    Path lockFile = directory.path().resolve(NodeNames.formatName(nodeId) + ".lock");
+    try (FileChannel lockChannel =
+        FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      if (lockChannel.tryLock() == null) {
+        throw new IllegalArgumentException(
+            "node " + nodeName + " is already running: " + lockFile + " is locked");
+      }
+      Throwable cause = startNode(directory, config, nodeId, address).waitForFailure();
+      LoggerFactory.getLogger(ServerCommand.class).error("the node stopped", cause);
+      return Main.ERROR_STATUS;
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The periodic tasks run until the process ends.
+  private KeyValueNode startNode(
+      ClusterDirectory directory, ClusterConfig config, int nodeId, NodeAddress address)
+      throws IOException {
+    AccessToken token = AccessToken.readFile(directory.getTokenFile());
+    AccessToken peerKey = AccessToken.readFile(directory.getPeerKeyFile());
+    Path nodeDirectory = Files.createDirectories(directory.getNodeDirectory(nodeId));
+    TraceRecorder recorder =
+        TraceRecorder.startRecorder(
+            nodeId,
+            config,
+            nodeDirectory,
+            Objects.requireNonNullElse(traceDirectory, directory.getTraceDirectory()),
+            restored);
+    Runtime.getRuntime().addShutdownHook(new Thread(recorder::flushEvents));
+
+    EventLoopGroup eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            Math.min(4, Runtime.getRuntime().availableProcessors()), NioIoHandler.newFactory());
+    AddressBook addresses = new AddressBook(directory, config);
+    PeerConnections peers = new PeerConnections(nodeId, peerKey, addresses, eventLoops);
+    KeyValueNode node = new KeyValueNode(nodeId, nodeDirectory, config.settings(), recorder, peers);
+    HttpApi api = new HttpApi(nodeId, node, addresses, token);
+    Semaphore connectionPermits = new Semaphore(HttpConnection.MAX_CONNECTION_COUNT);
+    NodeListener.bindPort(
+        new InetSocketAddress(
+            Objects.requireNonNullElse(listenHost, address.host()), address.port()),
+        eventLoops,
+        pipeline -> PeerReceiver.addHandlers(pipeline, nodeId, peerKey, node::receiveMessage),
+        pipeline -> HttpConnection.addHandlers(pipeline, api, token, connectionPermits));
+
+    ScheduledExecutorService timers = Executors.newScheduledThreadPool(2);
+    timers.scheduleWithFixedDelay(
+        peers::connectToPeers, 0, CONNECT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    timers.scheduleWithFixedDelay(
+        addresses::reloadAddresses, 0, RELOAD_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    LoggerFactory.getLogger(ServerCommand.class)
+        .info("node {} listens at {}", NodeNames.formatName(nodeId), address.formatUrl());
+    return node;
+  }
+}

@@ -1,0 +1,43 @@
+package io.crashpoint.server.config;
+
+import java.io.IOException;
+import java.util.Set;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The nodes' addresses. They follow edits of {@code cluster.json} without a restart. */
+public final class AddressBook {
+  private static final Logger LOG = LoggerFactory.getLogger(AddressBook.class);
+
+  private final ClusterDirectory directory;
+  private volatile SortedMap<Integer, NodeAddress> addresses;
+  private String lastError = "";
+
+  public AddressBook(ClusterDirectory directory, ClusterConfig config) {
+    this.directory = directory;
+    addresses = config.getAddresses();
+  }
+
+  public @Nullable NodeAddress findAddress(int nodeId) {
+    return addresses.get(nodeId);
+  }
+
+  public Set<Integer> getNodeIds() {
+    return addresses.keySet();
+  }
+
+  /** Reads the file again; keeps the previous addresses if it is invalid. */
+  public void reloadAddresses() {
+    try {
+      addresses = directory.readConfig().getAddresses();
+      lastError = "";
+    } catch (IOException | IllegalArgumentException exception) {
+      if (!lastError.equals(exception.toString())) {
+        lastError = exception.toString();
+        LOG.warn("keeping the previous addresses: {}", lastError);
+      }
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.crashpoint.server.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.server.config.NodeAddress;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** A blocking client of the HTTP API. It never repeats a write. */
+public final class ApiClient {
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+
+  private final HttpClient client = createHttpClient();
+  private final AccessToken token;
+
+  public ApiClient(AccessToken token) {
+    this.token = token;
+  }
+
+  static HttpClient createHttpClient() {
+    return HttpClient.newBuilder()
+        .version(HttpClient.Version.HTTP_1_1)
+        .proxy(HttpClient.Builder.NO_PROXY)
+        .connectTimeout(Duration.ofSeconds(1))
+        .build();
+  }
+
+  public HttpResponse<String> sendRequest(String method, String url, String body, Duration timeout)
+      throws IOException, InterruptedException {
+    return client.send(
+        HttpRequest.newBuilder(URI.create(url))
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .header("Authorization", token.formatHeader())
+            .timeout(timeout)
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+
+  /** Returns the status of the node at {@code address}, or null if it is down or recovering. */
+  public @Nullable JsonNode findStatus(NodeAddress address) {
+    try {
+      HttpResponse<String> response =
+          sendRequest("GET", address.formatUrl() + "/v1/status", "", STATUS_TIMEOUT);
+      return response.statusCode() == 200 ? MAPPER.readTree(response.body()) : null;
+    } catch (IOException exception) {
+      return null;
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      return null;
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package io.crashpoint.server.http;
+
+import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.raft.RaftException;
+import io.crashpoint.server.config.AddressBook;
+import io.crashpoint.server.node.KeyValueNode;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.http.HttpConnectTimeoutException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Routes requests, and maps failures to status codes. Only 504 leaves it open whether a request
+ * took effect.
+ */
+public final class HttpApi {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpApi.class);
+  private static final String KEY_PREFIX = "/v1/keys/";
+  private static final Duration KEY_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Longer than the library waits for new voters. */
+  private static final Duration ADMINISTRATION_TIMEOUT = Duration.ofSeconds(90);
+
+  private final KeyEndpoints keys;
+  private final ClusterEndpoints cluster;
+  private final LeaderForwarder forwarder;
+
+  public HttpApi(int nodeId, KeyValueNode node, AddressBook addresses, AccessToken token) {
+    keys = new KeyEndpoints(node);
+    cluster = new ClusterEndpoints(node, addresses);
+    forwarder = new LeaderForwarder(nodeId, addresses, token);
+  }
+
+  /** Returns a future that never fails. */
+  CompletableFuture<ApiResponse> handleRequest(ApiRequest request) {
+    Duration timeout = request.uri().startsWith(KEY_PREFIX) ? KEY_TIMEOUT : ADMINISTRATION_TIMEOUT;
+    CompletableFuture<ApiResponse> response;
+    try {
+      response = routeRequest(request);
+    } catch (RuntimeException exception) {
+      response = CompletableFuture.failedFuture(exception);
+    }
+    return response
+        .exceptionallyCompose(
+            failure ->
+                !request.forwarded()
+                        && unwrapFailure(failure) instanceof RaftException exception
+                        && exception.getReason() == RaftException.Reason.NOT_LEADER
+                    ? forwarder.forwardRequest(request, exception.getLeaderId(), timeout)
+                    : CompletableFuture.failedFuture(failure))
+        .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+        .exceptionally(failure -> describeFailure(unwrapFailure(failure)));
+  }
+
+  private CompletableFuture<ApiResponse> routeRequest(ApiRequest request) {
+    String path;
+    Map<String, List<String>> parameters;
+    try {
+      // ISO-8859-1 maps each byte to one character, so keys and values may hold any bytes.
+      QueryStringDecoder decoder =
+          new QueryStringDecoder(request.uri(), StandardCharsets.ISO_8859_1, true, 16, true);
+      path = decoder.path();
+      parameters = decoder.parameters();
+    } catch (IllegalArgumentException exception) {
+      throw new ApiException(400, "the URL has an invalid percent-encoding");
+    }
+    if (path.startsWith(KEY_PREFIX)) {
+      return keys.handleRequest(request, path.substring(KEY_PREFIX.length()), parameters);
+    }
+    rejectParameters(parameters);
+    return switch (request.method() + " " + path) {
+      case "GET /v1/status" -> cluster.getStatus();
+      case "PUT /v1/voters" -> cluster.changeVoters(request.body());
+      case "POST /v1/snapshot" -> cluster.takeSnapshot();
+      default ->
+          throw new ApiException(
+              400,
+              "unknown endpoint; expected GET, PUT or DELETE /v1/keys/KEY, GET /v1/status,"
+                  + " PUT /v1/voters or POST /v1/snapshot");
+    };
+  }
+
+  static void rejectParameters(Map<String, List<String>> parameters) {
+    if (!parameters.isEmpty()) {
+      throw new ApiException(400, "unexpected query parameters " + parameters.keySet());
+    }
+  }
+
+  private static Throwable unwrapFailure(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
+  }
+
+  private static ApiResponse describeFailure(Throwable failure) {
+    if (failure instanceof ApiException exception) {
+      return exception.createResponse();
+    }
+    if (failure instanceof RaftException exception) {
+      return switch (exception.getReason()) {
+        case NOT_LEADER -> ApiResponse.createError(503, "the leader changed; retry");
+        case UNAVAILABLE -> ApiResponse.createError(503, "this node is recovering; retry");
+        case REJECTED, ABANDONED -> ApiResponse.createError(409, exception.getMessage());
+        case OUTCOME_UNKNOWN ->
+            ApiResponse.createError(504, "outcome unknown: the leader stepped down");
+      };
+    }
+    if (failure instanceof ConnectException || failure instanceof HttpConnectTimeoutException) {
+      return ApiResponse.createError(503, "the leader is unreachable; retry");
+    }
+    if (!(failure instanceof IOException || failure instanceof TimeoutException)) {
+      LOG.error("a request failed unexpectedly", failure);
+    }
+    return ApiResponse.createError(504, "outcome unknown: " + failure);
+  }
+}

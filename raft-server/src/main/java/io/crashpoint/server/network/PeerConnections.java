@@ -1,0 +1,122 @@
+package io.crashpoint.server.network;
+
+import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.raft.Message;
+import io.crashpoint.raft.MessageCodec;
+import io.crashpoint.server.config.AddressBook;
+import io.crashpoint.server.config.NodeAddress;
+import io.crashpoint.server.node.PeerSender;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a connection open to each other node, and drops messages that none can take. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+public final class PeerConnections implements PeerSender {
+  private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+  private static final int MAX_QUEUED_BYTES = 32 << 20;
+  private static final int MAX_WRITES_PER_FLUSH = 256;
+
+  private final int nodeId;
+  private final AccessToken peerKey;
+  private final AddressBook addresses;
+  private final Bootstrap bootstrap;
+  private final Map<Integer, Channel> openChannels = new ConcurrentHashMap<>();
+  private final Map<Integer, Channel> authenticatedChannels = new ConcurrentHashMap<>();
+
+  public PeerConnections(
+      int nodeId, AccessToken peerKey, AddressBook addresses, EventLoopGroup eventLoops) {
+    this.nodeId = nodeId;
+    this.peerKey = peerKey;
+    this.addresses = addresses;
+    bootstrap =
+        new Bootstrap()
+            .group(eventLoops)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .option(
+                ChannelOption.WRITE_BUFFER_WATER_MARK,
+                new WriteBufferWaterMark(MAX_QUEUED_BYTES / 2, MAX_QUEUED_BYTES));
+  }
+
+  /** Connects to each peer that has no connection. It resolves names, so it may block. */
+  public void connectToPeers() {
+    for (int peerId : addresses.getNodeIds()) {
+      Channel channel = openChannels.get(peerId);
+      NodeAddress address = addresses.findAddress(peerId);
+      if (peerId != nodeId && address != null && (channel == null || !channel.isOpen())) {
+        InetSocketAddress socketAddress = new InetSocketAddress(address.host(), address.port());
+        if (!socketAddress.isUnresolved()) {
+          openChannels.put(
+              peerId,
+              bootstrap.clone().handler(new Handshake(peerId)).connect(socketAddress).channel());
+        }
+      }
+    }
+  }
+
+  @Override
+  public void sendMessage(long messageId, Message message) {
+    Channel channel = authenticatedChannels.get(message.receiverId());
+    if (channel != null && channel.isWritable()) {
+      channel.writeAndFlush(
+          Unpooled.wrappedBuffer(
+              ByteBuffer.allocate(Long.BYTES).putLong(0, messageId),
+              MessageCodec.encodeMessage(message)));
+    }
+  }
+
+  /** The sending end of a {@link PeerProtocol} connection. */
+  private final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
+    private final int peerId;
+    private @Nullable Future<?> handshakeTimer;
+
+    Handshake(int peerId) {
+      this.peerId = peerId;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      context
+          .pipeline()
+          .addFirst(
+              new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true),
+              PeerProtocol.createFrameDecoder(PeerProtocol.MAX_HANDSHAKE_FRAME_BYTES),
+              PeerProtocol.createFrameEncoder());
+      handshakeTimer = PeerProtocol.scheduleClose(context.channel());
+      context.writeAndFlush(Unpooled.copyInt(PeerProtocol.VERSION, nodeId));
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+      // Only the challenge finds the timer running; later frames are keep-alives.
+      if (handshakeTimer != null && handshakeTimer.cancel(false)) {
+        byte[] challenge = ByteBufUtil.getBytes(frame);
+        context.writeAndFlush(
+            Unpooled.wrappedBuffer(PeerProtocol.computeProof(peerKey, challenge, nodeId, peerId)));
+        context.pipeline().addFirst(PeerProtocol.createKeepAliveHandler());
+        authenticatedChannels.put(peerId, context.channel());
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package io.crashpoint.server.network;
+
+import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.raft.Message;
+import io.crashpoint.raft.MessageCodec;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.concurrent.Future;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The receiving end of a {@link PeerProtocol} connection. Any invalid frame closes it. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+public final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerReceiver.class);
+  private static final SecureRandom RANDOM = new SecureRandom();
+  private static final String DECODER_NAME = "frame-decoder";
+
+  /** Takes the messages of authenticated peers. */
+  @FunctionalInterface
+  public interface MessageConsumer {
+    void receiveMessage(long messageId, Message message, int byteCount);
+  }
+
+  private enum Stage {
+    GREETING,
+    PROOF,
+    MESSAGES,
+    CLOSED
+  }
+
+  private final int nodeId;
+  private final AccessToken peerKey;
+  private final MessageConsumer consumer;
+  private final Future<?> handshakeTimer;
+  private final byte[] challenge = new byte[PeerProtocol.CHALLENGE_BYTES];
+  private Stage stage = Stage.GREETING;
+  private int senderId;
+
+  private PeerReceiver(
+      int nodeId, AccessToken peerKey, MessageConsumer consumer, Future<?> handshakeTimer) {
+    this.nodeId = nodeId;
+    this.peerKey = peerKey;
+    this.consumer = consumer;
+    this.handshakeTimer = handshakeTimer;
+  }
+
+  public static void addHandlers(
+      ChannelPipeline pipeline, int nodeId, AccessToken peerKey, MessageConsumer consumer) {
+    Future<?> handshakeTimer = PeerProtocol.scheduleClose(pipeline.channel());
+    pipeline
+        .addLast(
+            DECODER_NAME, PeerProtocol.createFrameDecoder(PeerProtocol.MAX_HANDSHAKE_FRAME_BYTES))
+        .addLast(PeerProtocol.createFrameEncoder())
+        .addLast(new PeerReceiver(nodeId, peerKey, consumer, handshakeTimer));
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    switch (stage) {
+      case GREETING -> answerGreeting(context, frame);
+      case PROOF -> verifyProof(context.pipeline(), ByteBufUtil.getBytes(frame));
+      case MESSAGES -> deliverMessage(frame);
+      case CLOSED -> {}
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (stage != Stage.CLOSED && !(cause instanceof IOException)) {
+      LOG.warn(
+          "closing peer connection {}: {}", context.channel().remoteAddress(), cause.toString());
+    }
+    stage = Stage.CLOSED;
+    context.close();
+  }
+
+  private void answerGreeting(ChannelHandlerContext context, ByteBuf frame) {
+    int version = frame.readInt();
+    if (version != PeerProtocol.VERSION) {
+      throw new IllegalArgumentException(
+          "protocol version is " + version + ", expected " + PeerProtocol.VERSION);
+    }
+    senderId = frame.readInt();
+    RANDOM.nextBytes(challenge);
+    stage = Stage.PROOF;
+    context.writeAndFlush(Unpooled.wrappedBuffer(challenge));
+  }
+
+  private void verifyProof(ChannelPipeline pipeline, byte[] proof) {
+    if (!MessageDigest.isEqual(
+        proof, PeerProtocol.computeProof(peerKey, challenge, senderId, nodeId))) {
+      throw new IllegalArgumentException("it has another peer-key, or meant another node");
+    }
+    stage = Stage.MESSAGES;
+    handshakeTimer.cancel(false);
+    pipeline.addFirst(PeerProtocol.createKeepAliveHandler());
+    pipeline.replace(
+        DECODER_NAME, DECODER_NAME, PeerProtocol.createFrameDecoder(PeerProtocol.MAX_FRAME_BYTES));
+  }
+
+  private void deliverMessage(ByteBuf frame) {
+    if (!frame.isReadable()) {
+      return;
+    }
+    long messageId = frame.readLong();
+    Message message = MessageCodec.decodeMessage(ByteBufUtil.getBytes(frame));
+    if (message.senderId() != senderId || message.receiverId() != nodeId) {
+      throw new IllegalArgumentException(
+          "message is from node "
+              + message.senderId()
+              + " to "
+              + message.receiverId()
+              + ", expected from "
+              + senderId
+              + " to "
+              + nodeId);
+    }
+    consumer.receiveMessage(messageId, message, frame.readableBytes());
+  }
+}

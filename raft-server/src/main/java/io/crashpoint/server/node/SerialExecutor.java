@@ -1,0 +1,37 @@
+package io.crashpoint.server.node;
+
+import io.crashpoint.raft.ProtocolExecutor;
+import io.netty.util.concurrent.DefaultEventExecutor;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** One thread. An exception that escapes a task goes to {@code failureHandler}. */
+final class SerialExecutor implements ProtocolExecutor {
+  private final DefaultEventExecutor executor;
+  private final Consumer<Throwable> failureHandler;
+
+  SerialExecutor(String name, Consumer<Throwable> failureHandler) {
+    this.failureHandler = failureHandler;
+    executor = new DefaultEventExecutor(new DefaultThreadFactory(name, true));
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    executor.execute(() -> runGuarded(task));
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // Timers are never cancelled.
+  public void scheduleTask(long delayMillis, Runnable task) {
+    executor.schedule(() -> runGuarded(task), delayMillis, TimeUnit.MILLISECONDS);
+  }
+
+  private void runGuarded(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable cause) {
+      failureHandler.accept(cause);
+    }
+  }
+}
