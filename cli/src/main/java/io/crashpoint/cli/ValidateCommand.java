@@ -9,7 +9,7 @@ import io.crashpoint.model.UnorderedValidator;
 import io.crashpoint.model.ValidationResult;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
-import io.crashpoint.report.TerminalReport;
+import io.crashpoint.report.terminal.ViolationText;
 import io.crashpoint.simulator.scenario.ValueType;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.codec.TraceDirectoryReader;
@@ -105,7 +105,7 @@ final class ValidateCommand implements Callable<Integer> {
   private static String formatText(ValidationResult result, boolean ordered) {
     List<String> lines = new ArrayList<>();
     for (Violation violation : result.violations()) {
-      lines.add(TerminalReport.formatViolation(violation).stripTrailing());
+      lines.add(ViolationText.formatHeadline(violation).stripTrailing());
       lines.add(
           "  at incarnation "
               + violation.incarnation()

@@ -25,6 +25,11 @@ public final class ViolationText {
 
   private ViolationText() {}
 
+  public static String formatHeadline(Violation violation) {
+    return Formats.replaceControlCharacters(
+        "violation[" + violation.rule().getId() + "]: " + violation.message());
+  }
+
   /** Explains the violation in {@code evidence}. */
   public static String formatViolation(Evidence evidence, String replayCommand) {
     return describeEvidence(evidence).appendField("replay", replayCommand).getText();
@@ -49,13 +54,7 @@ public final class ViolationText {
   private static ViolationText describeEvidence(Evidence evidence) {
     Violation violation = evidence.getViolation();
     ViolationText result = new ViolationText();
-    result
-        .text
-        .append("violation[")
-        .append(violation.rule().getId())
-        .append("]: ")
-        .append(violation.message())
-        .append('\n');
+    result.text.append(formatHeadline(violation)).append('\n');
     result.appendField("promise", violation.rule().getPromise());
     result.appendField(
         "node", NodeSet.formatNode(violation.node()) + ", incarnation " + violation.incarnation());
