@@ -67,6 +67,22 @@ class DiskModelTest {
   }
 
   @Test
+  void linuxKeepsAWriteIntoAHoleOnlyWithEarlierOperations() throws IOException {
+    TestDisk disk = TestDisk.createDurable("append a x; write log 9999 z");
+    disk.runScript("unlink a; write log 0 y");
+
+    assertThat(disk.collectAllOutcomes(DiskModel.LINUX))
+        .containsOnly("a=x log=0*9999+z", "log=0*9999+z", "log=y0*9998+z");
+  }
+
+  @Test
+  void syncedTruncationLeavesNothingPending() throws IOException {
+    TestDisk disk = TestDisk.createDurable("append f abc").runScript("truncate f 1; fdatasync f");
+
+    assertThat(disk.disk.captureState().listLosses(DiskModel.PORTABLE)).containsExactly(Loss.NONE);
+  }
+
+  @Test
   void lostTruncationLeavesTheOldTailBehindNewData() throws IOException {
     TestDisk disk =
         TestDisk.createDurable("append f a*9000").runScript("truncate f 100; append f b*4900");

@@ -1,0 +1,84 @@
+# Which disk states a crash may leave
+
+## Problem
+
+A state that no real disk produces is a false alarm; a real state that the model lacks is a missed bug. The evidence is
+the loop-image experiment on ext4, XFS and btrfs in `docs/disk-models.md`. It cannot show torn sectors or reordering
+inside a drive, so those rules are assumptions, not measurements.
+
+Prior work, as summarised in the survey that preceded the design: ALICE's default model is deliberately weaker than
+common file systems; Ferrite formalises ext4's reordering and reports zero tails; Pebble copies the file system at a crash
+but never persists an unsynced deletion; SQLite's crash VFS names device properties; Rebello et al. (2020) found that a
+failed `fsync` marks pages clean.
+
+## One recording for all models
+
+Options: give the running disk a model, or record enough for all and choose at the crash. We chose the second, so that
+one run can be probed under `linux` and `portable`, and a finding can be retried under a milder model. The journal keeps
+two notions of durability: a committed transaction number for the ordered models, and the list of operations whose
+directory was not synced. The price is that the list never shrinks for a library that never syncs directories. It is
+capped at 256 operations. The cap can only remove states, so it cannot cause a false alarm.
+
+## An append is not a journal entry
+
+The starting rule put size changes in the journal when they are issued. Row 9 refutes that: write, rename, directory
+sync leaves an empty file, although the append came before a committed rename. With delayed allocation the size is
+journaled at write-back. So an append may be lost while later operations survive, but it cannot survive without the
+earlier ones, and its sync commits the whole journal (row 6).
+
+We treat a write into a hole the same way, because it also allocates. This was reasoned, not measured. It means that
+under `linux` a sparse preallocated log hides a missing directory sync, while a log preallocated with zeros exposes it
+(row 5). `portable` exposes both.
+
+## A lost truncation
+
+| Option for writes after a truncation that is lost | Consequence |
+|---|---|
+| Lose them all | Misses new records followed by the old tail, the classic truncate-then-append bug |
+| Let them land anywhere | A file rewritten with `O_TRUNC` could mix old and new bytes, though the new bytes go to new blocks |
+| Let them land only in blocks that the truncation keeps | Chosen for the ordered models; `portable` uses the second |
+
+## Dependencies under `portable`
+
+With arbitrary subsets of operations, a kept move into a directory whose creation was lost deletes a file that was
+durable all along, and two directory moves can form a cycle. No library can defend against that. Each operation therefore
+provides and requires keys (a name, an inode's location, a directory's entries), and one linear scan closes a subset.
+`renamesNeverLoseADurableFile` fails when the ancestor key or the entries key is removed.
+
+Row 14 (both names) comes from recording a move as two operations. The image gives each name its own copy instead of a
+hard link. That differs from a real disk only if the library writes through one name and reads through the other.
+
+## After a failed sync
+
+A correct library stops and recovers. If the restarted process still saw the discarded bytes in the page cache, it would
+read them, sync, acknowledge, and lose them at the next power loss. That can happen on Linux, but the only defences are
+direct I/O or rewriting the log's tail at each start, and the alarm would be raised against nearly every library.
+
+| Option for a process kill after a failed sync | Consequence |
+|---|---|
+| Keep the cached bytes | Real, but flags libraries that do what is recommended |
+| Offer both images | The same alarms, less often |
+| Always evict | Chosen. Also real, and still catches a library that retries the sync and carries on |
+
+The cost is a known blind spot: we do not report the restart-with-warm-cache hazard. A later write to the same 4 KiB
+block stores the block again, as write-back would, so a retry bug shows only when that does not repair the loss.
+
+## What `corrupt` spares
+
+Damage in the last synced batch is indistinguishable from a torn tail, which a log must drop silently. Sparing every
+file's last batch would also spare whole snapshots, which are synced once. The disk reads no file format, so it uses the
+calls: a file synced in one batch and then renamed is complete and can be damaged anywhere. A snapshot written in place
+with one sync is never damaged, which is a miss rather than a false alarm.
+
+## Mistakes, and how the tests were checked
+
+- The first version took the spared batch's start from the writes alone. Append, truncate below the append, sync left the
+  limit beyond the end of the file, so damage could extend it. Found by rereading; now a test.
+- `fsync` after `fdatasync` committed nothing, because the modification time was kept with the pending writes. Likewise.
+- The differential test found one difference: listing a path below a regular file must throw `NotDirectoryException`.
+- It also showed that JDK 17 and 25 disagree with each other: `Files.copy` on a path below a regular file throws
+  `NoSuchFileException` only on 25. The disk follows 17 on both, so seeds replay. The test uses such paths only in calls that
+  do not begin with a `stat`.
+- We planted 16 bugs in the disk, one at a time. The tests caught 14. The survivors were a write into a hole kept without
+  its journal prefix, and a synced truncation left pending; each got a test that catches it.
+- One run with another seed and 20 times the tries (2,000 programs of 200 calls against the real file system) passed.
