@@ -34,6 +34,11 @@ with pre-vote off, the restored node could time out before any peer reached it, 
 in a term in which it had voted before. Its peers rejected the request, but it had voted before it
 caught up. A node now uses pre-vote after every start, until a leader or a quorum has accepted its stamp.
 
+A second hole showed in 1 of 3,000 runs: followers never talk to each other, so a lagging follower knew
+nothing of the restored one's later life, and got its vote. Each new stamp is now announced to all
+members. Relaying stamps in the leader's heartbeats would also survive a lost announcement, at the
+cost of one stamp per member in every heartbeat.
+
 ## Ending the catch-up
 
 The first idea was to count the node again once it holds the leader's commit index. That is unsafe

@@ -1,4 +1,4 @@
-# B saves C's storage stamp in five calls, then its vote for C, whose write fails. B restarts once
+# B's next hard-state write after a quiet period is its vote for C, and it fails. B restarts once
 # C has won with that vote.
 version: 1
 runs: 8
@@ -7,6 +7,6 @@ steps:
   - write: 1
   - wait: 100ms
   - isolate: A
-  - crash: {nodes: B, kind: eio, at_call: 7}
+  - crash: {nodes: B, kind: eio, at_call: 2}
   - elect: C
   - crash: {nodes: B, kind: process-kill}

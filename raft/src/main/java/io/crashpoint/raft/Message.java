@@ -77,6 +77,6 @@ public record Message(
   /** Orders the receiver to start an election now. */
   public record TimeoutNow() implements Body {}
 
-  /** Answers a message whose sender stamp was outdated; only its receiver stamp matters. */
-  public record StampRejected() implements Body {}
+  /** Carries only the two stamps: announces a new one, or answers an outdated one. */
+  public record StampNotice() implements Body {}
 }

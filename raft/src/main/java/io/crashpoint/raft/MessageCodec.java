@@ -22,7 +22,7 @@ public final class MessageCodec {
   private static final byte SNAPSHOT_CHUNK = 5;
   private static final byte CHUNK_REQUEST = 6;
   private static final byte TIMEOUT_NOW = 7;
-  private static final byte STAMP_REJECTED = 8;
+  private static final byte STAMP_NOTICE = 8;
 
   private MessageCodec() {}
 
@@ -118,7 +118,7 @@ public final class MessageCodec {
     } else if (body instanceof Message.ChunkRequest request) {
       buffer.put(CHUNK_REQUEST).putLong(request.snapshotIndex()).putLong(request.nextOffset());
     } else {
-      buffer.put(body instanceof Message.TimeoutNow ? TIMEOUT_NOW : STAMP_REJECTED);
+      buffer.put(body instanceof Message.TimeoutNow ? TIMEOUT_NOW : STAMP_NOTICE);
     }
   }
 
@@ -151,7 +151,7 @@ public final class MessageCodec {
       case CHUNK_REQUEST ->
           new Message.ChunkRequest(Encoding.getCounter(buffer), Encoding.getCounter(buffer));
       case TIMEOUT_NOW -> new Message.TimeoutNow();
-      case STAMP_REJECTED -> new Message.StampRejected();
+      case STAMP_NOTICE -> new Message.StampNotice();
       default -> throw new IllegalArgumentException("unknown message type " + type);
     };
   }

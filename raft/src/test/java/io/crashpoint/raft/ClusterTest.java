@@ -210,6 +210,28 @@ class ClusterTest {
   }
 
   @Test
+  void followerExposesOldDiskOfAnotherFollower() throws IOException {
+    Path backup = directory.resolve("backup");
+    TestFiles.copyTree(cluster.getDirectory(followerId), backup);
+    cluster.stopNode(followerId);
+    cluster.startNode(followerId);
+    cluster.runFor(50);
+    cluster.setIsolated(otherFollowerId, true);
+    cluster.writeText("d");
+    cluster.stopNode(leaderId);
+    cluster.stopNode(followerId);
+    TestFiles.replaceTree(backup, cluster.getDirectory(followerId));
+    cluster.startNode(followerId);
+    cluster.setIsolated(otherFollowerId, false);
+
+    cluster.runFor(2000);
+
+    assertThat(cluster.findLeader())
+        .as("a leader without the saved entry")
+        .isEqualTo(RaftNode.NO_NODE);
+  }
+
+  @Test
   void ordinaryRestartIsNotTakenForLostDisk() {
     cluster.stopNode(followerId);
     TestCluster.Member restarted = cluster.startNode(followerId);

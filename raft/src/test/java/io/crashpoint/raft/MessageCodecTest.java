@@ -33,7 +33,7 @@ class MessageCodecTest {
               new SnapshotMetadata(7, 3, JOINT), 1L << 33, new byte[5], -1, true),
           new Message.ChunkRequest(7, 1L << 33),
           new Message.TimeoutNow(),
-          new Message.StampRejected());
+          new Message.StampNotice());
 
   @Test
   void decodesEveryTypeThatItEncodes() {

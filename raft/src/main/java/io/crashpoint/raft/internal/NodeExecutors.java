@@ -2,6 +2,7 @@ package io.crashpoint.raft.internal;
 
 import io.crashpoint.raft.ProtocolExecutor;
 import io.crashpoint.raft.RaftEnvironment;
+import java.util.concurrent.ExecutionException;
 
 /** A node's four executors, each guarded by its {@link StopSignal}. */
 public final class NodeExecutors {
@@ -51,6 +52,9 @@ public final class NodeExecutors {
       task.run();
     } catch (RuntimeException e) {
       stopSignal.reportFailure(e);
+    } catch (Error e) {
+      stopSignal.reportFailure(new ExecutionException(e));
+      throw e;
     }
     return true;
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 
 /**
@@ -64,6 +65,11 @@ public final class TaskQueue {
       step.run();
     } catch (IOException | RuntimeException e) {
       stopSignal.reportFailure(e);
+    } catch (
+        Error e) { // An executor may swallow it, and the next step would then report this one as
+      // durable.
+      stopSignal.reportFailure(new ExecutionException(e));
+      throw e;
     }
   }
 }

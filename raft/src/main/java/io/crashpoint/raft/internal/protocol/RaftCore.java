@@ -73,6 +73,7 @@ final class RaftCore {
     serving = true;
     roles.startTimer();
     context.storage().getSnapshots().deleteSnapshotsBefore(log.getSnapshotIndex());
+    announceStamp();
     log.advanceCommitIndex(recoveredHardState.commitIndex());
   }
 
@@ -172,13 +173,20 @@ final class RaftCore {
       startCatchUp(message);
     }
     boolean accepted = hardState.acceptPeerStamp(message.senderId(), message.senderStamp());
-    if (message.body() instanceof Message.StampRejected) {
-      return false;
-    }
+
     if (!accepted) {
-      outbox.sendMessage(message.senderId(), new Message.StampRejected());
+      outbox.sendMessage(message.senderId(), new Message.StampNotice());
     }
-    return accepted;
+    return accepted && !(message.body() instanceof Message.StampNotice);
+  }
+
+  /** Followers exchange no other messages, yet each must be able to expose another's rollback. */
+  private void announceStamp() {
+    for (int memberId : log.getConfiguration().getMembers().toArray()) {
+      if (memberId != context.nodeId()) {
+        outbox.sendMessage(memberId, new Message.StampNotice());
+      }
+    }
   }
 
   private void startCatchUp(Message evidence) {
@@ -217,6 +225,9 @@ final class RaftCore {
 
   private void handleHardStateDurable() {
     outbox.releaseMessages();
+    if (serving) {
+      announceStamp();
+    }
     roles.handleHardStateDurable();
   }
 
