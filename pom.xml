@@ -30,6 +30,7 @@
     <module>launcher</module>
     <module>raft-server</module>
     <module>cli</module>
+    <module>junit</module>
   </modules>
 
   <properties>

@@ -30,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       CheckCommand.class,
       ReplayCommand.class,
       ValidateCommand.class,
+      VerifyTargetCommand.class,
     })
 public final class Main {
   private Main() {}

@@ -81,10 +81,7 @@ final class ReplayCommand implements Callable<Integer> {
     SeedToken token = isFile ? null : SeedToken.parse(source);
     Path file = isFile ? Path.of(source) : configFile;
     CampaignConfig config = file == null ? ConfigReader.createDefault() : ConfigReader.read(file);
-    if (isFile
-        && (config.profiles().size() > 1
-            || config.isSweep()
-            || config.profiles().get(0).steps() == null)) {
+    if (isFile && !config.isSingleScenario()) {
       throw new ConfigException(
           source
               + " holds a campaign, not one scenario; run it with check, or replay one of its seeds with --config");

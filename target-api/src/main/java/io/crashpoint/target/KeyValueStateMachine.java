@@ -56,6 +56,11 @@ public final class KeyValueStateMachine {
     return values.get(key);
   }
 
+  /** Returns the size to which snapshots are padded. */
+  public long getSnapshotBytes() {
+    return snapshotBytes;
+  }
+
   public synchronized StateDigest getDigest() {
     return digest;
   }

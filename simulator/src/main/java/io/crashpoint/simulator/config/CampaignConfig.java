@@ -56,6 +56,11 @@ public record CampaignConfig(
     return getLong(Option.RUNS) == OPEN_END_RUN_COUNT && !isSweep();
   }
 
+  /** Returns whether the file scripts one run, as a finding file does. */
+  public boolean isSingleScenario() {
+    return profiles.size() == 1 && !isSweep() && profiles.get(0).steps() != null;
+  }
+
   public boolean isSweep() {
     return isEnabled(Option.SWEEP_NODES);
   }

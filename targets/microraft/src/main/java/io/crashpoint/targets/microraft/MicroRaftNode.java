@@ -19,6 +19,9 @@ import java.util.Optional;
 /** Starts a {@link RaftNode} as an application would, and forwards the harness's calls to it. */
 @SuppressWarnings("FutureReturnValueIgnored") // Requests other than client calls may be ignored.
 final class MicroRaftNode implements TargetNode {
+  /** Bounds the journal's growth from snapshots that no step asked for. */
+  private static final int SNAPSHOT_BYTES_PER_ENTRY = 10_000;
+
   private final NodeSettings settings;
   private final JournaledStore store;
   private final RaftNode node;
@@ -32,7 +35,7 @@ final class MicroRaftNode implements TargetNode {
     RaftNode.RaftNodeBuilder builder =
         RaftNode.newBuilder()
             .setGroupId("group")
-            .setConfig(createConfig())
+            .setConfig(createConfig(environment.getStateMachine().getSnapshotBytes()))
             .setExecutor(runtime)
             .setTransport(runtime)
             .setClock(runtime)
@@ -64,9 +67,10 @@ final class MicroRaftNode implements TargetNode {
   }
 
   /**
-   * MicroRaft cannot turn periodic snapshots off, so an interval of 0 selects a library setting.
+   * MicroRaft cannot turn periodic snapshots off, so an interval of 0 selects a library setting,
+   * raised for large snapshots.
    */
-  private RaftConfig createConfig() {
+  private RaftConfig createConfig(long snapshotBytes) {
     long heartbeatMillis = settings.heartbeatIntervalMillis();
     int interval = settings.snapshotIntervalEntries();
     return RaftConfig.newBuilder()
@@ -76,7 +80,11 @@ final class MicroRaftNode implements TargetNode {
         .setLeaderElectionTimeoutMillis(settings.electionTimeoutMillis() * 500 / heartbeatMillis)
         .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
         .setCommitCountToTakeSnapshot(
-            interval > 0 ? interval : settings.getLibraryInteger("default_snapshot_interval"))
+            interval > 0
+                ? interval
+                : Math.max(
+                    settings.getLibraryInteger("default_snapshot_interval"),
+                    (int) (snapshotBytes / SNAPSHOT_BYTES_PER_ENTRY)))
         .setAppendEntriesRequestBatchSize(settings.getLibraryInteger("batch_entries"))
         .setMaxPendingLogEntryCount(settings.getLibraryInteger("max_pending_entries"))
         .setTransferSnapshotsFromFollowersEnabled(

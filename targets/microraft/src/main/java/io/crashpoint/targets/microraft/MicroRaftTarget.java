@@ -42,7 +42,9 @@ public final class MicroRaftTarget implements Target {
   @Override
   public SortedMap<String, List<String>> getSettingChoices() {
     SortedMap<String, List<String>> choices = new TreeMap<>();
-    choices.put("store", List.of("model", "model", "model", "sqlite"));
+    // One run in eight uses SQLite, which costs about as much as the other seven together.
+    choices.put(
+        "store", List.of("model", "model", "model", "model", "model", "model", "model", "sqlite"));
     choices.put("truncate_stale_data", List.of("false", "true"));
     choices.put("default_snapshot_interval", List.of("30", "100"));
     choices.put("batch_entries", List.of("16", "1", "3", "256"));

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * MicroRaft's executor, transport and clock. The library counts heartbeats in whole seconds, so its
@@ -48,8 +49,12 @@ final class SimulatedRuntime extends Clock implements RaftNodeExecutor, Transpor
     reporter.reportChanges();
   }
 
+  /** The library passes a null receiver when it acknowledges an install and knows no leader. */
   @Override
-  public void send(RaftEndpoint receiver, RaftMessage message) {
+  public void send(@Nullable RaftEndpoint receiver, RaftMessage message) {
+    if (receiver == null) {
+      return;
+    }
     reporter.reportChanges();
     environment.sendMessage(
         Endpoint.toNodeId(receiver), message, TraceConversions.convertMessage(message));

@@ -1,0 +1,43 @@
+package io.crashpoint.cli;
+
+import io.crashpoint.explorer.verification.CheckResult;
+import io.crashpoint.explorer.verification.TargetVerifier;
+import io.crashpoint.simulator.config.ConfigReader;
+import io.crashpoint.simulator.scenario.ValueType;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Tests an adapter. */
+@Command(
+    name = "verify-target",
+    description = "Tests an adapter's contract and determinism, and says what is missing.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class VerifyTargetCommand implements Callable<Integer> {
+  @Spec private CommandSpec specification;
+  @Mixin private TargetOptions targetOptions;
+
+  @Option(
+      names = "--runs",
+      paramLabel = "N",
+      defaultValue = "" + TargetVerifier.DEFAULT_RUN_COUNT,
+      description =
+          "Generated scenarios that are run twice and compared (default: ${DEFAULT-VALUE}).")
+  private String runs;
+
+  @Override
+  public Integer call() {
+    int runCount = (int) Main.parseOption("--runs", runs, ValueType.createInteger(2, 1_000));
+    List<CheckResult> results =
+        TargetVerifier.verifyBundle(
+            targetOptions.locateBundle(ConfigReader.createDefault()), runCount);
+    results.forEach(specification.commandLine().getOut()::println);
+    return results.stream().anyMatch(CheckResult::isFailed)
+        ? ExitStatus.VIOLATION
+        : ExitStatus.PASS;
+  }
+}

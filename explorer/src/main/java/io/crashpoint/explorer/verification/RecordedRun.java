@@ -1,0 +1,73 @@
+package io.crashpoint.explorer.verification;
+
+import io.crashpoint.disk.DiskImage;
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.model.Violation;
+import io.crashpoint.simulator.engine.RunObserver;
+import io.crashpoint.simulator.engine.RunOutcome;
+import io.crashpoint.simulator.engine.Simulation;
+import io.crashpoint.simulator.engine.StruckFault;
+import io.crashpoint.simulator.loading.LoadedTarget;
+import io.crashpoint.simulator.scenario.FaultKind;
+import io.crashpoint.simulator.scenario.Scenario;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.RecoveredState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A run with its events, and each restart with the disk that it began on. */
+record RecordedRun(RunOutcome outcome, List<NodeEvent> events, List<Restart> restarts) {
+  record NodeEvent(int node, Event event) {
+    @Override
+    public String toString() {
+      return NodeSet.formatNode(node) + ": " + event;
+    }
+  }
+
+  record Restart(int node, DiskImage image, RecoveredState state) {}
+
+  static RecordedRun recordScenario(LoadedTarget target, Scenario scenario) {
+    List<NodeEvent> events = new ArrayList<>();
+    List<Restart> restarts = new ArrayList<>();
+    Map<Integer, DiskImage> images = new HashMap<>();
+    RunOutcome outcome =
+        Simulation.runScenario(
+            target,
+            scenario,
+            new RunObserver() {
+              @Override
+              public void onFault(StruckFault fault) {
+                if (fault.effect().kind() == FaultKind.PROCESS_KILL) {
+                  images.put(fault.node(), fault.disk().createImage(DiskModel.PROCESS, Loss.NONE));
+                } else {
+                  images.remove(fault.node());
+                }
+              }
+
+              @Override
+              public void onEvent(
+                  long timeMicros, int node, int incarnation, long sequence, Event event) {
+                events.add(new NodeEvent(node, event));
+                if (event instanceof Event.Recovered recovered && images.containsKey(node)) {
+                  restarts.add(new Restart(node, images.remove(node), recovered.state()));
+                }
+              }
+            });
+    return new RecordedRun(outcome, events, restarts);
+  }
+
+  /** Returns why the run did not pass, or null. */
+  @Nullable String getProblem() {
+    Violation violation = outcome.violation();
+    if (violation != null) {
+      return violation.rule().getId() + ": " + violation.message();
+    }
+    return outcome.verdict() == Verdict.PASS ? null : outcome.message();
+  }
+}

@@ -1,0 +1,175 @@
+package io.crashpoint.explorer.verification;
+
+import io.crashpoint.simulator.config.CampaignConfig;
+import io.crashpoint.simulator.config.ConfigReader;
+import io.crashpoint.simulator.engine.FileRoles;
+import io.crashpoint.simulator.engine.IsolatedNode;
+import io.crashpoint.simulator.loading.LoadedTarget;
+import io.crashpoint.simulator.loading.TargetBundle;
+import io.crashpoint.simulator.scenario.Scenario;
+import io.crashpoint.simulator.scenario.Setting;
+import io.crashpoint.simulator.schedule.ScenarioFactory;
+import io.crashpoint.simulator.schedule.Schedule;
+import io.crashpoint.target.Target;
+import io.crashpoint.trace.NodeSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs every check of an adapter. */
+public final class TargetVerifier {
+  /** The generated scenarios that the check of determinism runs twice, unless told otherwise. */
+  public static final int DEFAULT_RUN_COUNT = 20;
+
+  private static final String RECOVERY_SCRIPT =
+      "steps: [{write: 5}, {snapshot: all}, {write: 3}, {crash: {nodes: all, kind: process-kill}}, {restart: all}]";
+
+  private final TargetBundle bundle;
+  private final LoadedTarget target;
+  private final String buildId;
+  private final List<CheckResult> results = new ArrayList<>();
+
+  private TargetVerifier(TargetBundle bundle, LoadedTarget target) {
+    this.bundle = bundle;
+    this.target = target;
+    buildId = bundle.computeBuildId();
+  }
+
+  /**
+   * Returns the results in order. They end early at a failure that every later check would repeat.
+   *
+   * @param runCount the number of generated scenarios that are run twice and compared
+   */
+  public static List<CheckResult> verifyBundle(TargetBundle bundle, int runCount) {
+    try (LoadedTarget target = LoadedTarget.load(bundle)) {
+      TargetVerifier verifier = new TargetVerifier(bundle, target);
+      verifier.runChecks(runCount);
+      return List.copyOf(verifier.results);
+    }
+  }
+
+  private void runChecks(int runCount) {
+    if (!runCheck("declarations", this::findDeclarationProblem)
+        || !Exercise.BASIC.stream().allMatch(this::runExercise)) {
+      return;
+    }
+    Exercise.listFeatureExercises(target.getTarget().getCapabilities()).forEach(this::runExercise);
+    runCheck("recovery from the disk alone", this::findProbeProblem);
+    runCheck("determinism", () -> findNondeterminism(runCount));
+  }
+
+  private boolean runExercise(Exercise exercise) {
+    return addResult(
+        exercise.name(),
+        () ->
+            exercise.judgeRun(
+                RecordedRun.recordScenario(target, parseScenario(exercise.script()))));
+  }
+
+  private boolean runCheck(String name, Supplier<@Nullable String> problemFinder) {
+    return addResult(name, () -> CheckResult.create(name, problemFinder.get()));
+  }
+
+  /** An escape from the simulation, or an adapter that throws, fails the check that met it. */
+  private boolean addResult(String name, Supplier<CheckResult> check) {
+    CheckResult result;
+    try {
+      result = check.get();
+    } catch (RuntimeException | LinkageError exception) {
+      result = CheckResult.create(name, exception.toString());
+    }
+    results.add(result);
+    return !result.isFailed();
+  }
+
+  private @Nullable String findDeclarationProblem() {
+    Target adapter = target.getTarget();
+    Objects.requireNonNull(adapter.getProtocolProfile(), "getProtocolProfile returned null");
+    Objects.requireNonNull(adapter.getCapabilities(), "getCapabilities returned null");
+    if (adapter.getDiskModels().isEmpty()) {
+      return "getDiskModels is empty; expected at least \"process\"";
+    }
+    adapter.getDiskModels().forEach(Setting.DISK_MODEL.getType()::parse);
+    return adapter.getSettingChoices().entrySet().stream()
+        .filter(setting -> setting.getValue().isEmpty())
+        .map(setting -> "getSettingChoices gives no value for '" + setting.getKey() + "'")
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * A probe runs a recovery with no peers and no earlier incarnation, and must see what a restart
+   * sees.
+   */
+  private @Nullable String findProbeProblem() {
+    Scenario scenario = parseScenario(RECOVERY_SCRIPT);
+    RecordedRun run = RecordedRun.recordScenario(target, scenario);
+    try (LoadedTarget fresh = LoadedTarget.load(bundle)) {
+      for (RecordedRun.Restart restart : run.restarts()) {
+        IsolatedNode.Recovery probe =
+            IsolatedNode.probeRecovery(
+                fresh, scenario, restart.node(), restart.image(), new FileRoles(fresh.getTarget()));
+        if (!restart.state().equals(probe.state())) {
+          return "node "
+              + NodeSet.formatNode(restart.node())
+              + " recovered "
+              + restart.state()
+              + " in the cluster, but the same disk alone gave "
+              + (probe.failure() == null ? probe.state() : probe.failure().reason())
+              + "; recovery must need no peer, static field or file outside the data directory";
+        }
+      }
+    }
+    return run.restarts().isEmpty() ? "no node finished a restart: " + run.getProblem() : null;
+  }
+
+  /**
+   * The second pass has fresh static fields and the reverse order, so state kept between runs
+   * shows.
+   */
+  private @Nullable String findNondeterminism(int runCount) {
+    ScenarioFactory factory =
+        new ScenarioFactory(ConfigReader.createDefault(), target.getTarget(), buildId);
+    try (LoadedTarget fresh = LoadedTarget.load(bundle)) {
+      List<List<RecordedRun.NodeEvent>> firstPass = new ArrayList<>();
+      for (int seed = 0; seed < runCount; seed++) {
+        firstPass.add(
+            RecordedRun.recordScenario(
+                    target, factory.createScenario(Schedule.createFresh(0, seed)))
+                .events());
+      }
+      for (int seed = runCount - 1; seed >= 0; seed--) {
+        Schedule schedule = Schedule.createFresh(0, seed);
+        Object[] first = firstPass.get(seed).toArray();
+        Object[] second =
+            RecordedRun.recordScenario(fresh, factory.createScenario(schedule)).events().toArray();
+        int index = Arrays.mismatch(first, second);
+        if (index >= 0) {
+          return "two runs of seed "
+              + factory.formatSeed(schedule)
+              + " differ at event "
+              + index
+              + ": "
+              + formatEvent(first, index)
+              + " against "
+              + formatEvent(second, index)
+              + "; look for a mutable static field, or a clock or random source in an unmodified class";
+        }
+      }
+    }
+    return null;
+  }
+
+  private static String formatEvent(Object[] events, int index) {
+    return index < events.length ? events[index].toString() : "the end of the run";
+  }
+
+  private Scenario parseScenario(String script) {
+    CampaignConfig config = ConfigReader.parse("built-in scenario", "version: 1\n" + script);
+    return new ScenarioFactory(config, target.getTarget(), buildId)
+        .createScenario(Schedule.createFresh(0, 1));
+  }
+}

@@ -1,0 +1,143 @@
+package io.crashpoint.junit;
+
+import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.Finding;
+import io.crashpoint.explorer.LocalRunner;
+import io.crashpoint.explorer.ResultStore;
+import io.crashpoint.explorer.RunExecutor;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.Shrinker;
+import io.crashpoint.explorer.Tally;
+import io.crashpoint.explorer.verification.CheckResult;
+import io.crashpoint.explorer.verification.TargetVerifier;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.model.Violation;
+import io.crashpoint.simulator.config.CampaignConfig;
+import io.crashpoint.simulator.config.ConfigReader;
+import io.crashpoint.simulator.config.Option;
+import io.crashpoint.simulator.engine.RunObserver;
+import io.crashpoint.simulator.engine.RunOutcome;
+import io.crashpoint.simulator.engine.Simulation;
+import io.crashpoint.simulator.loading.LoadedTarget;
+import io.crashpoint.simulator.loading.TargetBundle;
+import io.crashpoint.simulator.scenario.Scenario;
+import io.crashpoint.simulator.schedule.ScenarioFactory;
+import io.crashpoint.simulator.schedule.Schedule;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The checker inside a test. A violation throws {@link ViolationError}. A run that is inconclusive
+ * or an error throws {@link IllegalStateException}, so it is never a pass.
+ */
+public final class Crashpoint implements AutoCloseable {
+  private final ClassPathBundle classPath;
+  private final TargetBundle bundle;
+  private final LoadedTarget target;
+  private final String buildId;
+  private final Path outputDirectory;
+
+  Crashpoint(CrashpointTarget annotation) {
+    classPath = new ClassPathBundle(annotation);
+    bundle = classPath.getBundle();
+    target = LoadedTarget.load(bundle);
+    buildId = bundle.computeBuildId();
+    outputDirectory = Path.of(annotation.outputDirectory());
+  }
+
+  /** Runs the checks of {@code crashpoint verify-target}, and fails if one of them does. */
+  public List<CheckResult> verifyTarget() {
+    List<CheckResult> results =
+        TargetVerifier.verifyBundle(bundle, TargetVerifier.DEFAULT_RUN_COUNT);
+    if (results.stream().anyMatch(CheckResult::isFailed)) {
+      throw new AssertionError(
+          results.stream().map(CheckResult::toString).collect(Collectors.joining("\n")));
+    }
+    return results;
+  }
+
+  /** Runs the built-in campaign until its first violation, for at most {@code runCount} runs. */
+  public Tally checkCampaign(int runCount) throws IOException, InterruptedException {
+    if (runCount < 1) {
+      throw new IllegalArgumentException("runCount is " + runCount + "; expected at least 1");
+    }
+    return checkCampaign(ConfigReader.createDefault().withOption(Option.RUNS, runCount));
+  }
+
+  /** Runs the campaign in {@code configFile} until its first violation. */
+  public Tally checkCampaign(Path configFile) throws IOException, InterruptedException {
+    return checkCampaign(ConfigReader.read(configFile));
+  }
+
+  private Tally checkCampaign(CampaignConfig config) throws IOException, InterruptedException {
+    Campaign campaign = new Campaign(bundle.name(), buildId, config);
+    RunExecutor executor = new RunExecutor(campaign, target);
+    Tally tally =
+        new LocalRunner(campaign, executor, ResultStore.NONE)
+            .runCampaign(
+                Runtime.getRuntime().availableProcessors(),
+                null,
+                (progress, round, results) -> progress.getRunCount(Verdict.VIOLATION) == 0);
+    if (tally.getVerdict() == Verdict.VIOLATION) {
+      Finding finding = Shrinker.shrinkGroup(executor, tally.getFindingGroups().get(0));
+      Path file = Files.createDirectories(outputDirectory).resolve(finding.group().id() + ".yaml");
+      Files.writeString(file, finding.formatFile(campaign));
+      confirmFinding(finding, file);
+      throw new ViolationError(finding.violation(), file);
+    } else if (tally.getVerdict() != Verdict.PASS) {
+      throw new IllegalStateException(
+          "the campaign is undecided: "
+              + Stream.concat(
+                      tally.getUndecidedExamples().stream().limit(1).map(RunResult::message),
+                      tally.listGaps().stream())
+                  .collect(Collectors.joining("; ")));
+    }
+    return tally;
+  }
+
+  /** A violation that does not replay in a fresh class loader is an error, not an alarm. */
+  private void confirmFinding(Finding finding, Path file) {
+    try (LoadedTarget fresh = LoadedTarget.load(bundle)) {
+      if (runFile(fresh, file).traceDigest() != finding.traceDigest()) {
+        throw new IllegalStateException(file + " does not replay exactly; run verifyTarget");
+      }
+    }
+  }
+
+  /**
+   * Runs a finding or scenario file on the calling thread, with no wall-clock timeout. It passes
+   * once the bug is fixed.
+   */
+  public RunOutcome replayFinding(Path file) {
+    RunOutcome outcome = runFile(target, file);
+    Violation violation = outcome.violation();
+    if (violation != null) {
+      throw new ViolationError(violation, file);
+    } else if (outcome.verdict() != Verdict.PASS) {
+      throw new IllegalStateException(file + " is undecided: " + outcome.message());
+    }
+    return outcome;
+  }
+
+  private RunOutcome runFile(LoadedTarget loaded, Path file) {
+    CampaignConfig config = ConfigReader.read(file);
+    if (!config.isSingleScenario()) {
+      throw new IllegalArgumentException(
+          file + " holds a campaign, not one scenario; use checkCampaign");
+    }
+    Scenario scenario =
+        new ScenarioFactory(config, loaded.getTarget(), buildId)
+            .createScenario(Schedule.createFresh(0, config.getLong(Option.SEED)));
+    return Simulation.runScenario(loaded, scenario, RunObserver.NONE);
+  }
+
+  @Override
+  public void close() throws IOException {
+    target.close();
+    classPath.close();
+  }
+}
