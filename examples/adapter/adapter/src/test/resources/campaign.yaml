@@ -1,0 +1,4 @@
+# The library has no snapshots and fixed voters.
+version: 1
+runs: 300
+faults: {installs: 0, voter_changes: 0}
