@@ -13,6 +13,7 @@ import io.crashpoint.simulator.config.CampaignConfig;
 import io.crashpoint.simulator.config.ConfigException;
 import io.crashpoint.simulator.config.ConfigReader;
 import io.crashpoint.simulator.config.ScenarioWriter;
+import io.crashpoint.simulator.engine.RunObserver;
 import io.crashpoint.simulator.engine.RunOutcome;
 import io.crashpoint.simulator.engine.Simulation;
 import io.crashpoint.simulator.scenario.Scenario;
@@ -27,8 +28,10 @@ import io.crashpoint.trace.codec.TraceManifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -71,6 +74,11 @@ final class ReplayCommand implements Callable<Integer> {
       names = "--print-scenario",
       description = "Prints the scenario as a file that can be edited, and does not run it.")
   private boolean printScenario;
+
+  @Option(
+      names = "--keep-going",
+      description = "Continues after the first violation, and prints its consequences too.")
+  private boolean keepGoing;
 
   @Option(names = "--json", description = "Prints one JSON object.")
   private boolean json;
@@ -127,11 +135,19 @@ final class ReplayCommand implements Callable<Integer> {
       ReplayCommands commands = targetOptions.createReplayCommands(configFile);
       String command =
           isFile ? commands.formatFileCommand(Path.of(source)) : commands.formatSeedCommand(source);
+      // The evidence describes the first violation, so its consequences come from a second run.
+      List<Violation> later =
+          keepGoing
+              ? Simulation.runScenario(build.target(), scenario, RunObserver.NONE, true)
+                  .laterViolations()
+              : List.of();
       specification
           .commandLine()
           .getOut()
           .println(
-              json ? formatJson(evidence.outcome(), sameBuild) : formatText(evidence, command));
+              json
+                  ? formatJson(evidence.outcome(), sameBuild, later)
+                  : formatText(evidence, command, later));
       return ExitStatus.convertVerdict(evidence.outcome().verdict());
     }
   }
@@ -150,7 +166,7 @@ final class ReplayCommand implements Callable<Integer> {
     }
   }
 
-  private static String formatJson(RunOutcome outcome, boolean sameBuild) {
+  private static String formatJson(RunOutcome outcome, boolean sameBuild, List<Violation> later) {
     Violation violation = outcome.violation();
     ObjectNode result =
         JsonNodeFactory.instance
@@ -169,15 +185,28 @@ final class ReplayCommand implements Callable<Integer> {
           .put("data", ValueType.formatName(violation.data()))
           .put("voters", ValueType.formatName(violation.voters()));
     }
+    later.forEach(other -> result.withArrayProperty("later_violations").add(formatLater(other)));
     return Formats.formatJson(
         result.put("message", violation == null ? outcome.message() : violation.message()), false);
   }
 
-  private static String formatText(Evidence evidence, String command) {
+  private static String formatLater(Violation violation) {
+    return "violation[%s]: %s (data %s, voters %s)"
+        .formatted(
+            violation.rule().getId(),
+            violation.message(),
+            ValueType.formatName(violation.data()),
+            ValueType.formatName(violation.voters()));
+  }
+
+  private static String formatText(Evidence evidence, String command, List<Violation> later) {
     RunOutcome outcome = evidence.outcome();
     return (outcome.violation() == null
             ? ""
             : ViolationText.formatViolation(evidence, command) + "\n")
+        + later.stream()
+            .map(other -> "then " + formatLater(other) + "\n")
+            .collect(Collectors.joining())
         + ValueType.formatName(outcome.verdict())
         + ": "
         + (outcome.message().isEmpty() ? "" : outcome.message() + "; ")

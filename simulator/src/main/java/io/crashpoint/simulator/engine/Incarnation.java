@@ -44,6 +44,7 @@ final class Incarnation implements NodeEnvironment, NodeObserver {
   private static final int MAX_SILENT_TASK_COUNT = 1_000_000;
 
   private static final long MAX_TIMER_MILLIS = 1L << 40;
+  private static final int ENTRY_OVERHEAD_BYTES = 100;
   private static final FailureCause HANG =
       new FailureCause("a task exceeded its loop budget", "loop budget");
 
@@ -52,6 +53,7 @@ final class Incarnation implements NodeEnvironment, NodeObserver {
   private final int nodeId;
   private final RandomStream timing;
   private final Random libraryRandom;
+  private final long extraIterations;
   private final long clockOffsetMillis;
   private final long clockRatePercent;
   private final SimulatedDisk disk;
@@ -75,6 +77,12 @@ final class Incarnation implements NodeEnvironment, NodeObserver {
     timing = context.createRandom("timing", index);
     libraryRandom =
         new Random(RandomStream.deriveSeed(context.scenario().seed(), "library", index));
+    // One task may pass twice over a snapshot and the whole log, byte by byte.
+    extraIterations =
+        2
+            * (context.getSetting(Setting.SNAPSHOT_BYTES)
+                + context.scenario().countOperations()
+                    * (ENTRY_OVERHEAD_BYTES + context.getSetting(Setting.VALUE_BYTES)));
     RandomStream clock = context.createRandom("clock", nodeId);
     long skewPercent = context.getSetting(Setting.CLOCK_SKEW_PERCENT);
     clockOffsetMillis = clock.drawBetween(1_000_000, 1_000_000_000);
@@ -128,7 +136,7 @@ final class Incarnation implements NodeEnvironment, NodeObserver {
     Sandbox sandbox = context.sandbox();
     currentExecutor = executor;
     sandbox.enter(this);
-    sandbox.extendBudget(2 * context.getSetting(Setting.SNAPSHOT_BYTES));
+    sandbox.extendBudget(extraIterations);
     try {
       task.run();
     } catch (Throwable exception) {

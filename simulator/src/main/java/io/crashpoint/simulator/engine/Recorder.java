@@ -1,7 +1,6 @@
 package io.crashpoint.simulator.engine;
 
 import io.crashpoint.model.TraceValidator;
-import io.crashpoint.simulator.scenario.Parameter;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.TraceDigest;
 import org.jspecify.annotations.Nullable;
@@ -17,20 +16,18 @@ final class Recorder {
   private final RunStatistics statistics;
   private final TraceDigest digest = new TraceDigest();
   private final long maxEventCount;
+  private final boolean keepGoing;
   private @Nullable RuntimeException checkerError;
   private @Nullable Event lastEvent;
   private boolean stopped;
 
-  Recorder(RunContext context, TraceValidator validator, RunObserver observer) {
+  Recorder(RunContext context, TraceValidator validator, RunObserver observer, boolean keepGoing) {
+    this.keepGoing = keepGoing;
     queue = context.queue();
     this.validator = validator;
     this.observer = observer;
     statistics = new RunStatistics(validator);
-    long operationCount =
-        context.scenario().steps().stream()
-            .filter(step -> step.action().getParameters().contains(Parameter.COUNT))
-            .mapToLong(step -> step.getArgument(Parameter.COUNT))
-            .sum();
+    long operationCount = context.scenario().countOperations();
     maxEventCount =
         5_000_000
             + 1_000 * (operationCount + context.scenario().settings().getSnapshotChunkCount());
@@ -54,7 +51,9 @@ final class Recorder {
     } catch (RuntimeException exception) {
       checkerError = exception;
     }
-    if (checkerError != null || validator.getFirstViolation() != null || isEventLimitReached()) {
+    if (checkerError != null
+        || (!keepGoing && validator.getFirstViolation() != null)
+        || isEventLimitReached()) {
       lastEvent = event;
       stopped = true;
       queue.halt();

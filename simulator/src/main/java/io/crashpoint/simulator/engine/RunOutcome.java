@@ -2,12 +2,14 @@ package io.crashpoint.simulator.engine;
 
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The result of running a scenario.
  *
  * @param violation the first violation, at which the run stopped, or null
+ * @param laterViolations those found after the first, if the run kept going
  * @param failureSite the {@link FailureCause#site} if the violation is a node's failure; otherwise
  *     empty
  * @param message why the verdict is inconclusive; otherwise empty
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record RunOutcome(
     Verdict verdict,
     @Nullable Violation violation,
+    List<Violation> laterViolations,
     String failureSite,
     String message,
     long traceDigest,

@@ -1,6 +1,7 @@
 package io.crashpoint.simulator.engine;
 
 import io.crashpoint.model.TraceValidator;
+import io.crashpoint.model.ValidationResult;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.simulator.loading.LoadedTarget;
 import io.crashpoint.simulator.scenario.Scenario;
@@ -23,11 +24,17 @@ public final class Simulation {
    */
   public static RunOutcome runScenario(
       LoadedTarget target, Scenario scenario, RunObserver observer) {
+    return runScenario(target, scenario, observer, false);
+  }
+
+  /** With {@code keepGoing}, the run continues after a violation, to show its consequences. */
+  public static RunOutcome runScenario(
+      LoadedTarget target, Scenario scenario, RunObserver observer, boolean keepGoing) {
     RunContext context = RunContext.create(target, scenario);
     TraceValidator validator =
         new TraceValidator(
             target.getTarget().getProtocolProfile(), getInitialConfiguration(scenario), true);
-    Recorder recorder = new Recorder(context, validator, observer);
+    Recorder recorder = new Recorder(context, validator, observer, keepGoing);
     Cluster cluster = new Cluster(context, recorder);
     try {
       cluster.startNewNodes(scenario.settings().getInitialVoters());
@@ -61,7 +68,8 @@ public final class Simulation {
         cluster.getSavedVoters() != scenario.settings().getInitialVoters());
     boolean failureViolation =
         validator.getFirstViolation() != null && recorder.getLastEvent() instanceof Event.Failed;
-    Verdict verdict = validator.finish().verdict();
+    ValidationResult result = validator.finish();
+    Verdict verdict = result.verdict();
     String message = verdict == Verdict.INCONCLUSIVE ? "the model could not decide the trace" : "";
     if (verdict == Verdict.PASS && recorder.isEventLimitReached()) {
       verdict = Verdict.INCONCLUSIVE;
@@ -79,6 +87,7 @@ public final class Simulation {
     return new RunOutcome(
         verdict,
         validator.getFirstViolation(),
+        result.violations().stream().skip(1).toList(),
         failureViolation && failure != null ? failure.site() : "",
         message,
         recorder.getDigest(),

@@ -105,6 +105,9 @@ final class CallRewriter extends ClassVisitor {
       }
       jdkOwner = OBJECT;
     }
+    if (!isConstructor && jdkOwner.matches("java/io/(Buffered|Data|File|Filter)InputStream")) {
+      jdkOwner = "java/io/InputStream";
+    }
     String staticDescriptor =
         opcode == Opcodes.INVOKESTATIC ? descriptor : prependReceiver(jdkOwner, descriptor);
     String runtimeClass = Replacements.findReplacement(jdkOwner, name, staticDescriptor);

@@ -12,6 +12,7 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
@@ -19,6 +20,9 @@ import org.objectweb.asm.tree.VarInsnNode;
 
 /** Gives each method with a loop a local counter, and calls {@link Loops} at every back edge. */
 final class LoopRewriter extends ClassVisitor {
+  private static final int CALL_COST = 2;
+  private static final int MAX_ITERATION_COST = 32;
+
   LoopRewriter(ClassVisitor next) {
     super(Opcodes.ASM9, next);
   }
@@ -59,15 +63,26 @@ final class LoopRewriter extends ClassVisitor {
       }
     }
     for (JumpInsnNode jump : backEdges) {
+      int cost = estimateIterationCost(jump);
       instructions.insertBefore(jump, new VarInsnNode(Opcodes.ILOAD, counterSlot));
+      instructions.insertBefore(jump, new IntInsnNode(Opcodes.BIPUSH, cost));
       instructions.insertBefore(
           jump,
           new MethodInsnNode(
-              Opcodes.INVOKESTATIC, Type.getInternalName(Loops.class), "countIteration", "(I)I"));
+              Opcodes.INVOKESTATIC, Type.getInternalName(Loops.class), "countIteration", "(II)I"));
       instructions.insertBefore(jump, new VarInsnNode(Opcodes.ISTORE, counterSlot));
     }
     instructions.insert(new VarInsnNode(Opcodes.ISTORE, counterSlot));
     instructions.insert(new InsnNode(Opcodes.ICONST_0));
+  }
+
+  /** Calls dominate the time of an iteration, so a hang with many of them must end sooner. */
+  private static int estimateIterationCost(JumpInsnNode backEdge) {
+    int cost = 1;
+    for (AbstractInsnNode node = backEdge.label; node != backEdge; node = node.getNext()) {
+      cost += node instanceof MethodInsnNode ? CALL_COST : 0;
+    }
+    return Math.min(cost, MAX_ITERATION_COST);
   }
 
   private static void declareCounter(List<Object> locals, int counterSlot) {

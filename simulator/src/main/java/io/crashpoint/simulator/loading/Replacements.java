@@ -17,6 +17,7 @@ import io.crashpoint.simulator.loading.runtime.SimulatedFileWriter;
 import io.crashpoint.simulator.loading.runtime.SimulatedRandom;
 import io.crashpoint.simulator.loading.runtime.SimulatedRandomAccessFile;
 import io.crashpoint.simulator.loading.runtime.SimulatedSecureRandom;
+import io.crashpoint.simulator.loading.runtime.StreamCalls;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
@@ -103,7 +104,8 @@ final class Replacements {
           OrderedCollections.class,
           PathCalls.class,
           ProcessCalls.class,
-          SimulatedRandom.class);
+          SimulatedRandom.class,
+          StreamCalls.class);
 
   private Replacements() {}
 

@@ -10,10 +10,13 @@ import org.jspecify.annotations.Nullable;
  * loop budget.
  */
 public final class Sandbox {
-  /** The iterations that a task may spend without {@link #extendBudget}. */
+  /**
+   * What a task may spend after its {@link #extendBudget extension}, in units of an iteration that
+   * makes no call.
+   */
   static final long BASE_BUDGET = 10_000_000;
 
-  /** The iterations that one event costs, so that a hang records at most 100,000 events. */
+  /** The cost of an event, which limits a hang to 100,000 events beyond its extension. */
   private static final int EVENT_COST = 100;
 
   private static final int EVENTS_PER_DEPTH_CHECK = 128;
@@ -25,6 +28,7 @@ public final class Sandbox {
   private @Nullable NodeEnvironment environment;
   private RunState runState = new RunState(0);
   private long remainingBudget;
+  private long extraIterations;
   private int eventCount;
   private boolean budgetExceeded;
   private @Nullable String escape;
@@ -33,6 +37,7 @@ public final class Sandbox {
       @Nullable NodeEnvironment environment,
       RunState runState,
       long remainingBudget,
+      long extraIterations,
       int eventCount,
       boolean budgetExceeded,
       @Nullable String escape) {}
@@ -48,6 +53,7 @@ public final class Sandbox {
   public void enter(NodeEnvironment environment) {
     this.environment = environment;
     remainingBudget = BASE_BUDGET;
+    extraIterations = 0;
     eventCount = 0;
     budgetExceeded = false;
   }
@@ -66,7 +72,13 @@ public final class Sandbox {
   /** Returns the state of the run and of its task. {@link #resetRun} does not modify it. */
   public Object saveRunState() {
     return new SavedState(
-        environment, runState, remainingBudget, eventCount, budgetExceeded, escape);
+        environment,
+        runState,
+        remainingBudget,
+        extraIterations,
+        eventCount,
+        budgetExceeded,
+        escape);
   }
 
   /** Restores what {@link #saveRunState} returned. An escape since then stays recorded. */
@@ -75,6 +87,7 @@ public final class Sandbox {
     environment = saved.environment;
     runState = saved.runState;
     remainingBudget = saved.remainingBudget;
+    extraIterations = saved.extraIterations;
     eventCount = saved.eventCount;
     budgetExceeded = saved.budgetExceeded;
     if (saved.escape != null) {
@@ -82,9 +95,9 @@ public final class Sandbox {
     }
   }
 
-  /** Adds {@code iterations} to the budget of the running task. */
+  /** Allows the running task {@code iterations} more iterations, whatever they cost. */
   public void extendBudget(long iterations) {
-    remainingBudget += iterations;
+    extraIterations += iterations;
   }
 
   /** Returns whether the last task got a {@link LoopBudgetError}, even one that it caught. */
@@ -100,7 +113,7 @@ public final class Sandbox {
    * @throws LoopBudgetError if the budget is spent or the recursion is too deep
    */
   public void chargeEvent() {
-    chargeIterations(EVENT_COST);
+    chargeIterations(EVENT_COST, 1);
     if (environment != null
         && ++eventCount % EVENTS_PER_DEPTH_CHECK == 0
         && countTargetFrames() > MAX_TARGET_FRAME_COUNT) {
@@ -115,8 +128,16 @@ public final class Sandbox {
   }
 
   /** Charges the running task for {@code iterations}; called by {@link Loops}. */
-  public void chargeIterations(int iterations) {
-    if (environment != null && (budgetExceeded || (remainingBudget -= iterations) < 0)) {
+  public void chargeIterations(int iterations, int iterationCost) {
+    if (environment == null) {
+      return;
+    }
+    if (extraIterations > 0) {
+      extraIterations -= iterations;
+    } else {
+      remainingBudget -= (long) iterations * iterationCost;
+    }
+    if (budgetExceeded || remainingBudget < 0) {
       budgetExceeded = true;
       throw new LoopBudgetError("the task exceeded its loop budget");
     }

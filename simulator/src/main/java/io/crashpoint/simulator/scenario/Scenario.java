@@ -17,6 +17,14 @@ public record Scenario(
     SortedMap<String, String> library,
     List<Step> steps,
     List<Fault> faults) {
+  /** Returns the number of client operations and redeliveries that the steps ask for. */
+  public long countOperations() {
+    return steps.stream()
+        .filter(step -> step.action().getParameters().contains(Parameter.COUNT))
+        .mapToLong(step -> step.getArgument(Parameter.COUNT))
+        .sum();
+  }
+
   public Scenario withSettings(Settings otherSettings) {
     return new Scenario(seed, otherSettings, library, steps, faults);
   }

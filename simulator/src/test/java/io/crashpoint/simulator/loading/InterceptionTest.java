@@ -180,7 +180,9 @@ class InterceptionTest {
     assertThatThrownBy(() -> callMethod("LoopLibrary.loopAndCatch", body))
         .isInstanceOf(LoopBudgetError.class);
     assertThat(sandbox.isBudgetExceeded()).isTrue();
-    assertThat(iterationCount.get()).isBetween(Sandbox.BASE_BUDGET, Sandbox.BASE_BUDGET + 300);
+    // An iteration with one call costs 3.
+    assertThat(iterationCount.get())
+        .isBetween(Sandbox.BASE_BUDGET / 3, Sandbox.BASE_BUDGET / 3 + 300);
   }
 
   @Test
