@@ -43,20 +43,6 @@ public record RaftSettings(
     requireRange("catchUpTimeoutMillis", catchUpTimeoutMillis, 1, Integer.MAX_VALUE);
   }
 
-  public RaftSettings withFileSizes(int segmentBytes, int snapshotChunkBytes) {
-    return new RaftSettings(
-        segmentBytes,
-        snapshotChunkBytes,
-        snapshotIntervalEntries,
-        retainedEntries,
-        maxBatchEntries,
-        pipelineDepth,
-        heartbeatIntervalMillis,
-        electionTimeoutMillis,
-        catchUpTimeoutMillis,
-        preVote);
-  }
-
   public RaftSettings withSnapshotPolicy(long snapshotIntervalEntries, long retainedEntries) {
     return new RaftSettings(
         segmentBytes,
