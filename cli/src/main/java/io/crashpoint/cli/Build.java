@@ -1,6 +1,10 @@
 package io.crashpoint.cli;
 
 import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.LocalRunner;
+import io.crashpoint.explorer.ResultStore;
+import io.crashpoint.explorer.RunExecutor;
+import io.crashpoint.explorer.Tally;
 import io.crashpoint.report.evidence.Evidence;
 import io.crashpoint.simulator.config.CampaignConfig;
 import io.crashpoint.simulator.loading.LoadedTarget;
@@ -9,6 +13,7 @@ import io.crashpoint.simulator.scenario.Scenario;
 import io.crashpoint.trace.EventSink;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The build under test, loaded.
@@ -24,6 +29,14 @@ record Build(TargetBundle bundle, List<Path> libraryOverrides, String id, Loaded
 
   Campaign createCampaign(CampaignConfig config) {
     return new Campaign(bundle.name(), id, config);
+  }
+
+  /** Runs {@code config} in this process, without a ledger, while {@code shouldContinue} holds. */
+  Tally runLocally(CampaignConfig config, int threadCount, Predicate<Tally> shouldContinue)
+      throws InterruptedException {
+    Campaign campaign = createCampaign(config);
+    return new LocalRunner(campaign, new RunExecutor(campaign, target), ResultStore.NONE)
+        .runCampaign(threadCount, null, (tally, round, results) -> shouldContinue.test(tally));
   }
 
   Evidence collectEvidence(Scenario scenario, EventSink sink) {

@@ -5,10 +5,9 @@ import io.crashpoint.explorer.LocalRunner;
 import io.crashpoint.explorer.ResultStore;
 import io.crashpoint.explorer.RunExecutor;
 import io.crashpoint.explorer.Tally;
-import io.crashpoint.model.Verdict;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.ReplayCommands;
-import io.crashpoint.report.ReportedFinding;
+import io.crashpoint.report.Usage;
 import io.crashpoint.report.terminal.Progress;
 import io.crashpoint.report.terminal.TerminalReport;
 import io.crashpoint.simulator.config.CampaignConfig;
@@ -20,9 +19,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -92,6 +88,13 @@ final class CheckCommand implements Callable<Integer> {
       description = "Where reports and the ledger go (default: ${DEFAULT-VALUE}).")
   private Path outputDirectory;
 
+  @picocli.CommandLine.Option(
+      names = "--baseline",
+      paramLabel = "DIR",
+      description =
+          "An earlier campaign's output: reruns its findings, and marks each new, ongoing or fixed.")
+  private @Nullable Path baselineDirectory;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
@@ -101,7 +104,14 @@ final class CheckCommand implements Callable<Integer> {
     try (Build build = targetOptions.loadBuild(config)) {
       Campaign campaign = build.createCampaign(config);
       RunExecutor executor = new RunExecutor(campaign, build.target());
+      CheckInputs inputs =
+          CheckInputs.readInputs(build, config.policy(), configFile, baselineDirectory);
+      ReplayCommands commands = targetOptions.createReplayCommands(configFile);
+      FindingConfirmer confirmer = new FindingConfirmer(build, commands, outputDirectory);
+      CampaignReview review =
+          new CampaignReview(build, campaign, inputs, confirmer, threadCount, failFast);
       try (OutputDirectory output = new OutputDirectory(outputDirectory, configFile)) {
+        double startCpuSeconds = Main.getCpuSeconds();
         Tally tally;
         try (Progress progress = new Progress(config, Boolean.getBoolean("crashpoint.terminal"))) {
           tally =
@@ -112,33 +122,27 @@ final class CheckCommand implements Callable<Integer> {
                   limit,
                   (current, round, results) -> {
                     output.appendRuns(results);
+                    review.addResults(results);
                     progress.showTally(current);
-                    return !failFast || current.getRunCount(Verdict.VIOLATION) == 0;
+                    return review.shouldContinue(current);
                   });
         }
-        ReplayCommands commands = targetOptions.createReplayCommands(configFile);
-        FindingConfirmer confirmer =
-            new FindingConfirmer(build, campaign, commands, outputDirectory);
-        List<ReportedFinding> findings =
-            new ArrayList<>(
-                failFast
-                    ? confirmer.confirmFirstGroup(executor, tally.getFindingGroups())
-                    : confirmer.confirmGroups(executor, tally.getFindingGroups(), threadCount));
-        findings.sort(Comparator.comparing(reported -> reported.finding().violation().rule()));
-        CampaignReport report =
-            new CampaignReport(
-                campaign,
-                tally,
-                findings,
-                confirmer.getProblems(),
-                commands,
+        double searchCpuSeconds = Main.getCpuSeconds() - startCpuSeconds;
+        review.reviewTally(tally, executor);
+        Usage usage =
+            new Usage(
+                (System.nanoTime() - startNanos) / 1e9,
                 Main.getCpuSeconds() + confirmer.getChildCpuSeconds(),
-                (System.nanoTime() - startNanos) / 1e9);
+                searchCpuSeconds,
+                0);
+        CampaignReport report = review.createReport(tally, commands, usage);
         output.writeReports(report);
         specification
             .commandLine()
             .getOut()
-            .append(TerminalReport.formatCampaign(report, outputDirectory))
+            .append(
+                TerminalReport.formatCampaign(
+                    report, outputDirectory.resolve(OutputDirectory.HTML)))
             .flush();
         return ExitStatus.convertVerdict(report.getVerdict());
       }

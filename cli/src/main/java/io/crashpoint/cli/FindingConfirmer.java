@@ -6,110 +6,147 @@ import io.crashpoint.explorer.FindingGroup;
 import io.crashpoint.explorer.RunExecutor;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.Shrinker;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.report.Check;
 import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.report.ReportedFinding;
 import io.crashpoint.report.evidence.Evidence;
+import io.crashpoint.simulator.config.CampaignConfig;
+import io.crashpoint.simulator.config.ConfigReader;
+import io.crashpoint.simulator.schedule.ScenarioFactory;
+import io.crashpoint.simulator.schedule.Schedule;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.DoubleAdder;
 
 /** Shrinks groups of violations, and confirms each by replaying its finding file in a fresh JVM. */
 final class FindingConfirmer {
+  /**
+   * A group that is not yet shrunk.
+   *
+   * @param campaign the one whose seeds it holds
+   * @param isMain whether that is the campaign that the user asked for, and not an included or
+   *     rerun file
+   */
+  record Suspect(FindingGroup group, Campaign campaign, boolean isMain) {}
+
   private final Build build;
-  private final Campaign campaign;
   private final ReplayCommands commands;
   private final Path outputDirectory;
   private final DoubleAdder childCpuSeconds = new DoubleAdder();
-  private final List<String> problems = new ArrayList<>();
+  private final List<ReportedFinding> findings = new ArrayList<>();
+  private final List<Check> failures = new ArrayList<>();
 
-  FindingConfirmer(Build build, Campaign campaign, ReplayCommands commands, Path outputDirectory) {
+  FindingConfirmer(Build build, ReplayCommands commands, Path outputDirectory) {
     this.build = build;
-    this.campaign = campaign;
     this.commands = commands;
     this.outputDirectory = outputDirectory;
   }
 
-  /** Returns the confirmed findings, and writes a file for each. */
-  List<ReportedFinding> confirmGroups(
-      RunExecutor executor, List<FindingGroup> groups, int threadCount)
-      throws InterruptedException {
-    ExecutorService pool = Executors.newFixedThreadPool(threadCount);
+  /** Confirms {@code suspects}, whose ids must differ, and writes a file for each finding. */
+  void confirmGroups(List<Suspect> suspects, int threadCount) throws InterruptedException {
     List<Future<ReportedFinding>> futures =
-        groups.stream()
-            .map(group -> pool.submit(() -> confirmFinding(Shrinker.shrinkGroup(executor, group))))
-            .toList();
-    pool.shutdown();
-    List<ReportedFinding> findings = new ArrayList<>();
-    for (int index = 0; index < groups.size(); index++) {
+        Parallel.mapElements(suspects, threadCount, this::confirmGroup);
+    for (int index = 0; index < suspects.size(); index++) {
+      FindingGroup group = suspects.get(index).group();
       try {
         findings.add(futures.get(index).get());
       } catch (ExecutionException exception) {
-        problems.add(
-            groups.get(index).id()
-                + " (seed "
-                + groups.get(index).example().seed()
-                + ") is not reported as a finding: "
-                + exception.getCause());
+        failures.add(
+            new Check(
+                "replay of " + group.id(),
+                Verdict.ERROR,
+                "the violation of seed "
+                    + group.example().seed()
+                    + " is not reported as a finding: "
+                    + exception.getCause()));
       }
     }
-    return findings;
   }
 
-  /** Returns the first group that can be confirmed, as a list of at most one finding. */
-  List<ReportedFinding> confirmFirstGroup(RunExecutor executor, List<FindingGroup> groups)
-      throws InterruptedException {
-    for (FindingGroup group : groups) {
-      List<ReportedFinding> findings = confirmGroups(executor, List.of(group), 1);
-      if (!findings.isEmpty()) {
-        return findings;
-      }
-    }
-    return List.of();
-  }
-
-  private ReportedFinding confirmFinding(Finding finding) throws IOException, InterruptedException {
+  private ReportedFinding confirmGroup(Suspect suspect) throws IOException, InterruptedException {
+    long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    Finding finding =
+        Shrinker.shrinkGroup(new RunExecutor(suspect.campaign(), build.target()), suspect.group());
+    double shrinkSeconds =
+        (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos) / 1e9;
     Path file = OutputDirectory.locateFinding(outputDirectory, finding.group().id());
+    if (!suspect.isMain()) {
+      finding = replaceSeed(finding, suspect.campaign());
+    }
     Path unconfirmed =
         Files.writeString(
             file.resolveSibling(finding.group().id() + ".unconfirmed"),
-            finding.formatFile(campaign));
+            finding.formatFile(suspect.campaign()));
     try {
-      FreshReplay.Result replay =
-          FreshReplay.replayFile(unconfirmed, campaign.target(), build.libraryOverrides());
-      childCpuSeconds.add(replay.cpuSeconds());
-      Evidence evidence =
-          build.collectEvidence(finding.scenario(), (node, incarnation, sequence, event) -> {});
-      String expectedDigest = RunResult.formatDigest(finding.traceDigest());
-      if (!replay.findingId().equals(finding.group().id())
-          || !replay.traceDigest().equals(expectedDigest)
-          || evidence.outcome().traceDigest() != finding.traceDigest()) {
-        throw new IllegalStateException(
-            "expected trace digest "
-                + expectedDigest
-                + ", but a fresh JVM gave "
-                + replay.traceDigest()
-                + " and this JVM "
-                + RunResult.formatDigest(evidence.outcome().traceDigest())
-                + "; the target is not deterministic");
-      }
+      Evidence evidence = replayFinding(finding, unconfirmed);
       Files.move(unconfirmed, file, StandardCopyOption.ATOMIC_MOVE);
-      return new ReportedFinding(finding, evidence, commands.formatFileCommand(file));
+      return new ReportedFinding(
+          finding,
+          evidence,
+          suspect.isMain() ? commands.configFile() : file,
+          commands.formatFileCommand(file),
+          shrinkSeconds);
     } finally {
       Files.deleteIfExists(unconfirmed);
     }
   }
 
-  /** Returns why groups were not confirmed. */
-  List<String> getProblems() {
-    return List.copyOf(problems);
+  /** Returns {@code finding} with a seed whose configuration is the finding's own file. */
+  private Finding replaceSeed(Finding finding, Campaign campaign) {
+    CampaignConfig config = ConfigReader.parse(finding.group().id(), finding.formatFile(campaign));
+    String seed =
+        new ScenarioFactory(config, build.target().getTarget(), build.id())
+            .formatSeed(Schedule.createFresh(0, 0));
+    return new Finding(
+        finding.group(),
+        seed,
+        finding.scenario(),
+        finding.violation(),
+        finding.traceDigest(),
+        finding.mildestModel(),
+        finding.crashCount());
+  }
+
+  private Evidence replayFinding(Finding finding, Path file)
+      throws IOException, InterruptedException {
+    FreshReplay.Result replay =
+        FreshReplay.replayFile(file, build.bundle().name(), build.libraryOverrides());
+    childCpuSeconds.add(replay.cpuSeconds());
+    Evidence evidence =
+        build.collectEvidence(finding.scenario(), (node, incarnation, sequence, event) -> {});
+    String expectedDigest = RunResult.formatDigest(finding.traceDigest());
+    if (!replay.findingId().equals(finding.group().id())
+        || !replay.traceDigest().equals(expectedDigest)
+        || evidence.outcome().traceDigest() != finding.traceDigest()) {
+      throw new IllegalStateException(
+          "expected trace digest "
+              + expectedDigest
+              + ", but a fresh JVM gave "
+              + replay.traceDigest()
+              + " and this JVM "
+              + RunResult.formatDigest(evidence.outcome().traceDigest())
+              + "; the target is not deterministic");
+    }
+    return evidence;
+  }
+
+  /** Returns the confirmed findings, most severe first. */
+  List<ReportedFinding> getFindings() {
+    return findings.stream().sorted(Comparator.comparing(ReportedFinding::getRule)).toList();
+  }
+
+  /** Returns a failed check for each group that was not confirmed. */
+  List<Check> getFailures() {
+    return List.copyOf(failures);
   }
 
   double getChildCpuSeconds() {

@@ -5,7 +5,9 @@ import io.crashpoint.simulator.scenario.ValueType;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -25,20 +27,22 @@ import picocli.CommandLine.ScopeType;
         "  server    Runs one node of the key-value service.%n"
             + "  cluster   Creates, runs and tests a cluster of the key-value service.%n",
     footer =
-        "%nExit status: 0 pass, 1 violation, 2 bad usage or input, 3 inconclusive, incomplete or error.",
-    subcommands = {
-      CheckCommand.class,
-      ReplayCommand.class,
-      ValidateCommand.class,
-      VerifyTargetCommand.class,
-    })
+        "%nExit status: 0 pass, 1 violation, 2 bad usage or input, 3 inconclusive, incomplete or error.")
 public final class Main {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          CheckCommand.class,
+          ReplayCommand.class,
+          ValidateCommand.class,
+          VerifyTargetCommand.class,
+          AutoComplete.GenerateCompletion.class);
+
   private Main() {}
 
   public static void main(String[] arguments) {
     int status = ExitStatus.UNDECIDED;
     try {
-      status = createCommandLine().execute(arguments);
+      status = createCommandLine(arguments).execute(arguments);
     } catch (Error error) {
       // The JVM's own status for an uncaught error is 1, which would read as a violation.
       System.getLogger(Main.class.getName())
@@ -47,8 +51,17 @@ public final class Main {
     System.exit(status);
   }
 
-  static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
+  /**
+   * Parses the options of every subcommand only if {@code arguments} do not name check or replay.
+   */
+  static CommandLine createCommandLine(String... arguments) {
+    CommandLine root = new CommandLine(new Main());
+    switch (arguments.length == 0 ? "" : arguments[0]) {
+      case "check" -> root.addSubcommand(CheckCommand.class);
+      case "replay" -> root.addSubcommand(ReplayCommand.class);
+      default -> SUBCOMMANDS.forEach(root::addSubcommand);
+    }
+    return root.setExpandAtFiles(false)
         .setExecutionExceptionHandler(
             (exception, commandLine, parseResult) -> {
               if (exception instanceof IllegalArgumentException

@@ -2,6 +2,7 @@ package io.crashpoint.cli;
 
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.report.CampaignReport;
+import io.crashpoint.report.JUnitWriter;
 import io.crashpoint.report.SummaryWriter;
 import io.crashpoint.simulator.config.ConfigException;
 import java.io.BufferedWriter;
@@ -73,10 +74,6 @@ final class OutputDirectory implements Closeable {
     return directory.resolve(FINDINGS).resolve(findingId + ".yaml");
   }
 
-  Path getPath() {
-    return path;
-  }
-
   void appendRuns(List<RunResult> results) {
     try {
       for (RunResult result : results) {
@@ -89,6 +86,7 @@ final class OutputDirectory implements Closeable {
   }
 
   void writeReports(CampaignReport report) throws IOException {
+    writeFile(JUNIT, JUnitWriter.formatReport(report));
     writeFile(SUMMARY, SummaryWriter.formatSummary(report));
   }
 

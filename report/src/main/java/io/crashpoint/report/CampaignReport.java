@@ -3,30 +3,126 @@ package io.crashpoint.report;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.Tally;
 import io.crashpoint.model.Verdict;
+import io.crashpoint.simulator.config.CampaignConfig;
+import io.crashpoint.simulator.config.Option;
 import io.crashpoint.simulator.engine.Situation;
 import io.crashpoint.simulator.scenario.ValueType;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that is reported about a campaign.
  *
  * @param findings those that a replay in a fresh JVM confirmed, most severe first
- * @param problems why a group of violations could not be reported as a finding
+ * @param earlierFindings those of the baseline and the saved ones; null if there is nothing to
+ *     compare with
+ * @param time when the report was made, which decides whether a mute has expired
  */
 public record CampaignReport(
     Campaign campaign,
     Tally tally,
     List<ReportedFinding> findings,
-    List<String> problems,
+    @Nullable List<EarlierFinding> earlierFindings,
+    List<Check> checks,
     ReplayCommands commands,
-    double cpuSeconds,
-    double elapsedSeconds) {
-  /** Returns the verdict. A violation that does not replay is an error, not an alarm. */
+    Usage usage,
+    Instant time) {
+  /** Returns the verdict. A violation that does not replay is a failed check, not an alarm. */
   public Verdict getVerdict() {
-    return tally.getVerdict() == Verdict.VIOLATION && findings.isEmpty()
-        ? Verdict.ERROR
-        : tally.getVerdict();
+    if (findings.stream().anyMatch(finding -> !isMuted(finding))) {
+      return Verdict.VIOLATION;
+    }
+    return checks.stream()
+        .map(Check::verdict)
+        .max(Comparator.naturalOrder())
+        .orElse(Verdict.INCONCLUSIVE);
+  }
+
+  /** Returns a phrase such as "3 findings (1 new, 2 ongoing), 1 fixed, in 500 runs". */
+  public String formatHeadline() {
+    List<String> labels = new ArrayList<>();
+    if (earlierFindings != null) {
+      for (FindingStatus status : FindingStatus.values()) {
+        long count =
+            status == FindingStatus.NEW || status == FindingStatus.ONGOING
+                ? findings.stream().filter(finding -> getStatus(finding) == status).count()
+                : earlierFindings.stream().filter(earlier -> earlier.status() == status).count();
+        if (count > 0) {
+          labels.add(count + " " + ValueType.formatName(status).replace('-', ' '));
+        }
+      }
+    }
+    long mutedCount = findings.stream().filter(this::isMuted).count();
+    if (mutedCount > 0) {
+      labels.add(mutedCount + " muted");
+    }
+    return Formats.formatCount(findings.size(), "finding")
+        + " in "
+        + Formats.formatCount(tally.getCompletedCount(), "run")
+        + (labels.isEmpty() ? "" : "; " + String.join(", ", labels));
+  }
+
+  public FindingStatus getStatus(ReportedFinding finding) {
+    return earlierFindings != null
+            && earlierFindings.stream().anyMatch(earlier -> earlier.id().equals(finding.getId()))
+        ? FindingStatus.ONGOING
+        : FindingStatus.NEW;
+  }
+
+  /** Returns the earlier findings that are not among {@link #findings}. */
+  public List<EarlierFinding> listAbsentFindings() {
+    return earlierFindings == null
+        ? List.of()
+        : earlierFindings.stream()
+            .filter(
+                earlier ->
+                    findings.stream().noneMatch(finding -> finding.getId().equals(earlier.id())))
+            .toList();
+  }
+
+  public boolean isMuted(ReportedFinding finding) {
+    return campaign
+        .config()
+        .policy()
+        .isMuted(finding.getId(), LocalDate.ofInstant(time, ZoneOffset.UTC));
+  }
+
+  /** Returns the date and reason of the finding's mute, expired or not; empty if it has none. */
+  public String describeMute(ReportedFinding finding) {
+    return campaign
+        .config()
+        .policy()
+        .findMute(finding.getId())
+        .map(
+            mute ->
+                (isMuted(finding) ? "muted until " : "its mute expired after ")
+                    + mute.until()
+                    + ": "
+                    + mute.reason())
+        .orElse("");
+  }
+
+  /**
+   * Returns the configured run count, or else the runs planned before a sweep or a time limit
+   * ended.
+   */
+  public long getPlannedCount() {
+    CampaignConfig config = campaign.config();
+    if (config.isOpenEnded() || tally.listGaps().isEmpty()) {
+      return tally.getCompletedCount();
+    }
+    return config.isSweep() ? tally.getPlannedCount() : config.getLong(Option.RUNS);
+  }
+
+  /** Returns the number of planned runs that have no result. */
+  public long getSkippedCount() {
+    return getPlannedCount() - tally.getCompletedCount();
   }
 
   /** Returns the names of the situations that no run reached. */

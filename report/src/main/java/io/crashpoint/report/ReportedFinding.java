@@ -1,15 +1,30 @@
 package io.crashpoint.report;
 
 import io.crashpoint.explorer.Finding;
+import io.crashpoint.model.Rule;
 import io.crashpoint.report.evidence.Evidence;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A finding that a fresh JVM replayed.
  *
+ * @param seedConfig the file that the finding's seed needs as --config; null for the default
+ *     campaign
  * @param replayCommand a shell command that replays the finding's file
+ * @param shrinkCpuSeconds the CPU time of the thread that shrank it
  */
-public record ReportedFinding(Finding finding, Evidence evidence, String replayCommand) {
+public record ReportedFinding(
+    Finding finding,
+    Evidence evidence,
+    @Nullable Path seedConfig,
+    String replayCommand,
+    double shrinkCpuSeconds) {
   public String getId() {
     return finding.group().id();
+  }
+
+  public Rule getRule() {
+    return finding.violation().rule();
   }
 }

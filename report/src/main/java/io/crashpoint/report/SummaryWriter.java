@@ -12,10 +12,12 @@ import io.crashpoint.model.Violation;
 import io.crashpoint.simulator.engine.Situation;
 import io.crashpoint.simulator.scenario.ValueType;
 import io.crashpoint.trace.NodeSet;
+import java.util.List;
+import java.util.Objects;
 
 /** Formats summary.json and the lines of runs.ndjson. */
 public final class SummaryWriter {
-  private static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 1;
 
   private SummaryWriter() {}
 
@@ -42,11 +44,15 @@ public final class SummaryWriter {
             .put("campaign_digest", RunResult.formatDigest(tally.getCampaignDigest()))
             .put("target", report.campaign().target())
             .put("build", report.campaign().buildId())
-            .put("cpu_seconds", report.cpuSeconds())
+            .put("cpu_seconds", report.usage().cpuSeconds())
+            .put("search_cpu_seconds", report.usage().searchCpuSeconds())
             .put("run_cpu_seconds", tally.getRunCpuNanos() / 1e9)
-            .put("elapsed_seconds", report.elapsedSeconds());
+            .put("elapsed_seconds", report.usage().elapsedSeconds());
     summary
         .putObject("runs")
+        .put("planned", report.getPlannedCount())
+        .put("skipped", report.getSkippedCount())
+        .put("retried", report.usage().retriedRunCount())
         .put("completed", tally.getCompletedCount())
         .put("full_size", tally.getFullSizeCount())
         .put("guided", tally.getGuidedCount())
@@ -71,27 +77,54 @@ public final class SummaryWriter {
     for (Situation situation : Situation.values()) {
       reached.put(ValueType.formatName(situation), tally.getReachCount(situation));
     }
-    ArrayNode findings = summary.putArray("findings");
-    for (ReportedFinding reported : report.findings()) {
-      Finding finding = reported.finding();
-      Violation violation = finding.violation();
-      findings
+    ArrayNode checks = summary.putArray("checks");
+    for (Check check : report.checks()) {
+      checks
           .addObject()
-          .put("id", finding.group().id())
-          .put("rule", violation.rule().getId())
-          .put("node", NodeSet.formatNode(violation.node()))
-          .put("seed", finding.seed())
-          .put("trace_digest", RunResult.formatDigest(finding.traceDigest()))
-          .put("run_count", finding.group().runCount())
-          .put("data", ValueType.formatName(violation.data()))
-          .put("voters", ValueType.formatName(violation.voters()))
-          .put("message", violation.message())
-          .put("first_run_id", finding.group().firstRunId())
-          .put("disk_model", ValueType.formatName(finding.mildestModel()))
-          .put("step_count", finding.scenario().steps().size())
-          .put("crash_count", finding.crashCount())
-          .put("replay", reported.replayCommand());
+          .put("name", check.name())
+          .put("verdict", ValueType.formatName(check.verdict()))
+          .put("detail", check.detail());
+    }
+    ArrayNode findings = summary.putArray("findings");
+    report.findings().forEach(finding -> writeFinding(findings.addObject(), report, finding));
+    List<EarlierFinding> earlierFindings = report.earlierFindings();
+    if (earlierFindings != null) {
+      ArrayNode array = summary.putArray("earlier_findings");
+      for (EarlierFinding earlier : earlierFindings) {
+        array
+            .addObject()
+            .put("id", earlier.id())
+            .put("status", ValueType.formatName(earlier.status()))
+            .put("detail", earlier.detail());
+      }
     }
     return Formats.formatJson(summary, true) + "\n";
+  }
+
+  private static void writeFinding(
+      ObjectNode object, CampaignReport report, ReportedFinding reported) {
+    Finding finding = reported.finding();
+    Violation violation = finding.violation();
+    object
+        .put("id", finding.group().id())
+        .put("rule", violation.rule().getId())
+        .put("severity", ValueType.formatName(violation.rule().getSeverity()))
+        .put("status", ValueType.formatName(report.getStatus(reported)))
+        .put("muted", report.isMuted(reported))
+        .put("node", NodeSet.formatNode(violation.node()))
+        .put("seed", finding.seed())
+        .put("config", Objects.toString(reported.seedConfig(), null))
+        .put("trace_digest", RunResult.formatDigest(finding.traceDigest()))
+        .put("run_count", finding.group().runCount())
+        .put("data", ValueType.formatName(violation.data()))
+        .put("voters", ValueType.formatName(violation.voters()))
+        .put("message", violation.message())
+        .put("first_run_id", finding.group().firstRunId())
+        .put("disk_model", ValueType.formatName(finding.mildestModel()))
+        .put("step_count", finding.scenario().steps().size())
+        .put("crash_count", finding.crashCount())
+        .put("shrink_cpu_seconds", reported.shrinkCpuSeconds())
+        .put("replay", reported.replayCommand());
+    finding.group().profiles().forEach(object.putArray("profiles")::add);
   }
 }

@@ -3,6 +3,8 @@ package io.crashpoint.report.terminal;
 import io.crashpoint.explorer.Tally;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.CampaignReport;
+import io.crashpoint.report.Check;
+import io.crashpoint.report.EarlierFinding;
 import io.crashpoint.report.Formats;
 import io.crashpoint.simulator.config.Strategy;
 import io.crashpoint.simulator.engine.Situation;
@@ -15,15 +17,19 @@ import java.util.List;
 public final class TerminalReport {
   private static final int MAX_UNDECIDED_RUN_COUNT = 5;
 
+  private static final int LABEL_WIDTH = 14;
+
   private TerminalReport() {}
 
-  public static String formatCampaign(CampaignReport report, Path outputDirectory) {
+  public static String formatCampaign(CampaignReport report, Path reportFile) {
     List<String> paragraphs = new ArrayList<>();
     SweepTable.groupRows(report.tally().getSweepRows())
         .forEach(
             (profile, rows) ->
                 paragraphs.add("profile " + profile + "\n" + SweepTable.formatTable(rows)));
-    report.findings().forEach(finding -> paragraphs.add(ViolationText.formatFinding(finding)));
+    report
+        .findings()
+        .forEach(finding -> paragraphs.add(ViolationText.formatFinding(report, finding)));
     report.tally().getUndecidedExamples().stream()
         .limit(MAX_UNDECIDED_RUN_COUNT)
         .forEach(
@@ -37,11 +43,11 @@ public final class TerminalReport {
                         + "\n  replay      "
                         + report.commands().formatSeedCommand(run.seed())
                         + "\n"));
-    paragraphs.add(formatSummary(report, outputDirectory));
+    paragraphs.add(formatSummary(report, reportFile));
     return Formats.replaceControlCharacters(String.join("\n", paragraphs));
   }
 
-  private static String formatSummary(CampaignReport report, Path outputDirectory) {
+  private static String formatSummary(CampaignReport report, Path reportFile) {
     Tally tally = report.tally();
     List<String> lines = new ArrayList<>();
     lines.add("build         " + report.campaign().target() + " " + report.campaign().buildId());
@@ -81,21 +87,27 @@ public final class TerminalReport {
     }
     lines.add(
         "time          "
-            + Formats.formatDecimal(report.elapsedSeconds())
+            + Formats.formatDecimal(report.usage().elapsedSeconds())
             + " s, "
-            + Formats.formatDecimal(report.cpuSeconds())
+            + Formats.formatDecimal(report.usage().cpuSeconds())
             + " CPU seconds");
-    lines.add("reports       " + outputDirectory);
-    report.problems().forEach(problem -> lines.add("error         " + problem));
-    if (report.findings().isEmpty()) {
-      tally.listGaps().forEach(gap -> lines.add("incomplete    " + gap));
+    lines.add("report        " + reportFile);
+    for (EarlierFinding earlier : report.listAbsentFindings()) {
+      lines.add(
+          formatLine(
+              ValueType.formatName(earlier.status()), earlier.id() + ": " + earlier.detail()));
     }
-    lines.add(
-        ValueType.formatName(report.getVerdict())
-            + ": "
-            + Formats.formatCount(report.findings().size(), "finding")
-            + " in "
-            + Formats.formatCount(tally.getCompletedCount(), "run"));
+    for (Check check : report.checks()) {
+      // A finding matters more than the runs that --fail-fast left out.
+      if (check.verdict() != Verdict.INCONCLUSIVE || report.getVerdict() != Verdict.VIOLATION) {
+        lines.add(formatLine(check.getLabel(), check.name() + ": " + check.detail()));
+      }
+    }
+    lines.add(ValueType.formatName(report.getVerdict()) + ": " + report.formatHeadline());
     return String.join("\n", lines) + "\n";
+  }
+
+  private static String formatLine(String label, String text) {
+    return label + " ".repeat(Math.max(1, LABEL_WIDTH - label.length())) + text;
   }
 }

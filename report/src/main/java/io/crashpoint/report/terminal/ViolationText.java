@@ -3,6 +3,7 @@ package io.crashpoint.report.terminal;
 import io.crashpoint.explorer.FindingGroup;
 import io.crashpoint.model.Answer;
 import io.crashpoint.model.Violation;
+import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.Formats;
 import io.crashpoint.report.ReportedFinding;
 import io.crashpoint.report.evidence.Evidence;
@@ -11,6 +12,7 @@ import io.crashpoint.report.evidence.SourceLine;
 import io.crashpoint.report.evidence.TracedCall;
 import io.crashpoint.simulator.scenario.ValueType;
 import io.crashpoint.trace.NodeSet;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,16 +38,24 @@ public final class ViolationText {
   }
 
   /** Explains {@code reported}, with the runs that showed it. */
-  public static String formatFinding(ReportedFinding reported) {
+  public static String formatFinding(CampaignReport report, ReportedFinding reported) {
     FindingGroup group = reported.finding().group();
-    return describeEvidence(reported.evidence())
-        .appendField(
-            "finding",
-            group.id()
-                + ", in "
-                + Formats.formatCount(group.runCount(), "run")
-                + " of "
-                + String.join(", ", group.profiles()))
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        group.id()
+            + (report.earlierFindings() == null
+                ? ""
+                : " (" + ValueType.formatName(report.getStatus(reported)) + ")")
+            + ", in "
+            + Formats.formatCount(group.runCount(), "run")
+            + " of "
+            + String.join(", ", group.profiles()));
+    if (!report.describeMute(reported).isEmpty()) {
+      lines.add(report.describeMute(reported));
+    }
+    ViolationText result = describeEvidence(reported.evidence());
+    result.appendList("finding", lines, lines.size());
+    return result
         .appendField("seed", reported.finding().seed())
         .appendField("replay", reported.replayCommand())
         .getText();

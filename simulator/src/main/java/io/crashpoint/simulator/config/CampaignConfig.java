@@ -20,7 +20,8 @@ public record CampaignConfig(
     @Nullable String target,
     SortedMap<Option, Long> options,
     List<Profile> profiles,
-    SortedMap<String, String> finding) {
+    SortedMap<String, String> finding,
+    Policy policy) {
   /** The version of the file format. */
   public static final int FORMAT_VERSION = 1;
 
@@ -69,6 +70,13 @@ public record CampaignConfig(
   public CampaignConfig withOption(Option option, long value) {
     SortedMap<Option, Long> changed = new TreeMap<>(options);
     changed.put(option, value);
-    return new CampaignConfig(text, target, changed, profiles, finding);
+    return new CampaignConfig(text, target, changed, profiles, finding, policy);
+  }
+
+  /**
+   * Returns this configuration with {@code profile} as its only one; {@link #text} does not change.
+   */
+  public CampaignConfig withProfile(Profile profile) {
+    return new CampaignConfig(text, target, options, List.of(profile), finding, policy);
   }
 }

@@ -64,16 +64,22 @@ public final class ConfigReader {
     List<String> keys =
         Stream.of(
                 OWN_KEYS.stream(),
+                PolicyReader.KEYS.stream(),
                 Arrays.stream(Option.values()).map(Option::getKey),
                 ProfileReader.listKeys())
             .flatMap(Function.identity())
             .toList();
+    PolicyReader policy = new PolicyReader();
     String target = null;
     SortedMap<Option, Long> options = new TreeMap<>();
     SortedMap<String, String> finding = new TreeMap<>();
     List<YamlValue> inherited = new ArrayList<>();
     List<YamlValue> profileValues = List.of();
     for (YamlValue entry : flattenSections(root, "", keys)) {
+      if (PolicyReader.KEYS.contains(entry.key())) {
+        policy.readEntry(entry);
+        continue;
+      }
       switch (entry.key()) {
         case "version" -> {}
         case "target" -> target = entry.getText();
@@ -94,7 +100,12 @@ public final class ConfigReader {
       throw root.createError("sweep needs the key nodes");
     }
     return new CampaignConfig(
-        text, target, options, readProfiles(root, inherited, profileValues), finding);
+        text,
+        target,
+        options,
+        readProfiles(root, inherited, profileValues),
+        finding,
+        policy.buildPolicy());
   }
 
   private static List<Profile> readProfiles(

@@ -47,6 +47,11 @@ public record Profile(
         setting, setting.getDefaultChoices(steps == null ? defaults : Setting.Defaults.SIMPLEST));
   }
 
+  /** Returns this profile under {@code otherName}, without its addressed faults. */
+  public Profile withoutFaults(String otherName) {
+    return new Profile(otherName, weight, choices, libraryChoices, steps, List.of(), scenarioSeed);
+  }
+
   public boolean isFullSize() {
     return choices.getOrDefault(Setting.FULL_SIZE, List.of()).contains(1L);
   }

@@ -86,7 +86,7 @@ public sealed interface ValueType {
   /** A number with a unit; {@code units} are in the order of preference for formatting. */
   record Quantity(String noun, List<Unit> units, long minimum, long maximum) implements ValueType {
     private static final Pattern SYNTAX =
-        Pattern.compile("(-?[0-9][0-9_]{0,25}(?:\\.[0-9]{1,9})?) ?([a-zA-Z]*)");
+        Pattern.compile("(-?[0-9][0-9_]{0,25}(?:\\.[0-9]{1,9})?) ?([a-zA-Z%]*)");
 
     @Override
     public long parse(String text) {

@@ -1,0 +1,173 @@
+package io.crashpoint.cli;
+
+import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.RunExecutor;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.Tally;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.report.CampaignReport;
+import io.crashpoint.report.Check;
+import io.crashpoint.report.EarlierFinding;
+import io.crashpoint.report.FindingStatus;
+import io.crashpoint.report.ReplayCommands;
+import io.crashpoint.report.TallyChecks;
+import io.crashpoint.report.Usage;
+import io.crashpoint.simulator.config.CampaignConfig;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+
+/**
+ * What follows a campaign's runs: its included files, the reruns of earlier findings, confirmation
+ * of every violation, and the checks that a pass needs.
+ */
+final class CampaignReview {
+  private final Build build;
+  private final Campaign campaign;
+  private final CheckInputs inputs;
+  private final FindingConfirmer confirmer;
+  private final int threadCount;
+  private final boolean failFast;
+  private final Instant time = Instant.now();
+  private final DeterminismSample sample;
+  private final Set<String> seenIds = new HashSet<>();
+  private final List<Check> checks = new ArrayList<>();
+  private final Map<String, EarlierFinding> earlierById = new LinkedHashMap<>();
+
+  CampaignReview(
+      Build build,
+      Campaign campaign,
+      CheckInputs inputs,
+      FindingConfirmer confirmer,
+      int threadCount,
+      boolean failFast) {
+    this.build = build;
+    this.campaign = campaign;
+    this.inputs = inputs;
+    this.confirmer = confirmer;
+    this.threadCount = threadCount;
+    this.failFast = failFast;
+    sample = new DeterminismSample(campaign.config().policy().repeatedRunCount());
+  }
+
+  void addResults(List<RunResult> results) {
+    sample.addResults(results);
+  }
+
+  /** Returns whether a campaign goes on after the rounds in {@code tally}. */
+  boolean shouldContinue(Tally tally) {
+    return !failFast || tally.getFindingGroups().stream().allMatch(group -> isMuted(group.id()));
+  }
+
+  /** With --fail-fast, everything after the first confirmed finding is left out. */
+  void reviewTally(Tally tally, RunExecutor executor) throws InterruptedException {
+    checks.addAll(TallyChecks.listChecks(campaign.config(), tally));
+    confirmGroups(
+        tally.getFindingGroups().stream()
+            .map(group -> new FindingConfirmer.Suspect(group, campaign, true))
+            .toList());
+    if (inputs.earlierFindings() != null) {
+      rerunFindings(inputs.earlierFindings());
+    }
+    for (Map.Entry<String, CampaignConfig> include : inputs.includes().entrySet()) {
+      if (!isStopped()) {
+        runInclude(include.getKey(), include.getValue());
+      }
+    }
+    if (!isStopped()) {
+      sample.repeatRuns(executor, tally.getCompletedCount(), threadCount).ifPresent(checks::add);
+      if (inputs.canary() != null) {
+        checks.add(inputs.canary().checkCampaign(campaign, threadCount));
+      }
+    }
+  }
+
+  CampaignReport createReport(Tally tally, ReplayCommands commands, Usage usage) {
+    List<EarlierFinding> earlier =
+        earlierById.values().stream()
+            .map(
+                finding ->
+                    seenIds.contains(finding.id()) && finding.status() != FindingStatus.ONGOING
+                        ? finding.withStatus(FindingStatus.ONGOING, "another run shows it")
+                        : finding)
+            .toList();
+    return new CampaignReport(
+        campaign,
+        tally,
+        confirmer.getFindings(),
+        inputs.earlierFindings() == null ? null : earlier,
+        Stream.concat(checks.stream(), confirmer.getFailures().stream()).toList(),
+        commands,
+        usage,
+        time);
+  }
+
+  private void runInclude(String name, CampaignConfig config) throws InterruptedException {
+    Tally tally = build.runLocally(config, threadCount, this::shouldContinue);
+    checks.addAll(
+        TallyChecks.listChecks(config, tally).stream()
+            .map(check -> new Check(check.name() + " of " + name, check.verdict(), check.detail()))
+            .toList());
+    confirmGroups(
+        tally.getFindingGroups().stream()
+            .map(group -> new FindingConfirmer.Suspect(group, build.createCampaign(config), false))
+            .toList());
+  }
+
+  private void rerunFindings(List<FindingFile> files) throws InterruptedException {
+    List<FindingConfirmer.Suspect> suspects = new ArrayList<>();
+    for (Future<FindingRerun.Result> future :
+        Parallel.mapElements(files, threadCount, file -> FindingRerun.rerunFinding(build, file))) {
+      try {
+        FindingRerun.Result result = future.get();
+        // Two files may hold one id; it is fixed only if both are.
+        earlierById.merge(
+            result.earlier().id(),
+            result.earlier(),
+            (first, second) -> first.status() == FindingStatus.FIXED ? second : first);
+        result
+            .groups()
+            .forEach(
+                group ->
+                    suspects.add(new FindingConfirmer.Suspect(group, result.campaign(), false)));
+      } catch (ExecutionException exception) {
+        checks.add(
+            new Check(
+                "earlier findings", Verdict.ERROR, "a rerun failed with " + exception.getCause()));
+      }
+    }
+    confirmGroups(suspects);
+  }
+
+  private void confirmGroups(List<FindingConfirmer.Suspect> suspects) throws InterruptedException {
+    List<FindingConfirmer.Suspect> unseen =
+        suspects.stream().filter(suspect -> seenIds.add(suspect.group().id())).toList();
+    if (!failFast) {
+      confirmer.confirmGroups(unseen, threadCount);
+      return;
+    }
+    for (FindingConfirmer.Suspect suspect : unseen) {
+      if (!isStopped()) {
+        confirmer.confirmGroups(List.of(suspect), 1);
+      }
+    }
+  }
+
+  private boolean isStopped() {
+    return failFast
+        && confirmer.getFindings().stream().anyMatch(finding -> !isMuted(finding.getId()));
+  }
+
+  private boolean isMuted(String findingId) {
+    return campaign.config().policy().isMuted(findingId, LocalDate.ofInstant(time, ZoneOffset.UTC));
+  }
+}

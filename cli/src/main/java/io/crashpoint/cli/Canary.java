@@ -1,0 +1,89 @@
+package io.crashpoint.cli;
+
+import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.FindingGroup;
+import io.crashpoint.explorer.Tally;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.report.Check;
+import io.crashpoint.report.Formats;
+import io.crashpoint.simulator.config.CampaignConfig;
+import io.crashpoint.simulator.config.ConfigException;
+import io.crashpoint.simulator.config.Option;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * A library with a known bug. If a campaign's own profiles cannot catch it, a pass means nothing.
+ *
+ * @param source a jar, or a patch in the mutant catalogue of a source checkout
+ */
+record Canary(String name, Path source) {
+  private static final long MAX_RUN_COUNT = 1_000;
+
+  /** Finds {@code name}: a jar's path relative to {@code configDirectory}, or a mutant's name. */
+  static Canary locateCanary(String name, Path configDirectory) {
+    List<Path> candidates =
+        name.endsWith(".jar")
+            ? List.of(configDirectory.resolve(name))
+            : List.of(
+                Main.getHome().resolve("mutants/" + name + ".jar"),
+                Main.getHome().resolveSibling("mutants/" + name + ".patch"));
+    return new Canary(
+        name,
+        candidates.stream()
+            .filter(Files::isRegularFile)
+            .findFirst()
+            .orElseThrow(
+                () -> new ConfigException("require.canary: none of " + candidates + " exists")));
+  }
+
+  /** Runs {@code campaign} on the canary, in this process, until its first violation. */
+  Check checkCampaign(Campaign campaign, int threadCount) throws InterruptedException {
+    CampaignConfig config =
+        campaign
+            .config()
+            .withOption(Option.MIN_ROUND_SIZE, 1)
+            .withOption(Option.RUNS, MAX_RUN_COUNT);
+    try (Build build = Build.loadBuild(campaign.target(), List.of(buildJar()))) {
+      Tally tally =
+          build.runLocally(config, threadCount, current -> current.getFindingGroups().isEmpty());
+      if (tally.getFindingGroups().isEmpty()) {
+        return Check.createRequirement(
+            "canary",
+            false,
+            name + " was not caught in " + Formats.formatCount(tally.getCompletedCount(), "run"));
+      }
+      FindingGroup group = tally.getFindingGroups().get(0);
+      return Check.createRequirement(
+          "canary",
+          true,
+          name
+              + " was caught by "
+              + group.violation().rule().getId()
+              + " after "
+              + Formats.formatCount(group.firstRunId() + 1, "run"));
+    } catch (IOException | IllegalArgumentException exception) {
+      return new Check(
+          "canary", Verdict.ERROR, name + " could not be run: " + exception.getMessage());
+    }
+  }
+
+  private Path buildJar() throws IOException, InterruptedException {
+    if (source.toString().endsWith(".jar")) {
+      return source;
+    }
+    Process process =
+        new ProcessBuilder(source.resolveSibling("build").toString(), source.toString())
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    String jar =
+        new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
+    if (process.waitFor() != 0) {
+      throw new IOException(source + " does not build");
+    }
+    return Path.of(jar);
+  }
+}

@@ -1,0 +1,73 @@
+package io.crashpoint.cli;
+
+import io.crashpoint.simulator.config.CampaignConfig;
+import io.crashpoint.simulator.config.ConfigException;
+import io.crashpoint.simulator.config.ConfigReader;
+import io.crashpoint.simulator.config.Policy;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files that a campaign refers to. They are read before its first run, so that a wrong path is
+ * refused at once and a baseline may be the output directory.
+ *
+ * @param includes further campaigns, by the name that the configuration gives them
+ * @param earlierFindings of the baseline, then the saved ones; null if neither is given
+ */
+record CheckInputs(
+    @Nullable Canary canary,
+    Map<String, CampaignConfig> includes,
+    @Nullable List<FindingFile> earlierFindings) {
+  static CheckInputs readInputs(
+      Build build, Policy policy, @Nullable Path configFile, @Nullable Path baseline)
+      throws IOException {
+    Path directory = configFile == null ? Path.of("") : configFile.resolveSibling("");
+    Map<String, CampaignConfig> includes = new LinkedHashMap<>();
+    for (String name : policy.includes()) {
+      CampaignConfig included = ConfigReader.read(directory.resolve(name));
+      Policy own = included.policy();
+      if (own.canary() != null
+          || !own.includes().isEmpty()
+          || !own.savedFindings().isEmpty()
+          || !own.mutes().isEmpty()) {
+        throw new ConfigException(
+            name
+                + ": an included file cannot set require.canary, include, saved_findings or muted");
+      }
+      checkTarget(build, name, included);
+      includes.put(name, included);
+    }
+    List<FindingFile> earlier =
+        new ArrayList<>(
+            baseline == null
+                ? List.of()
+                : FindingFile.readBaseline(baseline, build.bundle().name()));
+    for (String name : policy.savedFindings()) {
+      for (FindingFile file : FindingFile.readSaved(directory.resolve(name))) {
+        checkTarget(build, file.path().toString(), file.config());
+        earlier.add(file);
+      }
+    }
+    return new CheckInputs(
+        policy.canary() == null ? null : Canary.locateCanary(policy.canary(), directory),
+        includes,
+        baseline == null && policy.savedFindings().isEmpty() ? null : earlier);
+  }
+
+  private static void checkTarget(Build build, String fileName, CampaignConfig config) {
+    if (config.target() != null && !config.target().equals(build.bundle().name())) {
+      throw new ConfigException(
+          fileName
+              + ": the file is for target '"
+              + config.target()
+              + "', not '"
+              + build.bundle().name()
+              + "'");
+    }
+  }
+}

@@ -1,0 +1,245 @@
+package io.crashpoint.cli;
+
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.DiskState;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.FindingGroup;
+import io.crashpoint.explorer.Knowledge;
+import io.crashpoint.explorer.RunExecutor;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.RunTask;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.report.EarlierFinding;
+import io.crashpoint.report.FindingStatus;
+import io.crashpoint.report.Formats;
+import io.crashpoint.simulator.config.Option;
+import io.crashpoint.simulator.config.Profile;
+import io.crashpoint.simulator.config.Strategy;
+import io.crashpoint.simulator.engine.CrashPoint;
+import io.crashpoint.simulator.engine.RunObserver;
+import io.crashpoint.simulator.engine.Simulation;
+import io.crashpoint.simulator.engine.StruckFault;
+import io.crashpoint.simulator.scenario.Action;
+import io.crashpoint.simulator.scenario.CallAddress;
+import io.crashpoint.simulator.scenario.Fault;
+import io.crashpoint.simulator.scenario.FaultEffect;
+import io.crashpoint.simulator.scenario.FaultKind;
+import io.crashpoint.simulator.scenario.Parameter;
+import io.crashpoint.simulator.scenario.Scenario;
+import io.crashpoint.simulator.scenario.Step;
+import io.crashpoint.simulator.schedule.Schedule;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Reruns an earlier finding on this build: its own scenario, then the crash points near its last
+ * fault. An edit that only moves a bug by a few storage calls thus does not read as a fix.
+ */
+final class FindingRerun {
+  /** Calls that change the disk, on each side of the fault's. */
+  private static final int NEIGHBOUR_DISTANCE = 8;
+
+  private static final int MAX_LOSS_COUNT = 6;
+
+  /**
+   * @param campaign the one whose seeds {@code groups} hold
+   * @param groups the violations that the reruns showed, of this finding or another
+   */
+  record Result(EarlierFinding earlier, Campaign campaign, List<FindingGroup> groups) {}
+
+  private record Point(CallAddress address, DiskState disk) {}
+
+  private final FindingFile file;
+  private final Campaign campaign;
+  private final RunExecutor executor;
+  private final Schedule recorded;
+  private final Map<String, FindingGroup> groups = new LinkedHashMap<>();
+
+  private FindingRerun(Build build, FindingFile file) {
+    this.file = file;
+    // The faults move from the profile to the schedule, where they can be replaced and shrunk.
+    Profile profile = file.config().profiles().get(0);
+    campaign =
+        build.createCampaign(
+            file.config()
+                .withProfile(profile.withoutFaults("rerun of " + file.id()))
+                .withOption(Option.STRATEGY, Strategy.RANDOM.ordinal()));
+    executor = new RunExecutor(campaign, build.target());
+    recorded =
+        Schedule.createFresh(0, file.config().getLong(Option.SEED)).withFaults(profile.faults());
+  }
+
+  static Result rerunFinding(Build build, FindingFile file) {
+    EarlierFinding earlier =
+        new EarlierFinding(
+            file.id(),
+            file.config().finding().getOrDefault("message", ""),
+            FindingStatus.NOT_REPRODUCED,
+            "");
+    try {
+      FindingRerun rerun = new FindingRerun(build, file);
+      return new Result(
+          rerun.judgeFinding(earlier), rerun.campaign, List.copyOf(rerun.groups.values()));
+    } catch (IllegalArgumentException | IllegalStateException exception) {
+      return new Result(
+          earlier.withStatus(
+              FindingStatus.NOT_REPRODUCED,
+              "its scenario cannot run on this build: " + exception.getMessage()),
+          build.createCampaign(file.config()),
+          List.of());
+    }
+  }
+
+  private EarlierFinding judgeFinding(EarlierFinding earlier) {
+    RunResult own = runSchedule(recorded);
+    if (groups.containsKey(file.id())) {
+      return earlier.withStatus(FindingStatus.ONGOING, "its scenario still shows it");
+    }
+    List<Schedule> neighbours = listNeighbours();
+    long undecidedCount =
+        neighbours.stream()
+            .map(this::runSchedule)
+            .filter(result -> result.verdict() == Verdict.ERROR)
+            .count();
+    if (groups.containsKey(file.id())) {
+      return earlier.withStatus(FindingStatus.ONGOING, "a neighbouring crash point shows it");
+    }
+    if (own.verdict() != Verdict.PASS) {
+      return earlier.withStatus(
+          FindingStatus.NOT_REPRODUCED,
+          own.violation() == null
+              ? own.message()
+              : "its scenario ends at the violation " + own.findingId());
+    }
+    if (undecidedCount > 0 || !isEveryArmedStepStruck()) {
+      return earlier.withStatus(
+          FindingStatus.NOT_REPRODUCED,
+          undecidedCount > 0
+              ? "a neighbouring crash point ended in an error"
+              : "the run never made the storage call of a crash step");
+    }
+    return earlier.withStatus(
+        FindingStatus.FIXED,
+        recorded.faults().isEmpty()
+            ? "its scenario passes"
+            : "its crash point was reached and passes; none of "
+                + Formats.formatCount(neighbours.size(), "neighbouring fault")
+                + " shows it");
+  }
+
+  private RunResult runSchedule(Schedule schedule) {
+    RunResult result = executor.executeRun(new RunTask(0, 0, schedule, 0), new Knowledge());
+    if (result.violation() != null) {
+      groups.putIfAbsent(
+          result.findingId(),
+          new FindingGroup(
+              result.findingId(),
+              result.violation(),
+              result,
+              0,
+              1,
+              new TreeSet<>(List.of(campaign.config().profiles().get(0).name()))));
+    }
+    return result;
+  }
+
+  /**
+   * An unreached addressed fault makes a run inconclusive, but an unreached at_call step does not.
+   */
+  private boolean isEveryArmedStepStruck() {
+    Scenario scenario = executor.getScenarioFactory().createScenario(recorded);
+    Set<Integer> pendingSteps = new HashSet<>();
+    for (int index = 0; index < scenario.steps().size(); index++) {
+      Step step = scenario.steps().get(index);
+      if (step.action() == Action.CRASH && step.getArgument(Parameter.AT_CALL) > 0) {
+        pendingSteps.add(index);
+      }
+    }
+    Simulation.runScenario(
+        executor.getTarget(),
+        scenario,
+        new RunObserver() {
+          @Override
+          public void onFault(StruckFault fault) {
+            pendingSteps.remove(fault.armingStep());
+          }
+        });
+    return pendingSteps.isEmpty();
+  }
+
+  private List<Schedule> listNeighbours() {
+    if (recorded.faults().isEmpty()) {
+      return List.of();
+    }
+    Fault last = recorded.faults().get(recorded.faults().size() - 1);
+    Schedule base = recorded.withFaults(recorded.faults().subList(0, recorded.faults().size() - 1));
+    Scenario scenario = executor.getScenarioFactory().createScenario(base);
+    List<Point> points = new ArrayList<>();
+    Simulation.runScenario(
+        executor.getTarget(),
+        scenario,
+        new RunObserver() {
+          @Override
+          public void onCrashPoint(CrashPoint point) {
+            CallAddress address = point.address();
+            if (address.node() == last.address().node()
+                && (address.call().isMutation() || address.isSameSite(last.address()))) {
+              points.add(new Point(address, point.disk().captureState()));
+            }
+          }
+        });
+    int nearest =
+        IntStream.range(0, points.size())
+            .boxed()
+            .min(
+                Comparator.comparingLong(
+                    index -> measureDistance(points.get(index).address(), last.address())))
+            .orElse(0);
+    List<Schedule> neighbours = new ArrayList<>();
+    for (Point point :
+        points.subList(
+            Math.max(0, nearest - NEIGHBOUR_DISTANCE),
+            Math.min(points.size(), nearest + NEIGHBOUR_DISTANCE + 1))) {
+      for (FaultEffect effect :
+          listEffects(point, last.effect(), scenario.settings().getDiskModel())) {
+        neighbours.add(base.withFault(new Fault(point.address(), effect), null));
+      }
+    }
+    return neighbours;
+  }
+
+  /**
+   * A loss names files and writes by position, so a power loss is also tried with the disk's own
+   * classes.
+   */
+  private static List<FaultEffect> listEffects(Point point, FaultEffect effect, DiskModel model) {
+    Stream<Loss> losses =
+        effect.kind() == FaultKind.POWER_LOSS
+            ? point.disk().listLosses(model).stream().limit(MAX_LOSS_COUNT)
+            : Stream.of();
+    return Stream.concat(Stream.of(effect.loss()), losses)
+        .distinct()
+        .map(loss -> new FaultEffect(effect.kind(), loss, effect.downtimeMicros(), effect.peers()))
+        .toList();
+  }
+
+  /** Compares incarnation, phase, role, call kind and occurrence, in that order of importance. */
+  private static long measureDistance(CallAddress address, CallAddress expected) {
+    return (address.incarnation() == expected.incarnation() ? 0 : 1L << 35)
+        + (address.phase() == expected.phase() ? 0 : 1L << 34)
+        + (CallAddress.hashRole(address.role()) == CallAddress.hashRole(expected.role())
+            ? 0
+            : 1L << 33)
+        + (address.call() == expected.call() ? 0 : 1L << 32)
+        + Math.abs(address.occurrence() - expected.occurrence());
+  }
+}

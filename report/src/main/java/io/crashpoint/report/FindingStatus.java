@@ -1,0 +1,15 @@
+package io.crashpoint.report;
+
+/** How a finding compares with the baseline and the saved findings. */
+public enum FindingStatus {
+  /** Seen now, and not before. */
+  NEW,
+  /** Seen now and before. */
+  ONGOING,
+  /**
+   * Its scenario reached every crash point and passed, and no neighbouring crash point shows it.
+   */
+  FIXED,
+  /** Not seen now, but its scenario missed a crash point or ended early, which proves nothing. */
+  NOT_REPRODUCED
+}

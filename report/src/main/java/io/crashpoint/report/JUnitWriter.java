@@ -1,0 +1,97 @@
+package io.crashpoint.report;
+
+import io.crashpoint.model.Verdict;
+import io.crashpoint.report.terminal.ViolationText;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
+import javax.xml.stream.XMLOutputFactory;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamWriter;
+
+/** Formats junit.xml: a test case for each check, each finding and each earlier finding. */
+public final class JUnitWriter {
+  /**
+   * {@code outcome} is the name of the child element: failure, error or skipped; empty for a pass.
+   */
+  private record TestCase(
+      String className, String name, String outcome, String message, String text) {}
+
+  private JUnitWriter() {}
+
+  public static String formatReport(CampaignReport report) {
+    List<TestCase> cases = listCases(report);
+    StringWriter text = new StringWriter();
+    try {
+      XMLStreamWriter xml = XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(text);
+      xml.writeStartDocument("UTF-8", "1.0");
+      xml.writeStartElement("testsuite");
+      xml.writeAttribute("name", "crashpoint");
+      xml.writeAttribute("tests", String.valueOf(cases.size()));
+      xml.writeAttribute("failures", countCases(cases, "failure"));
+      xml.writeAttribute("errors", countCases(cases, "error"));
+      xml.writeAttribute("skipped", countCases(cases, "skipped"));
+      xml.writeAttribute("time", String.valueOf(Math.round(report.usage().elapsedSeconds())));
+      for (TestCase testCase : cases) {
+        writeCase(xml, testCase);
+      }
+      xml.writeEndDocument();
+      xml.close();
+    } catch (XMLStreamException exception) {
+      throw new IllegalStateException("cannot format junit.xml", exception);
+    }
+    return text + "\n";
+  }
+
+  private static List<TestCase> listCases(CampaignReport report) {
+    List<TestCase> cases = new ArrayList<>();
+    for (ReportedFinding finding : report.findings()) {
+      boolean muted = report.isMuted(finding);
+      cases.add(
+          new TestCase(
+              "crashpoint.findings",
+              finding.getId(),
+              muted ? "skipped" : "failure",
+              muted ? report.describeMute(finding) : finding.finding().violation().message(),
+              ViolationText.formatFinding(report, finding)));
+    }
+    for (EarlierFinding earlier : report.listAbsentFindings()) {
+      cases.add(
+          new TestCase(
+              "crashpoint.findings",
+              earlier.id(),
+              earlier.status() == FindingStatus.FIXED ? "" : "skipped",
+              earlier.detail(),
+              ""));
+    }
+    for (Check check : report.checks()) {
+      cases.add(
+          new TestCase(
+              "crashpoint.checks",
+              check.name(),
+              check.verdict() == Verdict.PASS ? "" : "error",
+              check.detail(),
+              ""));
+    }
+    return cases;
+  }
+
+  private static void writeCase(XMLStreamWriter xml, TestCase testCase) throws XMLStreamException {
+    xml.writeCharacters("\n  ");
+    xml.writeStartElement("testcase");
+    xml.writeAttribute("classname", testCase.className());
+    xml.writeAttribute("name", Formats.replaceControlCharacters(testCase.name()));
+    if (!testCase.outcome().isEmpty()) {
+      xml.writeStartElement(testCase.outcome());
+      xml.writeAttribute("message", Formats.replaceControlCharacters(testCase.message()));
+      xml.writeCharacters(testCase.text());
+      xml.writeEndElement();
+    }
+    xml.writeEndElement();
+  }
+
+  private static String countCases(List<TestCase> cases, String outcome) {
+    return String.valueOf(
+        cases.stream().filter(testCase -> testCase.outcome().equals(outcome)).count());
+  }
+}
