@@ -10,4 +10,13 @@
 
   <artifactId>crashpoint-raft</artifactId>
   <description>The Raft library</description>
+
+  <build>
+    <resources>
+      <!-- Reports quote source lines from the jar. -->
+      <resource>
+        <directory>src/main/java</directory>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -4,6 +4,7 @@ import io.crashpoint.explorer.RunResult;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.JUnitWriter;
 import io.crashpoint.report.SummaryWriter;
+import io.crashpoint.report.html.HtmlReport;
 import io.crashpoint.simulator.config.ConfigException;
 import java.io.BufferedWriter;
 import java.io.Closeable;
@@ -86,6 +87,7 @@ final class OutputDirectory implements Closeable {
   }
 
   void writeReports(CampaignReport report) throws IOException {
+    writeFile(HTML, HtmlReport.renderReport(report));
     writeFile(JUNIT, JUnitWriter.formatReport(report));
     writeFile(SUMMARY, SummaryWriter.formatSummary(report));
   }

@@ -32,7 +32,7 @@ public record Evidence(
     List<SourceLine> violationFrames,
     @Nullable TracedCall lastCall) {
   /** An event of {@code node} in virtual time. */
-  public record TimedEvent(long timeMicros, int node, Event event) {}
+  public record TimedEvent(long timeMicros, int stepIndex, int node, Event event) {}
 
   /** Runs {@code scenario} once; {@code sink} receives its whole trace. */
   public static Evidence collectEvidence(

@@ -45,12 +45,17 @@ final class EvidenceRecorder implements RunObserver {
   private @Nullable CapturedCall pendingCall;
   private @Nullable TraceValidator validator;
   private List<SourceLine> violationFrames = List.of();
-  private long nowMicros;
+  private int stepIndex;
 
   EvidenceRecorder(SourceLookup sources, Scenario scenario, EventSink sink) {
     this.sources = sources;
     this.scenario = scenario;
     this.sink = sink;
+  }
+
+  @Override
+  public void onStep(int index, long timeMicros) {
+    stepIndex = index;
   }
 
   @Override
@@ -66,7 +71,6 @@ final class EvidenceRecorder implements RunObserver {
         new FaultEvidence(
             fault,
             powerLoss ? scenario.settings().getDiskModel() : DiskModel.PROCESS,
-            nowMicros,
             getMutations(fault.node()).stream().map(this::resolveCall).toList(),
             fault.address() == null || pendingCall == null ? null : resolveCall(pendingCall),
             validator != null && recoveredNodes.contains(fault.node())
@@ -91,7 +95,6 @@ final class EvidenceRecorder implements RunObserver {
   @Override
   public void onEvent(long timeMicros, int node, int incarnation, long sequence, Event event) {
     sink.accept(node, incarnation, sequence, event);
-    nowMicros = timeMicros;
     if (event instanceof Event.Started) {
       getMutations(node).clear();
       recoveredNodes.remove(node);
@@ -105,7 +108,8 @@ final class EvidenceRecorder implements RunObserver {
       violationFrames = sources.listLibraryFrames(new Throwable());
     }
     if (violated || !isIdleEvent(event)) {
-      appendBounded(events, new Evidence.TimedEvent(timeMicros, node, event), MAX_EVENT_COUNT);
+      appendBounded(
+          events, new Evidence.TimedEvent(timeMicros, stepIndex, node, event), MAX_EVENT_COUNT);
     }
   }
 

@@ -24,14 +24,16 @@ import org.jspecify.annotations.Nullable;
 public record FaultEvidence(
     StruckFault fault,
     DiskModel model,
-    long timeMicros,
     List<TracedCall> precedingCalls,
     @Nullable TracedCall struckCall,
     @Nullable NodeView viewBefore,
     @Nullable RecoveredState recovered) {
   /** A file's size before and after the fault; null where it does not exist. */
-  public record FileChange(
-      String path, @Nullable FileSummary before, @Nullable FileSummary after) {}
+  public record FileChange(String path, @Nullable FileSummary before, @Nullable FileSummary after) {
+    public boolean isResized() {
+      return before == null || after == null || before.size() != after.size();
+    }
+  }
 
   public boolean isCrash() {
     return fault.effect().kind().getIoFault() == null;
@@ -69,7 +71,6 @@ public record FaultEvidence(
   }
 
   FaultEvidence withRecovered(RecoveredState state) {
-    return new FaultEvidence(
-        fault, model, timeMicros, precedingCalls, struckCall, viewBefore, state);
+    return new FaultEvidence(fault, model, precedingCalls, struckCall, viewBefore, state);
   }
 }

@@ -1,0 +1,13 @@
+@import io.crashpoint.model.Answer
+@import static io.crashpoint.simulator.scenario.ValueType.formatName
+@param String name
+@param Answer answer
+@param String expected
+@param String actual
+<tr><th>${name}</th><td><span class="badge ${formatName(answer)}">${formatName(answer)}</span></td>
+  @if(expected.equals(actual))
+    <td colspan="2">${actual}</td>
+  @else
+    <td>${expected}</td><td class="${formatName(answer)}-value">${actual}</td>
+  @endif
+</tr>

@@ -1,0 +1,60 @@
+@import io.crashpoint.explorer.*
+@import io.crashpoint.report.*
+@import io.crashpoint.report.html.GrowthPlot
+@import io.crashpoint.report.terminal.SweepTable
+@import io.crashpoint.simulator.config.Profile
+@import io.crashpoint.simulator.engine.Situation
+@import java.util.*
+@import static io.crashpoint.report.Formats.*
+@import static io.crashpoint.simulator.scenario.ValueType.formatName
+@param CampaignReport report
+!{Tally tally = report.tally();}
+@for(Map.Entry<String, List<SweepRow>> sweep : SweepTable.groupRows(tally.getSweepRows()).entrySet())
+  <h2>Sweep of ${sweep.getKey()}</h2>
+  !{List<List<String>> cells = SweepTable.createCells(sweep.getValue());}
+  <section class="card scroll"><table class="rows sweep">
+    <tr>@for(String cell : cells.get(0))<th>${cell}</th>@endfor</tr>
+    @for(int row = 1; row < cells.size(); row++)
+      <tr class="${sweep.getValue().get(row - 1).violationCount() > 0 ? "changed" : "same"}">@for(String cell : cells.get(row))<td>${cell}</td>@endfor</tr>
+    @endfor
+  </table></section>
+@endfor
+@if(tally.getRecoveredStateCount() > 0)
+  !{GrowthPlot plot = GrowthPlot.createPlot(tally);}
+  <h2>Recovered states over runs</h2>
+  <section class="card">
+    <p>${formatCount(tally.getRecoveredStateCount(), "distinct state")}, of which the last tenth of the runs found ${formatNumber(GrowthPlot.countRecentStates(tally))}.
+      <span class="note">Probed ${formatNumber(tally.getCrashPoints().probed())} of ${formatCount(tally.getCrashPoints().seen(), "crash point")}.</span></p>
+    <svg id="growth" viewBox="-70 -12 ${GrowthPlot.WIDTH + 120} ${GrowthPlot.HEIGHT + 40}" role="img" aria-label="Known recovered states over runs">
+      @for(int tick = 0; tick <= GrowthPlot.TICK_COUNT; tick++)
+        !{int y = GrowthPlot.HEIGHT - tick * GrowthPlot.HEIGHT / GrowthPlot.TICK_COUNT;}
+        <line class="grid" x1="0" x2="${GrowthPlot.WIDTH}" y1="${y}" y2="${y}"/>
+        <text class="axis" x="-8" y="${y + 4}" text-anchor="end">${formatNumber(tick * plot.stateLimit() / GrowthPlot.TICK_COUNT)}</text>
+        <text class="axis" x="${tick * GrowthPlot.WIDTH / GrowthPlot.TICK_COUNT}" y="${GrowthPlot.HEIGHT + 20}" text-anchor="middle">${formatCount(tick * plot.runLimit() / GrowthPlot.TICK_COUNT, "run")}</text>
+      @endfor
+      <polyline points="${plot.points()}"/>
+    </svg>
+  </section>
+@endif
+<h2>Situations <span class="note">${Situation.values().length - report.listUnreachedSituations().size()} of ${Situation.values().length} reached</span></h2>
+<section id="situations">
+  @for(Situation situation : Situation.values())
+    !{long count = tally.getReachCount(situation);}
+    !{long minimum = TallyChecks.computeMinimum(report.campaign().config(), tally, situation);}
+    <div class="${count < minimum ? "required" : count == 0 ? "unreached" : "reached"}">${formatName(situation)}
+      <b>${count == 0 ? "never reached" : formatCount(count, "run")}@if(minimum > 0) <span class="note">${formatNumber(minimum)} required</span>@endif</b>
+      @if(count > 0)<span class="share" style="width: ${100 * count / tally.getCompletedCount()}%"></span>@endif</div>
+  @endfor
+</section>
+<h2>Profiles</h2>
+<section class="card"><table class="rows" id="profiles">
+  <tr><th>profile</th><th class="number">weight</th><th class="number">runs</th><th>findings</th></tr>
+  !{List<Profile> profiles = report.campaign().config().profiles();}
+  @for(int index = 0; index < profiles.size(); index++)
+    <tr><td>${profiles.get(index).name()}</td><td class="number">${profiles.get(index).weight()}</td>
+      <td class="number">${formatNumber(tally.getProfileRunCount(index))}</td>
+      <td>@for(ReportedFinding finding : report.findings())
+        @if(finding.finding().group().profiles().contains(profiles.get(index).name()))<a href="#${finding.getId()}"><code>${finding.getId()}</code></a> @endif
+      @endfor</td></tr>
+  @endfor
+</table></section>

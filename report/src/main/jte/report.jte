@@ -1,0 +1,95 @@
+@import io.crashpoint.explorer.FindingGroup
+@import io.crashpoint.explorer.Tally
+@import io.crashpoint.explorer.RunResult
+@import io.crashpoint.model.Verdict
+@import io.crashpoint.report.*
+@import static io.crashpoint.report.Formats.*
+@import static io.crashpoint.simulator.scenario.ValueType.formatName
+@param CampaignReport report
+@param boolean live
+!{Tally tally = report.tally();}
+!{String verdict = live ? (tally.listGaps().isEmpty() ? "finished" : "running") : formatName(report.getVerdict());}
+<!DOCTYPE html>
+<html lang="en">
+<head>
+<meta charset="utf-8">
+<meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
+<meta name="viewport" content="width=device-width, initial-scale=1">
+@if(live)<meta http-equiv="refresh" content="10">@endif
+<title>Crashpoint: ${verdict}</title>
+@template.style()
+</head>
+<body>
+<header class="verdict-${verdict}">
+  <p class="context">Crashpoint · target <b>${report.campaign().target()}</b> · build <code>${report.campaign().buildId()}</code>
+    · ${report.time().toString().substring(0, 16).replace('T', ' ')} UTC</p>
+  <h1><span id="verdict">${verdict}</span>
+    <span class="headline">@if(live)${formatCount(tally.getFindingGroups().size(), "unconfirmed group")} of violations in ${formatCount(tally.getCompletedCount(), "run")}@else${report.formatHeadline()}@endif</span></h1>
+  <dl class="counts">
+    @template.count("planned", report.getPlannedCount(), false)
+    @template.count("run", tally.getCompletedCount(), false)
+    @template.count("full-size", tally.getFullSizeCount(), false)
+    @template.count(live ? "outstanding" : "skipped", report.getSkippedCount(), !live)
+    @template.count("retried", report.usage().retriedRunCount(), false)
+    @template.count("violated", tally.getRunCount(Verdict.VIOLATION), true)
+    @template.count("inconclusive", tally.getRunCount(Verdict.INCONCLUSIVE), true)
+    @template.count("errors", tally.getRunCount(Verdict.ERROR), true)
+  </dl>
+  <table id="checks">
+    @for(Check check : report.checks())
+      <tr><td><span class="badge ${check.getLabel()}">${check.getLabel()}</span></td><th>${check.name()}</th><td>${check.detail()}</td></tr>
+    @endfor
+  </table>
+</header>
+<main>
+@if(live && !tally.getFindingGroups().isEmpty())
+  <h2>Violations so far</h2>
+  <section class="card">
+    <p class="note">The check command shrinks these and replays them in a fresh JVM before it reports them as findings.</p>
+    <table class="rows">
+      <tr><th>group</th><th>example</th><th class="number">runs</th><th>profiles</th></tr>
+      @for(FindingGroup group : tally.getFindingGroups())
+        <tr><td><code>${group.id()}</code></td><td>${group.violation().message()}<br><code class="note">${group.example().seed()}</code></td>
+          <td class="number">${formatNumber(group.runCount())}</td><td>${String.join(", ", group.profiles())}</td></tr>
+      @endfor
+    </table>
+  </section>
+@endif
+@if(report.findings().size() + report.listAbsentFindings().size() > 0)
+  <h2>Findings</h2>
+  @if(report.findings().size() > 1 || !report.listAbsentFindings().isEmpty())
+    <section class="card"><table class="rows" id="index">
+      <tr><th></th><th>finding</th><th>what happened</th><th class="number">runs</th></tr>
+      @for(ReportedFinding finding : report.findings())
+        <tr><td class="badges">@template.badges(report, finding)</td>
+          <td class="id"><a href="#${finding.getId()}"><code>${finding.getId()}</code></a></td>
+          <td>${finding.finding().violation().message()}</td>
+          <td class="number">${formatNumber(finding.finding().group().runCount())}</td></tr>
+      @endfor
+      @for(EarlierFinding earlier : report.listAbsentFindings())
+        <tr><td><span class="badge ${formatName(earlier.status())}">${formatName(earlier.status()).replace('-', ' ')}</span></td>
+          <td class="id"><code>${earlier.id()}</code></td>
+          <td>${earlier.message()}<br><span class="note">${earlier.detail()}</span></td><td></td></tr>
+      @endfor
+    </table></section>
+  @endif
+  @for(ReportedFinding finding : report.findings())
+    @template.finding(report, finding)
+  @endfor
+@endif
+@if(!tally.getUndecidedExamples().isEmpty())
+  <h2>Undecided runs</h2>
+  <section class="card"><table class="rows">
+    @for(RunResult run : tally.getUndecidedExamples())
+      <tr><td><span class="badge ${formatName(run.verdict())}">${formatName(run.verdict())}</span></td>
+        <td>${run.message()}<br><code class="note">${live ? run.seed() : report.commands().formatSeedCommand(run.seed())}</code></td></tr>
+    @endfor
+  </table></section>
+@endif
+@template.coverage(report)
+</main>
+<footer>Campaign digest <code>${RunResult.formatDigest(tally.getCampaignDigest())}</code> · ${formatCount(tally.getEventCount(), "event")}
+  · ${formatDecimal(tally.getRunCpuNanos() / 1e9)} CPU seconds in runs
+  @if(!live) · ${formatDecimal(report.usage().elapsedSeconds())} s elapsed@endif</footer>
+</body>
+</html>
