@@ -37,7 +37,10 @@ public final class KafkaTarget implements Target {
 
   @Override
   public Set<Capability> getCapabilities() {
-    return EnumSet.of(Capability.REJOIN_AFTER_REMOVAL, Capability.LEADERSHIP_TRANSFER);
+    return EnumSet.of(
+        Capability.REJOIN_AFTER_REMOVAL,
+        Capability.LEADERSHIP_TRANSFER,
+        Capability.IO_ERROR_HANDLING);
   }
 
   @Override
