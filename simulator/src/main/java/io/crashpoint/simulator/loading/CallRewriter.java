@@ -1,13 +1,13 @@
 package io.crashpoint.simulator.loading;
 
 import io.crashpoint.simulator.loading.runtime.Escapes;
+import io.crashpoint.simulator.loading.runtime.HashCodes;
 import io.crashpoint.simulator.loading.runtime.MappedFiles;
 import io.crashpoint.simulator.loading.runtime.OrderedCollections;
 import io.crashpoint.target.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.Handle;
@@ -25,7 +25,7 @@ final class CallRewriter extends ClassVisitor {
   private static final String OBJECT = "java/lang/Object";
   private static final String PACKED_ARGUMENTS = "([Ljava/lang/Object;)";
 
-  private final UnaryOperator<String> jdkSuperclassFinder;
+  private final ClassHierarchy hierarchy;
   private final boolean allowsThreads;
   private final List<Bridge> bridges = new ArrayList<>();
   private String className = "";
@@ -33,15 +33,9 @@ final class CallRewriter extends ClassVisitor {
 
   private record Bridge(Handle bridge, Handle target, int lineNumber) {}
 
-  /**
-   * Creates the rewriter of one class.
-   *
-   * @param jdkSuperclassFinder maps a class of the target to its nearest superclass in the JDK
-   */
-  CallRewriter(
-      ClassVisitor next, UnaryOperator<String> jdkSuperclassFinder, boolean allowsThreads) {
+  CallRewriter(ClassVisitor next, ClassHierarchy hierarchy, boolean allowsThreads) {
     super(Opcodes.ASM9, next);
-    this.jdkSuperclassFinder = jdkSuperclassFinder;
+    this.hierarchy = hierarchy;
     this.allowsThreads = allowsThreads;
   }
 
@@ -97,13 +91,9 @@ final class CallRewriter extends ClassVisitor {
     if (name.equals("of") && (owner.equals("java/util/Set") || owner.equals("java/util/Map"))) {
       return planImmutableCollection(owner, descriptor);
     }
-    String jdkOwner = isConstructor ? owner : jdkSuperclassFinder.apply(owner);
-    if (name.equals("hashCode") && opcode == Opcodes.INVOKEVIRTUAL) {
-      // Only a receiver that may be an enum constant needs the replacement.
-      if (!owner.equals(OBJECT) && !jdkOwner.equals("java/lang/Enum")) {
-        return null;
-      }
-      jdkOwner = OBJECT;
+    String jdkOwner = hierarchy.findDeclaringClass(owner, name, descriptor);
+    if (name.equals("hashCode") && descriptor.equals("()I")) {
+      return planHashCode(opcode, owner, jdkOwner);
     }
     if (!isConstructor && jdkOwner.matches("java/io/(Buffered|Data|File|Filter)InputStream")) {
       jdkOwner = "java/io/InputStream";
@@ -111,7 +101,7 @@ final class CallRewriter extends ClassVisitor {
     String staticDescriptor =
         opcode == Opcodes.INVOKESTATIC ? descriptor : prependReceiver(jdkOwner, descriptor);
     String runtimeClass = Replacements.findReplacement(jdkOwner, name, staticDescriptor);
-    if (runtimeClass != null && !(opcode == Opcodes.INVOKESPECIAL && name.equals("hashCode"))) {
+    if (runtimeClass != null) {
       return next ->
           next.visitMethodInsn(Opcodes.INVOKESTATIC, runtimeClass, name, staticDescriptor, false);
     }
@@ -131,6 +121,18 @@ final class CallRewriter extends ClassVisitor {
       };
     }
     return null;
+  }
+
+  /** Replaces a call that may return the JVM's identity hash code. */
+  private static @Nullable Consumer<MethodVisitor> planHashCode(
+      int opcode, String owner, String jdkOwner) {
+    if (!owner.equals(OBJECT)
+        && !jdkOwner.equals("java/lang/Enum")
+        && opcode != Opcodes.INVOKEINTERFACE) {
+      return null;
+    }
+    String replacement = opcode == Opcodes.INVOKESPECIAL ? "identityHashCode" : "hashCode";
+    return next -> emitRuntimeCall(next, HashCodes.class, replacement, "(Ljava/lang/Object;)I");
   }
 
   /** Packs the arguments of {@code Set.of} or {@code Map.of} into an array. */

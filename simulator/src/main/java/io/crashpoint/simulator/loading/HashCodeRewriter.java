@@ -6,7 +6,6 @@ import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
-import org.objectweb.asm.tree.ClassNode;
 
 /**
  * Gives a class that extends {@link Object} and does not override {@code hashCode} a deterministic
@@ -23,17 +22,14 @@ final class HashCodeRewriter extends ClassVisitor {
   }
 
   /** Returns {@code next} if the class in {@code reader} needs no hash code. */
-  static ClassVisitor wrapIfNeeded(ClassVisitor next, ClassReader reader) {
-    if (!reader.getSuperName().equals("java/lang/Object")
-        || (reader.getAccess() & Opcodes.ACC_INTERFACE) != 0) {
-      return next;
-    }
-    ClassNode declaration = new ClassNode();
-    reader.accept(declaration, ClassReader.SKIP_CODE);
-    boolean overridesHashCode =
-        declaration.methods.stream()
-            .anyMatch(method -> method.name.equals("hashCode") && method.desc.equals("()I"));
-    return overridesHashCode ? next : new HashCodeRewriter(next, reader.getClassName());
+  static ClassVisitor wrapIfNeeded(
+      ClassVisitor next, ClassReader reader, ClassHierarchy hierarchy) {
+    String className = reader.getClassName();
+    boolean needsHashCode =
+        (reader.getAccess() & Opcodes.ACC_INTERFACE) == 0
+            && reader.getSuperName().equals("java/lang/Object")
+            && !hierarchy.findDeclaringClass(className, "hashCode", "()I").equals(className);
+    return needsHashCode ? new HashCodeRewriter(next, className) : next;
   }
 
   @Override

@@ -68,7 +68,7 @@ final class Replacements {
   /** Matches {@code owner.name(descriptor)} of the calls that run or wait for another thread. */
   private static final Pattern THREAD_CALLS =
       compileAlternatives(
-          "java/lang/Thread\\.(start|sleep|join|of[A-Z])",
+          "java/lang/Thread\\.(start(VirtualThread)?|sleep|join|ofVirtual|ofPlatform)\\(",
           "java/lang/Object\\.wait\\(",
           "java/lang/ref/Cleaner\\.create",
           "java/util/Timer\\.<init>",

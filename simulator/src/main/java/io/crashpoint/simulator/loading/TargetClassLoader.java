@@ -8,9 +8,7 @@ import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +31,7 @@ final class TargetClassLoader extends URLClassLoader {
   private final List<ZipFile> jars = new ArrayList<>();
   private final Set<String> libraryClassFiles;
   private final Set<String> adapterClassFiles;
-  private final Map<String, String> jdkSuperclasses = new ConcurrentHashMap<>();
+  private final ClassHierarchy hierarchy = new ClassHierarchy(this::readClass);
   private final InterceptionPolicy policy;
 
   TargetClassLoader(TargetBundle bundle) throws IOException {
@@ -63,15 +61,12 @@ final class TargetClassLoader extends URLClassLoader {
     if (policy.isUnmodified(name)) {
       return super.findClass(name);
     }
-    try (InputStream classFile = openEntry(getEntryName(name))) {
-      if (classFile == null) {
-        throw new ClassNotFoundException(name);
-      }
-      byte[] bytes = rewriteClass(name, new ClassReader(classFile));
-      return defineClass(name, bytes, 0, bytes.length);
-    } catch (IOException exception) {
-      throw new ClassNotFoundException(name, exception);
+    ClassReader reader = readClass(name);
+    if (reader == null) {
+      throw new ClassNotFoundException(name);
     }
+    byte[] bytes = rewriteClass(name, reader);
+    return defineClass(name, bytes, 0, bytes.length);
   }
 
   @Override
@@ -87,8 +82,8 @@ final class TargetClassLoader extends URLClassLoader {
     ClassVisitor visitor =
         new ClassRemapper(writer, new SimpleRemapper(Opcodes.ASM9, Replacements.RENAMED_CLASSES));
     visitor = new StaticInitializerRewriter(visitor, name);
-    visitor = HashCodeRewriter.wrapIfNeeded(visitor, reader);
-    visitor = new CallRewriter(visitor, this::findJdkSuperclass, policy.allowsThreads(name));
+    visitor = HashCodeRewriter.wrapIfNeeded(visitor, reader, hierarchy);
+    visitor = new CallRewriter(visitor, hierarchy, policy.allowsThreads(name));
     // Dependencies fill static caches on first use, so their iteration counts differ between runs.
     if (isLibraryClass(name) || adapterClassFiles.contains(getEntryName(name))) {
       visitor = new LoopRewriter(visitor);
@@ -97,21 +92,12 @@ final class TargetClassLoader extends URLClassLoader {
     return writer.toByteArray();
   }
 
-  /** Returns the first class that the jars lack, from {@code internalName} up its superclasses. */
-  private String findJdkSuperclass(String internalName) {
-    String result = jdkSuperclasses.get(internalName);
-    if (result == null) {
-      try (InputStream classFile = openEntry(internalName + ".class")) {
-        result =
-            classFile == null
-                ? internalName
-                : findJdkSuperclass(new ClassReader(classFile).getSuperName());
-      } catch (IOException exception) {
-        throw new UncheckedIOException(exception);
-      }
-      jdkSuperclasses.put(internalName, result);
+  private @Nullable ClassReader readClass(String name) {
+    try (InputStream classFile = openEntry(getEntryName(name))) {
+      return classFile == null ? null : new ClassReader(classFile);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
-    return result;
   }
 
   private @Nullable InputStream openEntry(String entryName) throws IOException {

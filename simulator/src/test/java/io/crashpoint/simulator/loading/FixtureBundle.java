@@ -2,6 +2,7 @@ package io.crashpoint.simulator.loading;
 
 import io.crashpoint.simulator.loading.fixture.FixtureTarget;
 import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.NodeObserver;
 import io.crashpoint.target.Target;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -69,12 +70,18 @@ final class FixtureBundle {
             "getRandom",
             new Random(seed),
             "getTimeMillis",
-            1234L);
-    return (NodeEnvironment)
+            1234L,
+            "getObserver",
+            createProxy(NodeObserver.class, Map.of()));
+    return createProxy(NodeEnvironment.class, results);
+  }
+
+  private static <T> T createProxy(Class<T> type, Map<String, Object> results) {
+    return type.cast(
         Proxy.newProxyInstance(
-            NodeEnvironment.class.getClassLoader(),
-            new Class<?>[] {NodeEnvironment.class},
-            (proxy, method, arguments) -> results.get(method.getName()));
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (proxy, method, arguments) -> results.get(method.getName())));
   }
 
   /** Calls the rewritten static method {@code "Class.method"}. */

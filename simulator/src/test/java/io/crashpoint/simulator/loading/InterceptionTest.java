@@ -174,6 +174,17 @@ class InterceptionTest {
   }
 
   @Test
+  void leavesTheLibrarysOwnMethodsAlone() throws Throwable {
+    assertThat(callMethod("EscapingLibrary.callOwnMethodsWithJdkNames")).isEqualTo(7);
+  }
+
+  @Test
+  void turnsAnExitIntoAnError() {
+    assertThatThrownBy(() -> callMethod("EscapingLibrary.exitProcess"))
+        .hasMessageContaining("exit(3)");
+  }
+
+  @Test
   void endsAHangThatCatchesEveryError() {
     AtomicLong iterationCount = new AtomicLong();
     Runnable body = iterationCount::incrementAndGet;

@@ -37,7 +37,8 @@ public final class HashCodes {
         : object.getClass().getName().hashCode();
   }
 
-  @Replaces({Object.class, Objects.class})
+  /** Also stands for {@link Object#hashCode}. */
+  @Replaces(Objects.class)
   public static int hashCode(@Nullable Object object) {
     return hasJvmHashCode(object) ? identityHashCode(object) : Objects.hashCode(object);
   }
