@@ -4,8 +4,10 @@ import io.crashpoint.launcher.AccessToken;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -44,6 +46,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private final AccessToken token;
   private final boolean admitted;
   private final Deque<Runnable> pendingRequests = new ArrayDeque<>();
+  private boolean inputClosed;
 
   private HttpConnection(
       Function<ApiRequest, CompletableFuture<ApiResponse>> api,
@@ -61,6 +64,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     if (admitted) {
       pipeline.channel().closeFuture().addListener(future -> connectionPermits.release());
     }
+    // A client may close its sending half and still expect the responses.
+    pipeline.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     pipeline.addLast(
         new HttpServerCodec(
             new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)),
@@ -99,6 +104,14 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   }
 
   @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    inputClosed |= event instanceof ChannelInputShutdownEvent;
+    if (inputClosed && pendingRequests.isEmpty()) {
+      context.close();
+    }
+  }
+
+  @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     context.close();
   }
@@ -123,7 +136,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
         .writeAndFlush(convertResponse(response, keepAlive))
         .addListener(
             future -> {
-              if (!future.isSuccess() || !keepAlive) {
+              if (!future.isSuccess()
+                  || !keepAlive
+                  || (inputClosed && pendingRequests.size() == 1)) {
                 context.close();
                 return;
               }

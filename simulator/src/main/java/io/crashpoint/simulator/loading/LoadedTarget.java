@@ -45,6 +45,11 @@ public final class LoadedTarget implements Closeable {
     }
   }
 
+  /** Returns a view that calls {@code wrapper}, which delegates to {@link #getTarget}. */
+  public LoadedTarget withTarget(Target wrapper) {
+    return new LoadedTarget(loader, wrapper);
+  }
+
   public Target getTarget() {
     return target;
   }

@@ -1,0 +1,162 @@
+package io.crashpoint.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.launcher.FreePorts;
+import io.crashpoint.server.config.ClusterConfig;
+import io.crashpoint.server.config.ClusterDirectory;
+import io.crashpoint.server.config.NodeAddress;
+import io.crashpoint.server.config.NodeNames;
+import io.crashpoint.server.config.ServerSettings;
+import io.crashpoint.server.http.ApiClient;
+import java.io.File;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Server processes on loopback, which a test starts and kills one by one. */
+final class TestCluster implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+  final ClusterDirectory directory;
+  final AccessToken token;
+  private final ApiClient client;
+  private final SortedMap<Integer, Process> processes = new TreeMap<>();
+  private ClusterConfig config;
+
+  TestCluster(Path path, int voterCount, ServerSettings settings) throws IOException {
+    ClusterConfig defaults =
+        ClusterInitCommand.createConfig(
+            voterCount,
+            FreePorts.findPorts(voterCount).stream().map(port -> "127.0.0.1:" + port).toList());
+    config = new ClusterConfig(1, defaults.initialVoters(), defaults.nodes(), settings);
+    directory = new ClusterDirectory(path);
+    directory.createCluster(config);
+    token = AccessToken.readFile(directory.getTokenFile());
+    client = new ApiClient(token);
+  }
+
+  /** Returns a builder that runs the packaged service with {@code arguments}. */
+  static ProcessBuilder createProcess(String... arguments) {
+    String jvmOptions = "-Xmx256m -XX:TieredStopAtLevel=1 -XX:+UseSerialGC";
+    List<String> command = new ArrayList<>();
+    command.add(System.getProperty("java.home") + "/bin/java");
+    command.addAll(List.of(jvmOptions.split(" ")));
+    command.addAll(List.of("-cp", System.getProperty("crashpoint.home") + "/server/*"));
+    command.add(Main.class.getName());
+    command.addAll(List.of(arguments));
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().put("JAVA_OPTS", jvmOptions);
+    builder.environment().remove(AccessToken.ENVIRONMENT_VARIABLE);
+    return builder;
+  }
+
+  static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+    long startNanos = System.nanoTime();
+    while (!condition.call()) {
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .as("time spent waiting until " + description)
+          .isLessThan(TIMEOUT);
+      Thread.sleep(50);
+    }
+  }
+
+  /** Adds an address to cluster.json, and formats nothing. */
+  void addNode(int nodeId) throws IOException {
+    SortedMap<String, String> nodes = new TreeMap<>(config.nodes());
+    nodes.put(NodeNames.formatName(nodeId), "127.0.0.1:" + FreePorts.findPorts(1).get(0));
+    config = new ClusterConfig(1, config.initialVoters(), nodes, config.settings());
+    directory.writeConfig(config);
+  }
+
+  void startNodes(int... nodeIds) throws IOException {
+    for (int nodeId : nodeIds) {
+      String name = NodeNames.formatName(nodeId);
+      File logFile = directory.path().resolve(name + ".log").toFile();
+      processes.put(
+          nodeId,
+          createProcess("server", "--data", directory.path().toString(), "--node", name)
+              .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile))
+              .start());
+    }
+  }
+
+  /** Sends SIGKILL to nodes that must still be running. */
+  void killNodes(int... nodeIds) throws InterruptedException {
+    Arrays.stream(nodeIds).forEach(nodeId -> processes.get(nodeId).destroyForcibly());
+    for (int nodeId : nodeIds) {
+      assertThat(processes.remove(nodeId).waitFor()).as("exit status of %d", nodeId).isEqualTo(137);
+    }
+  }
+
+  void signalNode(int nodeId, String signal) throws IOException, InterruptedException {
+    String command = "kill -" + signal + " " + processes.get(nodeId).pid();
+    assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
+  }
+
+  void wipeNode(int nodeId) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory.getNodeDirectory(nodeId))) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+  }
+
+  NodeAddress getAddress(int nodeId) {
+    return config.getAddresses().get(nodeId);
+  }
+
+  List<String> getUrls() {
+    return config.getAddresses().values().stream().map(NodeAddress::formatUrl).toList();
+  }
+
+  HttpResponse<String> sendRequest(int nodeId, String method, String target, String body)
+      throws IOException, InterruptedException {
+    return client.sendRequest(method, getAddress(nodeId).formatUrl() + target, body, TIMEOUT);
+  }
+
+  /** Repeats an idempotent request until it returns 200. */
+  void retryRequest(int nodeId, String method, String target, String body) throws Exception {
+    waitForStatus(nodeId, "it has recovered", status -> true);
+    waitUntil(
+        method + " " + target + " succeeds",
+        () -> sendRequest(nodeId, method, target, body).statusCode() == 200);
+  }
+
+  JsonNode waitForStatus(int nodeId, String description, Predicate<JsonNode> condition)
+      throws Exception {
+    AtomicReference<JsonNode> status = new AtomicReference<>();
+    waitUntil(
+        "node " + nodeId + " reports that " + description,
+        () -> {
+          status.set(client.findStatus(getAddress(nodeId)));
+          return status.get() != null && condition.test(status.get());
+        });
+    return status.get();
+  }
+
+  /** Returns the leader that {@code nodeId} follows. */
+  int waitForLeader(int nodeId) throws Exception {
+    JsonNode status = waitForStatus(nodeId, "it has a leader", json -> json.hasNonNull("leader"));
+    return NodeNames.parseName(status.get("leader").asText());
+  }
+
+  @Override
+  public void close() {
+    processes.values().forEach(process -> process.destroyForcibly().onExit().join());
+  }
+}

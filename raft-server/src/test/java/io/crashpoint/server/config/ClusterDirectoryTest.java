@@ -1,0 +1,72 @@
+package io.crashpoint.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClusterDirectoryTest {
+  private static final ClusterConfig CONFIG =
+      new ClusterConfig(
+          1,
+          List.of("A"),
+          new TreeMap<>(Map.of("A", "127.0.0.1:7001", "B", "[::1]:7002")),
+          ServerSettings.DEFAULTS);
+
+  private ClusterDirectory directory;
+  private String text;
+
+  @BeforeEach
+  void createCluster(@TempDir Path path) throws IOException {
+    directory = new ClusterDirectory(path);
+    directory.createCluster(CONFIG);
+    text = Files.readString(directory.getConfigFile());
+  }
+
+  @Test
+  void readsFileWithByteOrderMarkAndCarriageReturns() throws IOException {
+    Files.writeString(
+        directory.getConfigFile(),
+        "\uFEFF" + text.replace("\n", "\r\n\r\n").replace("BINARY", "binary"));
+    assertThat(directory.readConfig()).isEqualTo(CONFIG);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'\"version\" : 1', '\"version\" : 2', version is 2",
+    "retained_entries, retained, retained_entries",
+    ":7001, :70001, is not HOST:PORT",
+    "'\"B\"', '\"a\"', repeats a name",
+    "'\"B\"', '\"node2\"', not a letter",
+    "'\"[::1]:7002\"', null, null",
+    "'millis\" : 1000', 'millis\" : 10', electionTimeoutMillis is 10",
+  })
+  void namesCauseOfInvalidFile(String original, String replacement, String expectedMessage)
+      throws IOException {
+    Files.writeString(directory.getConfigFile(), text.replace(original, replacement));
+    assertThatThrownBy(directory::readConfig)
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("cluster.json:")
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void neverFormatsBesideRemainsOfEarlierCluster() throws IOException {
+    Files.delete(directory.getConfigFile());
+    Files.delete(directory.getPeerKeyFile());
+    Files.move(directory.getNodeDirectory(0), directory.path().resolve("lost"));
+    assertThatThrownBy(() -> directory.createCluster(CONFIG))
+        .hasMessageContaining("already exists");
+    assertThat(directory.getNodeDirectory(0)).doesNotExist();
+  }
+}

@@ -1,0 +1,106 @@
+package io.crashpoint.server.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.raft.LogEntry;
+import io.crashpoint.raft.Message;
+import io.crashpoint.raft.MessageCodec;
+import io.crashpoint.raft.NodeSet;
+import io.crashpoint.raft.StorageStamp;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PeerReceiverTest {
+  private static final int SENDER = 1;
+  private static final int RECEIVER = 0;
+
+  private static AccessToken peerKey;
+  private static AccessToken otherKey;
+  private final List<Message> received = new ArrayList<>();
+
+  @BeforeAll
+  static void createKeys(@TempDir Path directory) throws IOException {
+    peerKey = AccessToken.readOrCreateFile(directory.resolve("peer-key"));
+    otherKey = AccessToken.readOrCreateFile(directory.resolve("other-key"));
+  }
+
+  @Test
+  void deliversOnlyAfterValidProof() {
+    EmbeddedChannel channel = openChannel(peerKey, RECEIVER);
+    writeFrame(channel, encodeFrame(SENDER));
+    assertThat(channel.isOpen()).isTrue();
+    assertThat(received).hasSize(1);
+
+    assertThat(openChannel(otherKey, RECEIVER).isOpen()).isFalse();
+    assertThat(openChannel(peerKey, RECEIVER + 2).isOpen()).isFalse();
+    writeFrame(channel, encodeFrame(SENDER + 1));
+    assertThat(channel.isOpen()).isFalse();
+    assertThat(received).hasSize(1);
+  }
+
+  @Test
+  void refusesOversizedFrameFromItsLength() {
+    EmbeddedChannel unauthenticated = createChannel();
+    unauthenticated.writeInbound(Unpooled.copyInt(PeerProtocol.MAX_HANDSHAKE_FRAME_BYTES));
+    EmbeddedChannel authenticated = openChannel(peerKey, RECEIVER);
+    authenticated.writeInbound(Unpooled.copyInt(PeerProtocol.MAX_FRAME_BYTES));
+    assertThat(List.of(unauthenticated, authenticated)).noneMatch(Channel::isOpen);
+  }
+
+  @Test
+  void closesConnectionOnEachMutatedFrame() {
+    Random random = new Random(1);
+    for (int iteration = 0; iteration < 200; iteration++) {
+      byte[] frame = encodeFrame(SENDER);
+      int index = Long.BYTES + random.nextInt(frame.length - Long.BYTES);
+      frame[index] ^= (byte) (1 + random.nextInt(255));
+      EmbeddedChannel channel = openChannel(peerKey, RECEIVER);
+      writeFrame(channel, iteration % 2 == 0 ? frame : Arrays.copyOf(frame, index));
+      assertThat(channel.isOpen()).isFalse();
+    }
+    assertThat(received).isEmpty();
+  }
+
+  private EmbeddedChannel createChannel() {
+    EmbeddedChannel channel = new EmbeddedChannel();
+    PeerReceiver.addHandlers(
+        channel.pipeline(), RECEIVER, peerKey, (id, message, size) -> received.add(message));
+    return channel;
+  }
+
+  private EmbeddedChannel openChannel(AccessToken key, int receiverId) {
+    EmbeddedChannel channel = createChannel();
+    writeFrame(channel, ByteBufUtil.getBytes(Unpooled.copyInt(PeerProtocol.VERSION, SENDER)));
+    assertThat(channel.<ByteBuf>readOutbound().readInt()).isEqualTo(PeerProtocol.CHALLENGE_BYTES);
+    byte[] challenge = ByteBufUtil.getBytes(channel.readOutbound());
+    writeFrame(channel, PeerProtocol.computeProof(key, challenge, SENDER, receiverId));
+    return channel;
+  }
+
+  private static byte[] encodeFrame(int senderId) {
+    List<LogEntry> entries = List.of(new LogEntry.Command(1, 1, new byte[] {1, 2, 3}));
+    Message.Body body = new Message.AppendRequest(0, 0, entries, 0, 0, 0, false, NodeSet.of(0, 1));
+    ByteBuffer message =
+        MessageCodec.encodeMessage(
+            new Message(senderId, RECEIVER, 1, StorageStamp.UNKNOWN, StorageStamp.UNKNOWN, body));
+    return ByteBuffer.allocate(Long.BYTES + message.remaining()).putLong(7).put(message).array();
+  }
+
+  private static void writeFrame(EmbeddedChannel channel, byte[] frame) {
+    channel.writeInbound(Unpooled.buffer().writeInt(frame.length).writeBytes(frame));
+  }
+}

@@ -1,0 +1,91 @@
+package io.crashpoint.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.raft.NodeSet;
+import io.crashpoint.raft.RaftNode;
+import io.crashpoint.trace.Event;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TraceRecorderTest {
+  private static final Event EVENT = new Event.SteppedDown();
+
+  @TempDir Path directory;
+
+  @Test
+  void dropsEventsAndLeavesGapWhileOutputIsBlocked() throws Exception {
+    List<Long> sequences = new ArrayList<>();
+    Semaphore entered = new Semaphore(0);
+    Semaphore released = new Semaphore(0);
+    TraceRecorder recorder =
+        new TraceRecorder(
+            events -> {
+              entered.release();
+              released.acquireUninterruptibly();
+              events.forEach(event -> sequences.add(event.sequence()));
+              return true;
+            });
+    recorder.recordEvent(EVENT);
+    CompletableFuture<Void> flush = CompletableFuture.runAsync(recorder::flushEvents);
+    entered.acquire();
+    for (int count = 0; count < TraceRecorder.QUEUE_CAPACITY + 5; count++) {
+      recorder.recordEvent(EVENT);
+    }
+    released.release(3);
+    flush.join();
+    recorder.flushEvents();
+    recorder.recordEvent(EVENT);
+    recorder.flushEvents();
+
+    long lastQueued = TraceRecorder.QUEUE_CAPACITY;
+    assertThat(recorder.getDroppedEventCount()).isEqualTo(5);
+    assertThat(sequences).endsWith(lastQueued, lastQueued + 6);
+  }
+
+  @Test
+  void endsTraceWhenOutputFails() {
+    TraceRecorder recorder =
+        new TraceRecorder(
+            events -> {
+              throw new IOException("No space left on device");
+            });
+    recorder.recordEvent(EVENT);
+    recorder.flushEvents();
+    assertThat(recorder.isRecording()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, 0, 0, false, 1, RETAINED",
+    "true, 4, 4, false, 5, RETAINED",
+    "true, 4, 4, true, 5, REPLACED",
+    "true, 3, 4, false, 5, REPLACED",
+    "true, 4, 0, false, 5, UNKNOWN",
+    "false, 0, 4, false, 5, REPLACED",
+    "false, 0, 0, false, 2, REPLACED",
+  })
+  void numbersIncarnationAndInfersDiskOrigin(
+      boolean formatted,
+      int storedNumber,
+      int tracedNumber,
+      boolean restored,
+      int expectedNumber,
+      Event.DiskOrigin expectedOrigin)
+      throws IOException {
+    if (formatted) {
+      RaftNode.formatStorage(0, directory, NodeSet.of(0));
+      Incarnation.writeNumber(directory.resolve("incarnation"), storedNumber);
+    }
+    assertThat(Incarnation.countStart(directory, tracedNumber, restored))
+        .isEqualTo(new Incarnation(expectedNumber, expectedOrigin));
+  }
+}
