@@ -1,0 +1,228 @@
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crashpoint.model.TraceValidator;
+import io.crashpoint.model.UnorderedValidator;
+import io.crashpoint.model.ValidationResult;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.model.Violation;
+import io.crashpoint.simulator.config.ConfigReader;
+import io.crashpoint.simulator.engine.RunObserver;
+import io.crashpoint.simulator.engine.Simulation;
+import io.crashpoint.simulator.loading.LoadedTarget;
+import io.crashpoint.simulator.loading.TargetBundle;
+import io.crashpoint.simulator.scenario.Scenario;
+import io.crashpoint.simulator.schedule.ScenarioFactory;
+import io.crashpoint.simulator.schedule.SeedToken;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
+import io.crashpoint.trace.TraceDigest;
+import io.crashpoint.trace.codec.TraceManifest;
+import io.crashpoint.trace.codec.TraceRecord;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.function.Predicate;
+
+/**
+ * Replays the runs of a finished campaign, removes events from their traces and validates the rest.
+ * Arguments: gaps|detection|speed, the campaign's output directory, the target, library jars.
+ */
+public final class ValidationBenchmark {
+  private record Trace(
+      String seed, TraceManifest manifest, List<TraceRecord> records, Violation violation) {
+    List<TraceRecord> sortByNode() {
+      return records.stream().sorted(Comparator.comparingInt(TraceRecord::node)).toList();
+    }
+
+    ValidationResult validate(List<TraceRecord> kept) throws IOException {
+      return UnorderedValidator.validateTrace(
+          manifest.profile(),
+          manifest.initialConfiguration(),
+          sink -> kept.forEach(record -> record.sendTo(sink)));
+    }
+  }
+
+  private enum GapPattern {
+    NONE,
+    DROP_1_PERCENT,
+    DROP_10_PERCENT,
+    DROP_30_PERCENT,
+    LOST_TAILS,
+    BURSTS,
+    LOST_NOTICES,
+    SILENT_NODE;
+
+    List<TraceRecord> removeEvents(List<TraceRecord> records, SplittableRandom random) {
+      boolean[] dropped = new boolean[records.size()];
+      int silentNode = records.get(random.nextInt(records.size())).node();
+      for (int index = 0; index < dropped.length; index++) {
+        Event event = records.get(index).event();
+        dropped[index] |=
+            switch (this) {
+              case DROP_1_PERCENT -> random.nextInt(100) < 1;
+              case DROP_10_PERCENT -> random.nextInt(100) < 10;
+              case DROP_30_PERCENT -> random.nextInt(100) < 30;
+              case LOST_NOTICES -> event instanceof Event.LogDurable || event instanceof Event.VoteDurable;
+              case SILENT_NODE -> records.get(index).node() == silentNode;
+              default -> false;
+            };
+        if (this == LOST_TAILS && event instanceof Event.Crashed) {
+          dropRange(records, dropped, index, random.nextInt(100), 0);
+        } else if (this == BURSTS && isTransition(event) && random.nextBoolean()) {
+          dropRange(records, dropped, index, random.nextInt(20), random.nextInt(20));
+        }
+      }
+      List<TraceRecord> kept = new ArrayList<>();
+      for (int index = 0; index < dropped.length; index++) {
+        if (!dropped[index]) {
+          kept.add(records.get(index));
+        }
+      }
+      return kept;
+    }
+
+    /** Drops events around {@code index} that belong to the same incarnation, but never its start. */
+    private static void dropRange(List<TraceRecord> records, boolean[] dropped, int index, int before, int after) {
+      TraceRecord center = records.get(index);
+      for (int other = Math.max(0, index - before); other <= Math.min(index + after, dropped.length - 1); other++) {
+        TraceRecord record = records.get(other);
+        dropped[other] |= record.node() == center.node() && record.incarnation() == center.incarnation() && record.sequence() > 0;
+      }
+    }
+
+    private static boolean isTransition(Event event) {
+      return event instanceof Event.BecameLeader
+          || event instanceof Event.InstallStarted
+          || event instanceof Event.InstallFinished
+          || event instanceof Event.LogTruncated
+          || event instanceof Event.ConfigurationChanged
+          || (event instanceof Event.MessageSent sent && sent.message().kind() == Message.Kind.VOTE_RESPONSE);
+    }
+  }
+
+  private final List<JsonNode> runs = new ArrayList<>();
+  private final LoadedTarget target;
+  private final ScenarioFactory factory;
+
+  private ValidationBenchmark(Path campaign, String targetName, List<Path> libraries) throws IOException {
+    var mapper = new ObjectMapper();
+    for (String line : Files.readAllLines(campaign.resolve("runs.ndjson"))) {
+      runs.add(mapper.readTree(line));
+    }
+    TargetBundle bundle = TargetBundle.locate(Path.of(System.getProperty("crashpoint.home")), targetName, libraries);
+    target = LoadedTarget.load(bundle);
+    factory = new ScenarioFactory(ConfigReader.createDefault(), target.getTarget(), bundle.computeBuildId());
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    var benchmark = new ValidationBenchmark(Path.of(arguments[1]), arguments[2], Arrays.stream(arguments).skip(3).map(Path::of).toList());
+    switch (arguments[0]) {
+      case "gaps" -> benchmark.measureGoodTraces();
+      case "detection" -> benchmark.measureDetection();
+      default -> benchmark.measureSpeed();
+    }
+  }
+
+  private Iterable<Trace> replayRuns(Predicate<JsonNode> filter, int limit) {
+    return () -> runs.stream().filter(filter).limit(limit).map(run -> replayRun(run.get("seed").asText())).iterator();
+  }
+
+  private Trace replayRun(String seed) {
+    Scenario scenario = factory.createScenario(factory.getSchedule(SeedToken.parse(seed)));
+    List<TraceRecord> records = new ArrayList<>();
+    RunObserver recorder =
+        new RunObserver() {
+          @Override
+          public void onEvent(long timeMicros, int node, int incarnation, long sequence, Event event) {
+            records.add(new TraceRecord(node, incarnation, sequence, records.size(), event));
+          }
+        };
+    Violation violation = Simulation.runScenario(target, scenario, recorder).violation();
+    var manifest = new TraceManifest(target.getTarget().getProtocolProfile(), Simulation.getInitialConfiguration(scenario));
+    return new Trace(seed, manifest, records, violation);
+  }
+
+  private void measureGoodTraces() throws IOException {
+    var random = new SplittableRandom(1);
+    Map<GapPattern, Map<Verdict, Integer>> counts = new TreeMap<>();
+    for (Trace trace : replayRuns(run -> run.get("verdict").asText().equals("pass"), Integer.MAX_VALUE)) {
+      List<TraceRecord> records = trace.sortByNode();
+      for (GapPattern pattern : GapPattern.values()) {
+        ValidationResult result = trace.validate(pattern.removeEvents(records, random));
+        counts.computeIfAbsent(pattern, key -> new TreeMap<>()).merge(result.verdict(), 1, Integer::sum);
+        if (result.verdict() == Verdict.VIOLATION) {
+          System.out.println("false alarm: " + trace.seed() + " " + pattern + " " + result.violations().get(0));
+        }
+      }
+    }
+    counts.forEach((pattern, verdicts) -> System.out.println(pattern + " " + verdicts));
+  }
+
+  /** Counts only traces that keep the event which the complete model rejected. */
+  private void measureDetection() throws IOException {
+    var random = new SplittableRandom(1);
+    Map<String, long[]> counts = new TreeMap<>();
+    List<GapPattern> patterns = List.of(GapPattern.NONE, GapPattern.DROP_1_PERCENT, GapPattern.LOST_TAILS);
+    for (Trace trace : replayRuns(run -> run.get("verdict").asText().equals("violation"), 50)) {
+      if (trace.violation() == null) {
+        continue;
+      }
+      List<TraceRecord> records = trace.sortByNode();
+      TraceRecord witness = trace.records().get(trace.records().size() - 1);
+      long[] row = counts.computeIfAbsent(trace.violation().rule().getId() + "/" + trace.violation().cause(), key -> new long[2 * patterns.size()]);
+      for (int attempt = 0; attempt < 10 * patterns.size(); attempt++) {
+        int column = attempt % patterns.size();
+        List<TraceRecord> kept = patterns.get(column).removeEvents(records, random);
+        if (kept.contains(witness)) {
+          row[2 * column] += trace.validate(kept).verdict() == Verdict.VIOLATION ? 1 : 0;
+          row[2 * column + 1]++;
+        }
+      }
+    }
+    counts.forEach((cause, row) -> System.out.printf("%s complete %d %d drops %d %d tails %d %d%n", cause, row[0], row[1], row[2], row[3], row[4], row[5]));
+  }
+
+  private void measureSpeed() throws Exception {
+    var random = new SplittableRandom(1);
+    List<Trace> traces = new ArrayList<>();
+    replayRuns(run -> run.get("full_size").asBoolean(), 5).forEach(traces::add);
+    for (Trace trace : traces) {
+      TraceManifest manifest = trace.manifest();
+      double ordered = measureMillis(() -> {
+        var validator = new TraceValidator(manifest.profile(), manifest.initialConfiguration(), true);
+        trace.records().forEach(record -> record.sendTo(validator));
+        return validator.finish();
+      });
+      double digest = measureMillis(() -> {
+        var sink = new TraceDigest();
+        trace.records().forEach(record -> record.sendTo(sink));
+        return sink.getDigest();
+      });
+      System.out.printf("%d events, median ms: digest %.2f, ordered %.2f", trace.records().size(), digest, ordered);
+      for (GapPattern pattern : GapPattern.values()) {
+        List<TraceRecord> kept = pattern.removeEvents(trace.sortByNode(), random);
+        System.out.printf(", %s %.2f", pattern, measureMillis(() -> trace.validate(kept)));
+      }
+      System.out.println();
+    }
+  }
+
+  private static double measureMillis(Callable<?> task) throws Exception {
+    long[] durations = new long[101];
+    for (int index = -50; index < durations.length; index++) {
+      long start = System.nanoTime();
+      task.call();
+      durations[Math.max(0, index)] = System.nanoTime() - start;
+    }
+    Arrays.sort(durations);
+    return durations[durations.length / 2] / 1e6;
+  }
+}
