@@ -12,8 +12,10 @@ final class EventDispatcher {
       return;
     } else if (event instanceof Event.MessageSent sent) {
       dispatchSent(model, node, sent.receiver(), sent.message());
+      LostTailRules.checkSent(model, node, sent);
     } else if (event instanceof Event.MessageReceived received) {
       dispatchReceived(node, received.sender(), received.message());
+      LostTailRules.recordReceived(model, node, received);
     } else if (event instanceof Event.ClientCalled call) {
       ClientRules.recordCall(model, node, call);
     } else if (event instanceof Event.WriteAcknowledged write) {
@@ -56,7 +58,8 @@ final class EventDispatcher {
       node.leadership = null;
     } else if (event instanceof Event.ConfigurationChanged changed) {
       node.configuration = changed.configuration();
-    } else if (event instanceof Event.SnapshotCaptured captured && node.captures != null) {
+      node.verifiedConfiguration = null;
+    } else if (event instanceof Event.SnapshotCaptured captured) {
       node.captures.add(captured.state());
     } else if (event instanceof Event.SnapshotRestored restored) {
       StateMachineRules.checkRestored(model, node, restored.state());

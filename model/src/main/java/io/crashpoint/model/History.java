@@ -3,6 +3,7 @@ package io.crashpoint.model;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.LogEntry;
 import io.crashpoint.trace.StateDigest;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -22,6 +23,9 @@ final class History {
 
   /** The last index that formatting wrote; no leader created these entries. */
   long formattedIndex;
+
+  /** The restarts that a message reached before the node acknowledged anything, by message id. */
+  final Map<Long, LostTailRules.Restart> restartsByMessageId = new HashMap<>();
 
   private final NavigableMap<Long, Term> savedTermsByFirstIndex = new TreeMap<>();
   private Term recentTerm = new Term(0);
@@ -144,7 +148,7 @@ final class History {
   /** Propagates facts that arrived before those that they depend on. */
   void propagateFacts() {
     for (Term term : terms.values()) {
-      for (Entry entry : new TreeMap<>(term.entries).values()) {
+      for (Entry entry : new TreeMap<>(term.entries).tailMap(1L).values()) {
         entry.deriveFrom(entry.findAncestor(entry.index - 1));
       }
       if (term.savedIndex >= 0) {

@@ -3,7 +3,6 @@ package io.crashpoint.model;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.RecoveredState;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.Locale;
 import java.util.Objects;
 
@@ -19,8 +18,10 @@ final class LifecycleRules {
     node.leadership = null;
     node.readBounds.clear();
     node.receivedTerm = 0;
+    node.restart = null;
     Arrays.fill(node.voteRequests, null);
     if (origin == Event.DiskOrigin.RETAINED || node.incarnation == 1) {
+      node.restart = model.complete || node.everReplaced ? null : new LostTailRules.Restart();
       return;
     }
     if (node.promises.acknowledged.index > node.lostAcknowledged.index) {
@@ -33,6 +34,7 @@ final class LifecycleRules {
     node.votes.values().removeIf(candidate -> candidate == node.id);
     node.diskReplaced = true;
     node.joining = true;
+    node.everReplaced = true;
   }
 
   /** Checks an action that needs a finished recovery; {@code action} is its past tense. */
@@ -41,9 +43,15 @@ final class LifecycleRules {
       model.reject(
           node, Rule.ACTIVE_BEFORE_RECOVERY, action, action + " before its recovery finished");
     } else if (node.phase == NodeState.Phase.UNKNOWN) {
+      // The recovery was not observed; only the lower bounds that a restart keeps are known.
       node.phase = NodeState.Phase.SERVING;
       node.formatted = false;
       node.diskReplaced = false;
+      node.term = node.promises.vote.term();
+      node.commit = model.history.root;
+      node.adoptedSnapshot = model.history.root;
+      node.appliedIndex = 0;
+      node.verifiedConfiguration = null;
     }
   }
 
@@ -72,6 +80,7 @@ final class LifecycleRules {
     node.commit = Objects.requireNonNullElse(commit, snapshot);
     CommitRules.acceptSaved(model, node, node.commit);
     adoptState(node, state, snapshot, tip);
+    LostTailRules.recordRecovery(model, node, state, tip);
   }
 
   /**
@@ -105,7 +114,9 @@ final class LifecycleRules {
     node.gapSeen = false;
     node.heldHistories.clear();
     node.configuration = state.configuration();
-    node.captures = new HashSet<>();
+    node.verifiedConfiguration = null;
+    node.captures.clear();
+    node.hiddenCaptureIndex = -1;
     node.appliedIndex = state.state().lastCommandIndex();
   }
 
@@ -141,7 +152,9 @@ final class LifecycleRules {
             obligation.incarnation,
             obligation.sequence,
             new Comparison(
-                Answer.UNKNOWN, RecoveryRules.formatExpectedData(obligation), "none recovered"),
+                Answer.UNKNOWN,
+                RecoveryRules.formatExpectedData(obligation.owed),
+                "none recovered"),
             new Comparison(
                 Answer.UNKNOWN,
                 owed == null ? "" : owed.configuration().toString(),

@@ -61,6 +61,7 @@ final class LogRules {
       node.leadership = null;
     }
     if (content.configuration() != null) {
+      node.verifiedConfiguration = null;
       MembershipRules.checkChange(model, node, parent, content.configuration());
       node.configurationJustAppended = true;
     }

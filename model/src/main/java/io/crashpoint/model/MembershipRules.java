@@ -41,7 +41,7 @@ final class MembershipRules {
           change + " before the change at " + pending + " was committed");
     }
     if (current.configuration().outgoingVoters() == 0
-        && node.commitKnown
+        && (node.commitKnown || node.leadershipObserved)
         && node.commit.term != node.leadership) {
       model.reject(
           node,
@@ -98,6 +98,9 @@ final class MembershipRules {
    * one claim may follow a whole batch of appends.
    */
   static void checkConfiguration(Model model, NodeState node) {
+    if (node.configuration == null) {
+      node.configuration = node.verifiedConfiguration;
+    }
     Configuration actual = node.configuration;
     Entry tip = node.tip;
     Entry last = model.isEffectiveOnAppend() ? tip : node.commit;
@@ -105,13 +108,17 @@ final class MembershipRules {
       return;
     }
     Membership expected = last.membership;
-    if (actual == null) {
-      // However a gap is filled, any other configuration would break this rule now.
-      boolean determined =
-          model.isEffectiveOnAppend()
-              && node.install == null
-              && !(node.joining && expected.entry().index == 0);
-      node.configuration = determined ? expected.configuration() : null;
+    boolean determined =
+        model.isEffectiveOnAppend()
+            && node.install == null
+            && !(node.joining && expected.entry().index == 0);
+    if (determined && (actual == null || actual.equals(expected.configuration()))) {
+      // However a gap is filled, any other claim would break this rule now.
+      node.configuration = expected.configuration();
+      node.verifiedConfiguration = node.configuration;
+      node.eventMissingSinceVerified = false;
+      return;
+    } else if (actual == null) {
       return;
     }
     if (model.isEffectiveOnAppend()

@@ -6,6 +6,7 @@ import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.StateDigest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,6 +42,15 @@ final class NodeState {
   /** What the node had acknowledged on disks that were replaced. */
   Entry lostAcknowledged;
 
+  /** Whether any disk of the node may have been replaced. */
+  boolean everReplaced;
+
+  /** Set while the incarnation is known not to have acknowledged anything. */
+  LostTailRules.@Nullable Restart restart;
+
+  /** For each peer, the last acknowledgement that this node received as its leader. */
+  final @Nullable Message[] receivedAcknowledgements = new Message[NodeSet.MAX_NODE_COUNT];
+
   /** Whether the node may be unaware of the initial configuration. */
   boolean joining;
 
@@ -71,6 +81,9 @@ final class NodeState {
 
   /** The term that the node is known to lead now. */
   @Nullable Term leadership;
+
+  /** Whether the election that began {@link #leadership} and every event since were observed. */
+  boolean leadershipObserved;
 
   /** The last index that each peer acknowledged to this leader. */
   final long[] matchIndexes = new long[NodeSet.MAX_NODE_COUNT];
@@ -119,8 +132,17 @@ final class NodeState {
   /** The configuration that the library claims is in force. */
   @Nullable Configuration configuration;
 
+  /** The claim that last matched the history, until an observed event may change either. */
+  @Nullable Configuration verifiedConfiguration;
+
+  /** Whether an event is missing since {@link #verifiedConfiguration} was set. */
+  boolean eventMissingSinceVerified;
+
   /** The states that were captured for snapshots. */
-  @Nullable Set<StateDigest> captures;
+  final Set<StateDigest> captures = new HashSet<>();
+
+  /** A gap may hide the capture of a state whose last command is at or before this index. */
+  long hiddenCaptureIndex = -1;
 
   /** The index of the last command in the state machine, for error messages and their causes. */
   long appliedIndex;
@@ -171,6 +193,7 @@ final class NodeState {
 
   /** Records a history beside the log that a notice may name and a recovery may return. */
   void addHistory(@Nullable Entry history) {
+    verifiedConfiguration = null;
     promises.addHistory(history);
     if (history != null) {
       heldHistories.add(history);
@@ -192,8 +215,19 @@ final class NodeState {
     return last == null ? null : last.findAncestor(index);
   }
 
+  /** One event cannot both change the history and claim the configuration that results. */
+  void skipOneEvent(History history) {
+    Configuration verified = eventMissingSinceVerified ? null : verifiedConfiguration;
+    forgetState(history);
+    verifiedConfiguration = verified;
+    eventMissingSinceVerified = true;
+  }
+
   /** Makes unknown everything that unobserved events may have changed. */
   void forgetState(History history) {
+    verifiedConfiguration = null;
+    restart = null;
+    leadershipObserved = false;
     if (phase != Phase.SERVING) {
       phase = Phase.UNKNOWN;
     }
@@ -209,6 +243,6 @@ final class NodeState {
     install = null;
     gapSeen = true;
     configuration = null;
-    captures = null;
+    hiddenCaptureIndex = Long.MAX_VALUE;
   }
 }

@@ -13,7 +13,7 @@ final class Promises {
   Entry acknowledged;
 
   /** A lower bound of the node's term when {@link #acknowledged} was last raised. */
-  private long acknowledgedTerm;
+  long acknowledgedTerm;
 
   Vote vote = Vote.NONE;
 

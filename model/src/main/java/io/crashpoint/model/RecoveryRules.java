@@ -24,7 +24,7 @@ final class RecoveryRules {
       RecoveredState state,
       RecoveredHistory recovered) {
     Defect dataDefect = checkData(model, obligation, state, recovered);
-    Membership expected = findExpectedMembership(obligation, recovered.tip());
+    Membership expected = findExpectedMembership(obligation.owed, recovered.tip());
     Defect votersDefect = checkVoters(model, obligation, state, recovered, expected);
     Defect defect = dataDefect == null ? votersDefect : dataDefect;
     if (defect == null) {
@@ -39,7 +39,7 @@ final class RecoveryRules {
                 obligation.node,
                 obligation.incarnation,
                 obligation.sequence,
-                new Comparison(data, formatExpectedData(obligation), formatData(state)),
+                new Comparison(data, formatExpectedData(obligation.owed), formatData(state)),
                 new Comparison(
                     voters,
                     expected == null ? "" : expected.configuration().toString(),
@@ -139,9 +139,8 @@ final class RecoveryRules {
   }
 
   /** A configuration entry that the node owes binds it even if recovery lost the entry. */
-  private static @Nullable Membership findExpectedMembership(
-      RecoveryObligation obligation, Entry tip) {
-    Membership owed = obligation.owed.membership;
+  static @Nullable Membership findExpectedMembership(Entry lastOwed, Entry tip) {
+    Membership owed = lastOwed.membership;
     return owed != null && owed.entry().isMissingFrom(tip) ? owed : tip.membership;
   }
 
@@ -238,11 +237,11 @@ final class RecoveryRules {
             "recovered " + vote + ", which that node never requested");
   }
 
-  static String formatExpectedData(RecoveryObligation obligation) {
-    return "one history without holes that includes " + obligation.owed;
+  static String formatExpectedData(Entry owed) {
+    return "one history without holes that includes " + owed;
   }
 
-  private static String formatData(RecoveredState state) {
+  static String formatData(RecoveredState state) {
     SnapshotMetadata snapshot = state.snapshot();
     List<LogEntry> entries = state.entries();
     return (snapshot == null

@@ -21,9 +21,9 @@ final class SnapshotRules {
       return;
     }
     Set<StateDigest> captures = node.captures;
-    if (captures != null
-        && !captures.isEmpty()
+    if (!captures.isEmpty()
         && entry.state != null
+        && entry.state.lastCommandIndex() > node.hiddenCaptureIndex
         && !captures.contains(entry.state)) {
       StateDigest captured =
           Collections.max(captures, Comparator.comparingLong(StateDigest::lastCommandIndex));
@@ -65,6 +65,7 @@ final class SnapshotRules {
     if (entry == null) {
       return;
     }
+    node.verifiedConfiguration = null;
     Entry tip = node.tip;
     Entry kept = entry;
     if (event.lastIndex() != entry.index) {

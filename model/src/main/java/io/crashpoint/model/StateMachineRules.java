@@ -32,6 +32,9 @@ final class StateMachineRules {
           actual,
           formatState(entry.state));
     }
+    if (node.hiddenCaptureIndex == Long.MAX_VALUE) {
+      node.hiddenCaptureIndex = Math.max(node.appliedIndex, event.index() - 1);
+    }
     node.appliedIndex = event.index();
   }
 

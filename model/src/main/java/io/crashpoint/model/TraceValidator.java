@@ -107,7 +107,10 @@ public final class TraceValidator implements EventSink {
     }
     if (sequence != node.sequence + 1) {
       node.missingEventCount += sequence - node.sequence - 1;
-      if (node.phase != NodeState.Phase.DOWN) {
+      if (node.phase == NodeState.Phase.SERVING && sequence == node.sequence + 2) {
+        model.complete = false;
+        node.skipOneEvent(model.history);
+      } else if (node.phase != NodeState.Phase.DOWN) {
         skipEvents(node);
       }
     }

@@ -37,10 +37,16 @@ final class VoteRules {
     Vote requested = new Vote(message.term(), candidate);
     node.promises.addRequestedVote(requested);
     NodeState.VoteRequest previous = node.voteRequests[candidate];
-    // A vote that may have been cast earlier is repeated without a comparison of logs.
-    boolean undecided = node.durableVote != null && !node.durableVote.covers(requested);
-    if (undecided && (previous == null || previous.message().term() < message.term())) {
-      node.voteRequests[candidate] = new NodeState.VoteRequest(message, node.promises.owed);
+    if (previous != null && previous.message().term() >= message.term()) {
+      return;
+    }
+    // A vote that may have been cast earlier is repeated without a comparison of logs. It is then
+    // bound only by what the node acknowledged in earlier terms.
+    Promises promises = node.promises;
+    if (node.durableVote != null && !node.durableVote.covers(requested)) {
+      node.voteRequests[candidate] = new NodeState.VoteRequest(message, promises.owed);
+    } else if (promises.acknowledgedTerm < message.term()) {
+      node.voteRequests[candidate] = new NodeState.VoteRequest(message, promises.acknowledged);
     }
   }
 

@@ -154,7 +154,7 @@ class GapEnumerationTest {
               + missed.stream()
                   .filter(hasCount)
                   .sorted(Comparator.comparing(String::length))
-                  .limit(40)
+                  .limit(5)
                   .toList());
     }
     double missRate = sumProbabilities(missed) / sumProbabilities(contradictory);

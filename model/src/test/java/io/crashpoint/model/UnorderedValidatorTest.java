@@ -1,0 +1,123 @@
+package io.crashpoint.model;
+
+import static io.crashpoint.model.Script.A;
+import static io.crashpoint.model.Script.B;
+import static io.crashpoint.model.Script.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
+import io.crashpoint.trace.Message.Kind;
+import io.crashpoint.trace.codec.TraceRecord;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Violations that a gap must not hide, and the verdicts of traces that lack much. */
+class UnorderedValidatorTest {
+  private static ValidationResult validateWithout(Script script, Predicate<TraceRecord> dropped) {
+    return script.validateByNode(script.records.stream().filter(dropped.negate()).toList());
+  }
+
+  private static Script skipEvent(Script script, int node) {
+    script.nodes[node].sequence++;
+    return script;
+  }
+
+  private static List<Rule> listRules(Script script) {
+    return script.validateByNode(script.records).violations().stream()
+        .map(Violation::rule)
+        .toList();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,VIOLATION", "2,PASS"})
+  void usesTheLeadersRecordOfAnAcknowledgementInALostTail(int lastIndex, Verdict expected) {
+    Script script = Script.createCluster();
+    long tailStart = script.nodes[B].sequence;
+    script
+        .write(A)
+        .save(A, B)
+        .crash(B)
+        .start(B)
+        .recover(B, lastIndex)
+        .contact(A, B, Kind.HEARTBEAT, 0);
+    ValidationResult result =
+        validateWithout(
+            script,
+            record ->
+                record.node() == B && record.incarnation() == 1 && record.sequence() >= tailStart);
+    assertThat(result.verdict()).isEqualTo(expected);
+    assertThat(result.coverage().get(B).lostTailCount()).isEqualTo(1);
+  }
+
+  @Test
+  void forgetsTheCommitIndexOfAnEarlierIncarnationWhenRecoveryIsHidden() {
+    Script script =
+        Scenarios.createSavedWrite()
+            .saveSnapshot(A)
+            .write(A)
+            .save(A, B)
+            .receive(A, C)
+            .commit(C, 3)
+            .crash(C)
+            .start(C)
+            .recover(C, 1)
+            .acknowledge(C, A, 1)
+            .install(A, C);
+    assertThat(
+            validateWithout(script, record -> record.event() instanceof Event.Recovered).verdict())
+        .isEqualTo(Verdict.PASS);
+  }
+
+  @Test
+  void findsAnEarlyAcknowledgementAfterAGap() {
+    assertThat(
+            listRules(
+                skipEvent(Script.createCluster(), B).write(A).receive(A, B).acknowledge(B, A, 2)))
+        .containsExactly(Rule.ACKNOWLEDGED_BEFORE_DURABLE);
+  }
+
+  @Test
+  void findsACommitWithoutQuorumAfterAGap() {
+    assertThat(
+            listRules(skipEvent(Script.createCluster(), A).write(A).replicate(A, B).commit(A, 2)))
+        .containsExactly(Rule.COMMIT_WITHOUT_QUORUM);
+  }
+
+  @Test
+  void findsStaleVotersAfterOneMissingEvent() {
+    Message other = new Message(Kind.OTHER, 1, 0, 0, false);
+    Script script =
+        skipEvent(Scenarios.createRetainedVoter().send(B, A, other), B)
+            .send(B, A, other)
+            .startInstall(A, B)
+            .finishInstall(B, true)
+            .send(B, A, other);
+    assertThat(listRules(script)).containsExactly(Rule.WRONG_VOTERS);
+  }
+
+  @Test
+  void findsAVoteForAStaleLogAfterAGap() {
+    Script script = skipEvent(Scenarios.createSavedWrite(), B).storeVote(C, 2, C).grantVote(B, C);
+    assertThat(listRules(script)).containsExactly(Rule.VOTE_FOR_STALE_LOG);
+  }
+
+  @Test
+  void reportsASilentMember() {
+    ValidationResult result =
+        validateWithout(Scenarios.createSavedWrite(), record -> record.node() == C);
+    assertThat(result.verdict()).isEqualTo(Verdict.PASS);
+    assertThat(result.coverage()).contains(new NodeCoverage(C, 0, 0, 0, 0, 0));
+  }
+
+  @Test
+  void isInconclusiveWhenMostEventsAreMissing() {
+    Script script = Scenarios.createSavedWrite();
+    script.nodes[C].sequence += script.records.size() + 1;
+    assertThat(script.validateByNode(script.emit(C, new Event.TimerFired()).records).verdict())
+        .isEqualTo(Verdict.INCONCLUSIVE);
+  }
+}
