@@ -53,6 +53,32 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>old-release</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <includes>**/OldReleaseBugsTest.java</includes>
+              <reportNameSuffix>0.7</reportNameSuffix>
+              <classpathDependencyExcludes>io.microraft:*</classpathDependencyExcludes>
+              <additionalClasspathDependencies>
+                <additionalClasspathDependency>
+                  <groupId>io.microraft</groupId>
+                  <artifactId>microraft-store-sqlite</artifactId>
+                  <version>0.7</version>
+                </additionalClasspathDependency>
+              </additionalClasspathDependencies>
+              <systemPropertyVariables>
+                <microraft.version>0.7</microraft.version>
+              </systemPropertyVariables>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <outputDirectory>${target.directory}/adapter</outputDirectory>

@@ -141,7 +141,7 @@ public final class DeclaredStore<C extends Enum<C>> {
 
   private static int computeChecksum(ByteBuffer buffer, int offset, int length) {
     CRC32C checksum = new CRC32C();
-    checksum.update(buffer.array(), offset, length);
+    checksum.update(buffer.slice(offset, length));
     return (int) checksum.getValue();
   }
 }

@@ -27,11 +27,14 @@ public record Reduction(long simplifiedSettings, long simplifiedLibrary, List<Ke
    */
   public record KeptStep(int index, int level) {
     Step simplifyStep(Step step) {
+      if (level == 0) {
+        return step;
+      }
       if (step.action().getParameters().contains(Parameter.COUNT)) {
         return step.withArgument(
             Parameter.COUNT, Math.max(1, step.getArgument(Parameter.COUNT) >> level));
       }
-      if (step.action() != Action.CRASH || level == 0) {
+      if (step.action() != Action.CRASH) {
         return step;
       }
       Step simplified = step.withArgument(Parameter.PEERS, 0);

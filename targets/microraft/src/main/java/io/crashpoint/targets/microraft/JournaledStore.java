@@ -140,6 +140,8 @@ final class JournaledStore implements RaftStore {
     makeCall(Call.TERM, StoreCodec.TERM.serialize(term));
     reporter.reportClaim(
         new Event.VoteDurable(term.getTerm(), Endpoint.toNodeId(term.getVotedFor())));
+    // In both stores this call also flushes earlier entries, and a new leader relies on that.
+    reporter.reportFlush();
   }
 
   @Override
