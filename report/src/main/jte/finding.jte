@@ -2,6 +2,7 @@
 @import io.crashpoint.report.*
 @import io.crashpoint.report.evidence.*
 @import io.crashpoint.report.html.SpaceTimeDiagram
+@import io.crashpoint.simulator.scenario.Fault
 @import io.crashpoint.trace.NodeSet
 @import static io.crashpoint.report.Formats.*
 @param CampaignReport report
@@ -40,6 +41,9 @@
     <div>
       <h3>Shrunk scenario</h3>
       <ol class="steps">@for(String step : evidence.formatSteps())<li><code>${step}</code></li>@endfor</ol>
+      @for(Fault fault : evidence.scenario().faults())
+        <p class="note">Fault on ${NodeSet.formatNode(fault.address().node())} at <code>${fault.address().formatCall()}</code></p>
+      @endfor
     </div>
   </div>
   @for(FaultEvidence fault : evidence.selectFaults(3))

@@ -77,7 +77,7 @@ summary { cursor: pointer; }
 .durable { background: var(--green-tint); }
 .volatile { background: var(--amber-tint); }
 .missing { background: var(--red); color: var(--card); }
-.absent { visibility: hidden; }
+.absent { outline: 1px dashed var(--rule); outline-offset: -1px; color: transparent; }
 .legend { font-size: 12px; }
 .legend i { display: inline-block; width: 14px; height: 10px; margin: 0 4px 0 9px; border-radius: 2px; }
 .legend i:first-child { margin-left: 0; }

@@ -25,12 +25,15 @@ public final class SpaceTimeDiagram {
   private static final int FITTING_WIDTH = 1_060;
   private static final int CHARACTER_WIDTH = 7;
   private static final int MAX_SPACING = 28;
-  private static final int MIN_SPACING = 3;
+  private static final int MIN_SPACING = 2;
 
   /** Events that are drawn before each fault and before the end. */
   private static final int MAX_MINOR_COUNT = 120;
 
   private static final int MAX_MAJOR_COUNT = 60;
+
+  /** Events before a fault or the end that get more space. */
+  private static final int MAGNIFIED_COUNT = 16;
 
   public record Lane(String name, int y) {}
 
@@ -43,7 +46,8 @@ public final class SpaceTimeDiagram {
 
   public record Tick(int x, String text) {}
 
-  private record Item(Evidence.TimedEvent timed, EventLabels.Label label) {}
+  /** {@code weight} multiplies the space before the event. */
+  private record Item(Evidence.TimedEvent timed, EventLabels.Label label, int weight) {}
 
   private final List<Integer> nodes;
   private final List<Band> bands = new ArrayList<>();
@@ -56,10 +60,13 @@ public final class SpaceTimeDiagram {
   private final Map<Integer, int[]> labelEnds = new HashMap<>();
   private int endX = LEFT + 12;
 
-  private SpaceTimeDiagram(List<Item> items, int spacing) {
+  private SpaceTimeDiagram(List<Item> items, double spacing) {
     nodes = items.stream().map(item -> item.timed().node()).distinct().sorted().toList();
+    double remainder = 0;
     for (Item item : items) {
-      endX += spacing;
+      remainder += spacing * item.weight();
+      endX += (int) remainder;
+      remainder %= 1;
       addItem(item);
     }
     endX += 16;
@@ -69,10 +76,12 @@ public final class SpaceTimeDiagram {
   /** Lays out the run of {@code evidence} with the widest spacing that fits the page. */
   public static SpaceTimeDiagram createDiagram(Evidence evidence) {
     List<Item> items = selectItems(evidence);
-    int spacing = Math.max(MIN_SPACING, Math.min(MAX_SPACING, FITTING_WIDTH / (items.size() + 1)));
+    double spacing =
+        Math.max(MIN_SPACING, Math.min(MAX_SPACING, FITTING_WIDTH / (items.size() + 1.0)));
     SpaceTimeDiagram diagram = new SpaceTimeDiagram(items, spacing);
     while (diagram.getWidth() > FITTING_WIDTH && spacing > MIN_SPACING) {
-      diagram = new SpaceTimeDiagram(items, --spacing);
+      spacing *= 0.97;
+      diagram = new SpaceTimeDiagram(items, spacing);
     }
     return diagram;
   }
@@ -91,12 +100,13 @@ public final class SpaceTimeDiagram {
         items.add(
             new Item(
                 events.get(index),
-                new EventLabels.Label("violation", violation.rule().getId(), violation.message())));
+                new EventLabels.Label("violation", violation.rule().getId(), violation.message()),
+                4));
         if (!(event instanceof Event.Failed)) {
           continue;
         }
       }
-      if (label == null) {
+      if (label == null || isOtherNodesCall(evidence, events.get(index))) {
         continue;
       }
       minorBudget = label.style().equals("crash") ? MAX_MINOR_COUNT : minorBudget;
@@ -106,10 +116,25 @@ public final class SpaceTimeDiagram {
           || label.style().equals("none")
           || label.style().equals("state")
           || minorBudget-- > 0) {
-        items.addFirst(new Item(events.get(index), label));
+        items.addFirst(new Item(events.get(index), label, chooseWeight(label, minorBudget)));
       }
     }
     return List.copyOf(items);
+  }
+
+  private static int chooseWeight(EventLabels.Label label, int minorBudget) {
+    if (label.style().equals("none")) {
+      return 4;
+    }
+    boolean magnified = minorBudget > MAX_MINOR_COUNT - MAGNIFIED_COUNT;
+    return (label.text().isEmpty() ? 1 : 3) + (magnified ? 1 : 0);
+  }
+
+  /** Storage calls matter only on the violating node and on those that had a fault. */
+  private static boolean isOtherNodesCall(Evidence evidence, Evidence.TimedEvent timed) {
+    return timed.event() instanceof Event.StorageCalled
+        && timed.node() != evidence.getViolation().node()
+        && evidence.faults().stream().noneMatch(fault -> fault.fault().node() == timed.node());
   }
 
   private void addItem(Item item) {

@@ -1,0 +1,15 @@
+# A merge gate. The seed and the run count are fixed, so one build always gives one result.
+version: 1
+seed: 1
+runs: 30000
+
+include: retained-voter.yaml
+saved_findings: findings # Copy a fixed bug's findings/ID.yaml here, to keep it fixed.
+
+require:
+  canary: ack-before-log-sync
+  situations: {all: 0.02%}
+
+profiles:
+  - {name: small, weight: 199}
+  - {name: full-size, weight: 1, full_size: true}

@@ -1,0 +1,77 @@
+# A night on a fleet: 200,000 full-size runs over the settings of different teams.
+#
+#   crashpoint check examples/nightly.yaml --seed "$(date +%Y%m%d)" --baseline last-night \
+#     --output tonight --coordinator URL
+version: 1
+runs: 200000
+full_size: true
+
+# Enough open runs to keep 1,000 workers busy from the first round.
+search: {min_round_size: 250, max_round_size: 2000}
+
+# The night is incomplete, and exits with status 3, unless all of this holds.
+require:
+  canary: ack-before-log-sync
+  full_size: 99%
+  situations:
+    five-voters: 50%
+    retained-voter-crash-in-install: 10%
+    crash-in-recovery: 0.5%
+    crash-of-leader: 1%
+    log-truncated: 1%
+    io-error: 1%
+    lost-disk: 0.1%
+    install-over-diverged-log: 0.1%
+    snapshot-of-joint-configuration: 0.01%
+
+# muted:
+#   - {id: no-progress-1a2b3c, reason: The fix is in review, until: 2027-02-01}
+
+cluster: {voters: 5, spares: 2}
+
+profiles:
+  - name: metadata-store # Small values, many reads, a few hot keys.
+    weight: 25
+    traffic: {read_percent: [30, 50], keys: 1000, hot_key_percent: 80, value_bytes: [16, 100]}
+
+  - name: lock-service # Compare-and-set on few keys; leaders change often.
+    weight: 10
+    cluster: {voters: [3, 5]}
+    traffic: {compare_and_set_percent: 60, delete_percent: 20, keys: 100, value_bytes: 16}
+    faults: {leader_changes: [1, 2], pauses: [0, 1, 2]}
+
+  - name: event-log # Large batches of writes on slow disks.
+    weight: 15
+    cluster: {voters: 3}
+    traffic: {clients: [8, 16], read_percent: 0, value_bytes: [1000, 4000]}
+    disk: {latency: [3ms, 8ms], stall_percent: [0, 2]}
+    faults: {io_errors: [0, 1]}
+
+  - name: multi-region # Slow, lossy links and skewed clocks.
+    weight: 10
+    network: {delay: [5ms, 15ms], loss_percent: [0, 2], reorder_percent: [0, 3]}
+    clock: {election_timeout: 500ms, heartbeat_interval: 100ms, skew_percent: [5, 25]}
+    faults: {partitions: [1, 2]}
+
+  - name: host-replacement # Voters are replaced while others lag and crash.
+    weight: 20
+    faults: {installs: 1, voter_changes: [2, 3], install_crash_percent: 100, crashes: [0, 1]}
+
+  - name: retained-voter # F replaces E while B is cut off; B then crashes in its install.
+    weight: 20
+    # The chunk size decides which storage call of the install is the 15th.
+    snapshot: {bytes: 20MB, chunk_bytes: [1MB, 1.6MB, 1.8MB, 2MB, 2.2MB, 2.5MB, 2.8MB, 3.3MB, 4MB, 5MB, 7MB]}
+    traffic: {clients: [2, 8], keys: 1000, hot_key_percent: [0, 80], value_bytes: [16, 1000]}
+    disk: {model: [linux, portable]}
+    steps:
+      - elect: A
+      - write: 40
+      - isolate: B
+      - write: 40
+      - change_voters: [A, B, C, D, F]
+      - write: 10
+      - snapshot: leader
+      - crash: {nodes: B, phase: install, at_call: 15, loss: "random:1"}
+      - heal: B
+      - catch_up: B
+      - write: 400
