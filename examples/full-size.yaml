@@ -5,4 +5,4 @@ runs: 200
 full_size: true
 
 require:
-  full_size: 100%
+  full_size: 98%

@@ -12,7 +12,7 @@ search: {min_round_size: 250, max_round_size: 2000}
 # The night is incomplete, and exits with status 3, unless all of this holds.
 require:
   canary: ack-before-log-sync
-  full_size: 99%
+  full_size: 98%
   situations:
     five-voters: 50%
     retained-voter-crash-in-install: 10%

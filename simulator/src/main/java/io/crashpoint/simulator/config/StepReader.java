@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 final class StepReader {
   private static final List<String> ADDRESS_KEYS =
       List.of("node", "incarnation", "phase", "role", "call", "occurrence");
-  private static final List<Parameter> EFFECT_PARAMETERS =
+  static final List<Parameter> EFFECT_PARAMETERS =
       List.of(Parameter.KIND, Parameter.LOSS, Parameter.DOWNTIME, Parameter.PEERS);
   private static final ValueType POSITIVE = ValueType.createInteger(1, Integer.MAX_VALUE);
 

@@ -1,0 +1,90 @@
+package io.crashpoint.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.Location;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Checks the arrows between modules in the installed jars. Arrows are transitive. */
+class ArchitectureIT {
+  private static final Map<String, List<String>> ARROWS =
+      Map.ofEntries(
+          Map.entry("raft", List.of()),
+          Map.entry("trace", List.of()),
+          Map.entry("disk", List.of()),
+          Map.entry("launcher", List.of()),
+          Map.entry("model", List.of("trace")),
+          Map.entry("target", List.of("trace")),
+          Map.entry("simulator", List.of("model", "disk", "target")),
+          Map.entry("explorer", List.of("simulator")),
+          Map.entry("ledger", List.of("explorer")),
+          Map.entry("report", List.of("explorer")),
+          Map.entry("fleet", List.of("ledger", "report", "launcher")),
+          Map.entry("targets.raft", List.of("target", "raft")),
+          Map.entry("targets.kafka", List.of("target")),
+          Map.entry("targets.microraft", List.of("target")),
+          Map.entry("server", List.of("targets.raft", "disk", "launcher")),
+          Map.entry("cli", List.of("fleet")));
+
+  @Test
+  void modulesDependOnlyOnWhatTheirArrowsAllow() throws IOException {
+    JavaClasses classes;
+    try (Stream<Path> files = Files.walk(Path.of(System.getProperty("crashpoint.home")))) {
+      classes =
+          new ClassFileImporter()
+              .importLocations(
+                  files
+                      .filter(file -> file.getFileName().toString().matches("crashpoint-.*\\.jar"))
+                      .map(jar -> Location.of(URI.create("jar:" + jar.toUri() + "!/")))
+                      .toList());
+    }
+    assertThat(
+            classes.stream()
+                .map(JavaClass::getPackageName)
+                .filter(name -> name.startsWith("io.crashpoint")))
+        .contains(
+            "io.crashpoint.raft", "io.crashpoint.simulator.engine", "io.crashpoint.targets.raft")
+        .allMatch(
+            name ->
+                ARROWS.keySet().stream()
+                    .anyMatch(module -> (name + ".").startsWith("io.crashpoint." + module + ".")));
+    for (String module : ARROWS.keySet()) {
+      Set<String> allowed = listReachable(module).collect(Collectors.toSet());
+      String[] forbidden =
+          ARROWS.keySet().stream()
+              .filter(other -> !allowed.contains(other))
+              .map(ArchitectureIT::formatPackage)
+              .toArray(String[]::new);
+      noClasses()
+          .that()
+          .resideInAPackage(formatPackage(module))
+          .should()
+          .dependOnClassesThat()
+          .resideInAnyPackage(forbidden)
+          .allowEmptyShould(true)
+          .check(classes);
+    }
+  }
+
+  private static Stream<String> listReachable(String module) {
+    return Stream.concat(
+        Stream.of(module), ARROWS.get(module).stream().flatMap(ArchitectureIT::listReachable));
+  }
+
+  private static String formatPackage(String module) {
+    return "io.crashpoint." + module + "..";
+  }
+}

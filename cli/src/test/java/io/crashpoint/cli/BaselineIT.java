@@ -1,0 +1,182 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BaselineIT {
+  private static final String NIGHT =
+      "runs: 40\nfaults: {installs: 1, voter_changes: 1, io_errors: 0, lost_disk_percent: 0}\n";
+
+  /** A campaign that passes on every mutant here, so that only the reruns can show a bug. */
+  private static final String IDLE = "runs: 1\nsteps: [{write: 1}]\nstrategy: random\n";
+
+  private static final String CRASH =
+      """
+      finding: {id: %s}
+      scenario_seed: 1
+      steps: [{elect: A}, {write: 4}]
+      addressed_faults:
+        - {node: B, phase: follower, role: %s, call: %s, occurrence: 2}
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void threeNightsAreReportedAsNewOngoingAndFixed() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path config = launcher.writeFile("night.yaml", NIGHT);
+    Path threeBugs =
+        Launcher.buildMutant(
+            "torn-tail-treated-as-fatal",
+            "install-ignores-snapshot-voters",
+            "snapshot-published-unsynced");
+    Path oneBug = Launcher.buildMutant("install-ignores-snapshot-voters");
+
+    launcher.runCommand("check", config, "--seed", 1, "--output", "night-1").assertStatus(0);
+    launcher
+        .runCommand(
+            "check",
+            config,
+            "--seed",
+            2,
+            "--output",
+            "night-2",
+            "--baseline",
+            "night-1",
+            "--library",
+            threeBugs)
+        .assertStatus(1);
+    launcher
+        .runCommand(
+            "check",
+            config,
+            "--seed",
+            3,
+            "--output",
+            "night-3",
+            "--baseline",
+            "night-2",
+            "--library",
+            oneBug)
+        .assertStatus(1);
+
+    Map<String, String> second = readStatuses(launcher, "night-2", "findings");
+    assertThat(second.values()).containsOnly("new");
+    assertThat(second.keySet())
+        .anyMatch(id -> id.startsWith("wrong-voters"))
+        .filteredOn(id -> !id.startsWith("wrong-voters"))
+        .hasSizeGreaterThanOrEqualTo(2);
+    Map<String, String> third = readStatuses(launcher, "night-3", "earlier_findings");
+    assertThat(third)
+        .hasSameSizeAs(second)
+        .allSatisfy(
+            (id, status) ->
+                assertThat(status)
+                    .as(id)
+                    .isEqualTo(id.startsWith("wrong-voters") ? "ongoing" : "fixed"));
+    assertThat(readStatuses(launcher, "night-3", "findings").values()).containsOnly("ongoing");
+  }
+
+  @Test
+  void movedBugIsOngoingAndUnreachedCrashPointIsNotFixed() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path mutant = Launcher.buildMutant("ack-before-log-sync");
+    Path probe =
+        launcher.writeFile("probe.yaml", CRASH.formatted("none", "log/N.log", "data-sync"));
+    String id =
+        launcher
+            .runCommand("replay", probe, "--library", mutant, "--json")
+            .assertStatus(1)
+            .parseOutput()
+            .get("id")
+            .asText();
+    // Before the write nothing is lost; the bug shows one storage call later.
+    Path moved = launcher.writeFile("saved/moved.yaml", CRASH.formatted(id, "log/N.log", "write"));
+    launcher.runCommand("replay", moved, "--library", mutant).assertStatus(0);
+    launcher.writeFile(
+        "saved/unreached.yaml", CRASH.formatted("double-vote-000000", "no-such-file", "write"));
+    Path config = launcher.writeFile("gate.yaml", IDLE + "saved_findings: saved");
+
+    launcher.runCommand("check", config, "--library", mutant, "--output", "broken").assertStatus(1);
+    assertThat(readStatuses(launcher, "broken", "earlier_findings"))
+        .isEqualTo(Map.of(id, "ongoing", "double-vote-000000", "not-reproduced"));
+    JsonNode finding = launcher.readSummary("broken").at("/findings/0");
+    assertThat(
+            launcher
+                .runCommand(
+                    "replay",
+                    finding.get("seed").asText(),
+                    "--config",
+                    finding.get("config").asText(),
+                    "--library",
+                    mutant,
+                    "--json")
+                .parseOutput()
+                .get("trace_digest"))
+        .isEqualTo(finding.get("trace_digest"));
+
+    launcher.runCommand("check", config, "--output", "repaired").assertStatus(0);
+    assertThat(readStatuses(launcher, "repaired", "earlier_findings"))
+        .isEqualTo(Map.of(id, "fixed", "double-vote-000000", "not-reproduced"));
+  }
+
+  @Test
+  void muteSuppressesTheFailureUntilItExpires() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path mutant = Launcher.buildMutant("ack-before-log-sync");
+    String scenario = CRASH.formatted("none", "log/N.log", "data-sync") + "strategy: random\n";
+    String id =
+        launcher
+            .runCommand(
+                "replay", launcher.writeFile("probe.yaml", scenario), "--library", mutant, "--json")
+            .parseOutput()
+            .get("id")
+            .asText();
+    String mute = scenario + "muted: [{id: " + id + ", reason: fix in review, until: %s}]";
+
+    assertThat(
+            launcher
+                .runCommand(
+                    "check",
+                    launcher.writeFile("active.yaml", mute.formatted("2999-01-01")),
+                    "--library",
+                    mutant)
+                .assertStatus(0)
+                .output())
+        .contains("muted until 2999-01-01: fix in review");
+    assertThat(directory.resolve("crashpoint-output/junit.xml"))
+        .content()
+        .contains("failures=\"0\"", "<skipped message=\"muted until");
+    assertThat(
+            launcher
+                .runCommand(
+                    "check",
+                    launcher.writeFile("expired.yaml", mute.formatted("2020-01-01")),
+                    "--library",
+                    mutant)
+                .assertStatus(1)
+                .output())
+        .contains("expired after 2020-01-01");
+    assertThat(directory.resolve("crashpoint-output/junit.xml"))
+        .content()
+        .contains("failures=\"1\"");
+  }
+
+  private static Map<String, String> readStatuses(
+      Launcher launcher, String outputDirectory, String field) throws IOException {
+    return launcher
+        .readSummary(outputDirectory)
+        .get(field)
+        .valueStream()
+        .collect(
+            Collectors.toMap(
+                finding -> finding.get("id").asText(), finding -> finding.get("status").asText()));
+  }
+}

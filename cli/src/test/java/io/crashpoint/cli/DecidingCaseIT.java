@@ -1,0 +1,69 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DecidingCaseIT {
+  @TempDir Path directory;
+
+  @Test
+  void goodLibraryPassesAndReachesBothHistories() throws IOException {
+    Launcher launcher = new Launcher(directory, Map.of("JAVA_OPTS", "-Xmx1g"));
+    String output =
+        launcher
+            .runCommand("check", Launcher.DECIDING_CASE, "--threads", 2, "--output", "out")
+            .assertStatus(0)
+            .output();
+
+    String[] tables = output.split("profile ");
+    assertThat(tables).hasSize(4);
+    List<String> newVoters = List.of("A,B,C", "joint A,B,C -> A,B,D", "A,B,D");
+    for (int index = 0; index < newVoters.size(); index++) {
+      assertThat(tables[index + 1])
+          .containsPattern("crash point +runs +B's data +B's voters +history")
+          .containsPattern("correct +correct +old +A,B,C +0\n")
+          .containsPattern("correct +correct +new +" + newVoters.get(index) + " +0\n")
+          .doesNotContain("incorrect", "unknown");
+    }
+    assertThat(launcher.readSummary("out").at("/situations/crash-in-recovery").asLong())
+        .isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "snapshot-and-voters-saved-separately, wrong-recovered-voters, correct, incorrect",
+    "log-dropped-before-snapshot-durable, durable-entry-lost, incorrect, correct",
+    "old-log-kept-after-install-crash, incoherent-recovery, incorrect, correct",
+    "install-ignores-snapshot-voters, wrong-voters, correct, incorrect"
+  })
+  void mutantIsCaughtWithTheRightAnswers(String mutant, String rule, String data, String voters)
+      throws IOException {
+    Launcher launcher = new Launcher(directory);
+    launcher
+        .runCommand(
+            "check",
+            Launcher.DECIDING_CASE,
+            "--library",
+            Launcher.buildMutant(mutant),
+            "--fail-fast",
+            "--threads",
+            2,
+            "--output",
+            "out")
+        .assertStatus(1);
+
+    JsonNode finding = launcher.readSummary("out").at("/findings/0");
+    assertThat(Stream.of("rule", "data", "voters").map(field -> finding.get(field).asText()))
+        .containsExactly(rule, data, voters);
+  }
+}

@@ -1,0 +1,154 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ExitStatusIT {
+  private static final String NO_CRASHES = "runs: 4\nstrategy: random\nsteps: [{write: 1}]\n";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "frobnicate | Unmatched argument",
+        "check missing.yaml | missing.yaml: no such file",
+        "check typo.yaml | typo.yaml:2: cluster.votres: unknown key",
+        "check canary.yaml | require.canary: none of",
+        "check --runs 0 | --runs: expected an integer from 1",
+        "check --time-limit soon | --time-limit: expected a duration",
+        "check --target paxos | unknown target",
+        "check --library typo.yaml | not a readable jar",
+        "check --baseline nowhere | --baseline: expected the output directory of a finished campaign",
+        "check --output typo.yaml | is not a writable directory",
+        "replay s1AAAA | seed",
+        "replay canary.yaml | holds a campaign, not one scenario"
+      })
+  void badInputIsRefusedBeforeAnyOutput(String arguments, String message) throws IOException {
+    Launcher launcher = new Launcher(directory);
+    launcher.writeFile("typo.yaml", "runs: 5\ncluster: {votres: 3}");
+    launcher.writeFile("canary.yaml", "require: {canary: no-such-mutant}");
+
+    assertThat(launcher.runCommand((Object[]) arguments.split(" ")).assertStatus(2).errors())
+        .contains(message)
+        .doesNotContain("\tat ");
+    assertThat(directory.resolve("crashpoint-output")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "{canary: ack-before-log-sync} | canary: ack-before-log-sync was not caught",
+        "{situations: [power-loss]} | situations: power-loss was reached in 0 runs instead of 1",
+        "{full_size: 50%} | full size: 0 full-size runs, 2 required"
+      })
+  void unmetRequirementMakesTheCampaignIncomplete(String requirement, String message)
+      throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path config = launcher.writeFile("weak.yaml", NO_CRASHES + "require: " + requirement);
+
+    assertThat(launcher.runCommand("check", config, "--output", "out").assertStatus(3).output())
+        .contains(message);
+    assertThat(launcher.readSummary("out").get("verdict").asText()).isEqualTo("inconclusive");
+    assertThat(directory.resolve("out/junit.xml")).content().contains("errors=\"1\"");
+  }
+
+  @Test
+  void metRequirementsPass() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path config =
+        launcher.writeFile(
+            "strong.yaml",
+            "runs: 16\nrequire: {canary: ack-before-log-sync, situations: [power-loss]}");
+
+    assertThat(launcher.runCommand("check", config).assertStatus(0).output())
+        .contains("ack-before-log-sync was caught", "gave the same trace");
+  }
+
+  @Test
+  void violationInAnIncludedFileFailsTheCheck() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path config = launcher.writeFile("gate/gate.yaml", NO_CRASHES + "include: case.yaml");
+    Files.copy(Launcher.DECIDING_CASE, config.resolveSibling("case.yaml"));
+
+    launcher
+        .runCommand(
+            "check",
+            config,
+            "--library",
+            Launcher.buildMutant("install-ignores-snapshot-voters"),
+            "--fail-fast",
+            "--output",
+            "out")
+        .assertStatus(1);
+    assertThat(launcher.readSummary("out").at("/runs/violated").asLong()).isZero();
+  }
+
+  @Test
+  void timeLimitBeforeTheRunCountIsNotAPass() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    launcher
+        .runCommand(
+            "check",
+            "--runs",
+            1_000_000,
+            "--time-limit",
+            "200ms",
+            "--threads",
+            1,
+            "--output",
+            "out")
+        .assertStatus(3);
+
+    assertThat(launcher.readSummary("out").at("/runs/skipped").asLong()).isPositive();
+  }
+
+  @Test
+  void earlierReportsAreMovedAndForeignFilesAreKept() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path notes = launcher.writeFile("out/findings/notes.yaml", "mine");
+    launcher.writeFile("out/report.html", "mine too");
+    launcher
+        .runCommand(
+            "check",
+            "--library",
+            Launcher.buildMutant("ack-before-log-sync"),
+            "--fail-fast",
+            "--output",
+            "out")
+        .assertStatus(1);
+    String fileName = launcher.readSummary("out").at("/findings/0/id").asText() + ".yaml";
+
+    launcher
+        .runCommand(
+            "check",
+            launcher.writeFile("idle.yaml", NO_CRASHES),
+            "--baseline",
+            "out",
+            "--output",
+            "out")
+        .assertStatus(0);
+
+    assertThat(launcher.readSummary("out").at("/earlier_findings/0/status").asText())
+        .isEqualTo("fixed");
+    assertThat(notes.getParent().toFile().list()).containsExactly("notes.yaml");
+    assertThat(directory.resolve("out/previous/findings/" + fileName)).exists();
+    try (Stream<Path> files = Files.walk(directory.resolve("out"))) {
+      assertThat(
+              files.filter(
+                  file -> file.getParent().getFileName().toString().startsWith("replaced-")))
+          .singleElement()
+          .satisfies(file -> assertThat(file).hasContent("mine too"));
+    }
+  }
+}

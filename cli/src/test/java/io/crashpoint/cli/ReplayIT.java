@@ -1,0 +1,116 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** -Dcrashpoint.replayJavaHome=DIR replays on another JDK than the one that found the violation. */
+class ReplayIT {
+  private static final String OUTPUT = "it's a $(directory)";
+  private static final String JAVA_HOME =
+      System.getProperty("crashpoint.replayJavaHome", System.getProperty("java.home"));
+
+  @TempDir static Path directory;
+  private static Launcher launcher;
+  private static Path mutant;
+  private static String checkOutput;
+  private static JsonNode finding;
+
+  @BeforeAll
+  static void findViolation() throws IOException {
+    launcher = new Launcher(directory);
+    mutant = Launcher.buildMutant("ack-before-log-sync");
+    checkOutput =
+        launcher
+            .runCommand(
+                "check", "--library", mutant, "--fail-fast", "--threads", 2, "--output", OUTPUT)
+            .assertStatus(1)
+            .output();
+    finding = launcher.readSummary(OUTPUT).at("/findings/0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-XX:+UseSerialGC -XX:ActiveProcessorCount=1 -Duser.language=tr -Duser.country=TR -Duser.timezone=Asia/Kathmandu",
+        "-XX:+UseG1GC -XX:ActiveProcessorCount=7 -Duser.language=ar -Duser.country=EG -Dfile.encoding=ISO-8859-1",
+        "-XX:+UseZGC -Xmx1g -XX:+UnlockExperimentalVMOptions -XX:hashCode=2 -Duser.timezone=Pacific/Kiritimati"
+      })
+  void seedAndFileReplayInAnotherJvm(String javaOptions) throws IOException {
+    Launcher other =
+        new Launcher(directory, Map.of("JAVA_OPTS", javaOptions, "JAVA_HOME", JAVA_HOME));
+    for (String source :
+        List.of(
+            finding.get("seed").asText(),
+            OUTPUT + "/findings/" + finding.get("id").asText() + ".yaml")) {
+      Launcher.Result result =
+          other.runCommand("replay", source, "--library", mutant, "--json").assertStatus(1);
+      assertThat(result.parseOutput().get("trace_digest")).isEqualTo(finding.get("trace_digest"));
+      assertThat(result.errors()).isEmpty();
+    }
+  }
+
+  @Test
+  void printedCommandReplaysInAShellWithTheSameExplanation() {
+    assertThat(checkOutput).contains(finding.get("replay").asText());
+    String output =
+        launcher
+            .runProcess(List.of("bash", "-c", finding.get("replay").asText()))
+            .assertStatus(1)
+            .output();
+
+    String explanation = output.substring(0, output.indexOf("  replay "));
+    assertThat(checkOutput).contains(explanation);
+    assertThat(explanation)
+        .containsSubsequence(
+            "violation[durable-entry-lost]",
+            "promise",
+            "node",
+            "power-loss",
+            "after",
+            "(WriteAheadLog.java:",
+            " | ",
+            "lost",
+            "expected",
+            "actual",
+            "steps",
+            "disk model");
+  }
+
+  @Test
+  void fixedLibraryPassesAndIsNamedAsAnotherBuild() {
+    assertThat(launcher.runCommand("replay", finding.get("seed").asText()).assertStatus(0).errors())
+        .contains("another build");
+  }
+
+  @Test
+  void campaignDigestDoesNotDependOnThreadsOrJvm() throws IOException {
+    Path config =
+        launcher.writeFile("small.yaml", "runs: 120\nsearch: {min_round_size: 4, round_lag: 3}");
+    launcher.runCommand("check", config, "--threads", 1, "--output", "one").assertStatus(0);
+    new Launcher(
+            directory,
+            Map.of(
+                "JAVA_OPTS",
+                "-XX:+UseG1GC -XX:TieredStopAtLevel=1 -Duser.language=tr",
+                "JAVA_HOME",
+                JAVA_HOME))
+        .runCommand("check", config, "--threads", 8, "--output", "eight")
+        .assertStatus(0);
+
+    assertThat(launcher.readSummary("one").at("/runs/guided").asLong()).isPositive();
+    assertThat(launcher.readSummary("eight").get("campaign_digest"))
+        .isEqualTo(launcher.readSummary("one").get("campaign_digest"));
+    assertThat(directory.resolve("eight/runs.ndjson"))
+        .hasSameTextualContentAs(directory.resolve("one/runs.ndjson"));
+  }
+}
