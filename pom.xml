@@ -29,6 +29,7 @@
     <module>report</module>
     <module>launcher</module>
     <module>raft-server</module>
+    <module>fleet</module>
     <module>cli</module>
     <module>junit</module>
   </modules>

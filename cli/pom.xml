@@ -14,7 +14,8 @@
   <dependencies>
     <dependency>
       <groupId>io.crashpoint</groupId>
-      <artifactId>crashpoint-ledger</artifactId>
+      <artifactId>crashpoint-fleet</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.crashpoint</groupId>

@@ -1,10 +1,9 @@
 package io.crashpoint.cli;
 
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.LocalRunner;
-import io.crashpoint.explorer.ResultStore;
 import io.crashpoint.explorer.RunExecutor;
 import io.crashpoint.explorer.Tally;
+import io.crashpoint.ledger.CampaignRunner;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.report.Usage;
@@ -41,6 +40,7 @@ final class CheckCommand implements Callable<Integer> {
 
   @Spec private CommandSpec specification;
   @Mixin private TargetOptions targetOptions;
+  @Mixin private RunnerOptions runnerOptions;
 
   @Parameters(
       paramLabel = "CONFIG.yaml",
@@ -110,15 +110,14 @@ final class CheckCommand implements Callable<Integer> {
       FindingConfirmer confirmer = new FindingConfirmer(build, commands, outputDirectory);
       CampaignReview review =
           new CampaignReview(build, campaign, inputs, confirmer, threadCount, failFast);
-      try (OutputDirectory output = new OutputDirectory(outputDirectory, configFile)) {
+      try (CampaignRunner runner =
+              runnerOptions.createRunner(build, campaign, executor, threadCount, outputDirectory);
+          OutputDirectory output = new OutputDirectory(outputDirectory, configFile)) {
         double startCpuSeconds = Main.getCpuSeconds();
         Tally tally;
         try (Progress progress = new Progress(config, Boolean.getBoolean("crashpoint.terminal"))) {
           tally =
-              runCampaign(
-                  campaign,
-                  executor,
-                  threadCount,
+              runner.runCampaign(
                   limit,
                   (current, round, results) -> {
                     output.appendRuns(results);
@@ -132,11 +131,14 @@ final class CheckCommand implements Callable<Integer> {
         Usage usage =
             new Usage(
                 (System.nanoTime() - startNanos) / 1e9,
-                Main.getCpuSeconds() + confirmer.getChildCpuSeconds(),
-                searchCpuSeconds,
-                0);
+                Main.getCpuSeconds()
+                    + confirmer.getChildCpuSeconds()
+                    + runner.getRemoteCpuSeconds(),
+                searchCpuSeconds + runner.getRemoteCpuSeconds(),
+                runner.getRetriedRunCount());
         CampaignReport report = review.createReport(tally, commands, usage);
         output.writeReports(report);
+        runner.markReported();
         specification
             .commandLine()
             .getOut()
@@ -147,17 +149,6 @@ final class CheckCommand implements Callable<Integer> {
         return ExitStatus.convertVerdict(report.getVerdict());
       }
     }
-  }
-
-  private Tally runCampaign(
-      Campaign campaign,
-      RunExecutor executor,
-      int threadCount,
-      @Nullable Duration limit,
-      LocalRunner.RoundListener listener)
-      throws InterruptedException {
-    return new LocalRunner(campaign, executor, ResultStore.NONE)
-        .runCampaign(threadCount, limit, listener);
   }
 
   private @Nullable Duration parseTimeLimit() {

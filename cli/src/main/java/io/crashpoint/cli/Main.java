@@ -35,6 +35,9 @@ public final class Main {
           ReplayCommand.class,
           ValidateCommand.class,
           VerifyTargetCommand.class,
+          FleetCommand.class,
+          CoordinatorCommand.class,
+          WorkerCommand.class,
           AutoComplete.GenerateCompletion.class);
 
   private Main() {}

@@ -34,6 +34,7 @@ public final class Tally {
   private final Map<SweepKey, SweepRow> sweepRows = new LinkedHashMap<>();
   private final List<RunResult> undecidedExamples = new ArrayList<>();
   private final List<GrowthPoint> growth = new ArrayList<>();
+  private final List<String> addedGaps = new ArrayList<>();
   private CrashPointCounts crashPoints = CrashPointCounts.ZERO;
   private long digest;
   private long plannedCount;
@@ -105,9 +106,14 @@ public final class Tally {
     finished = campaignFinished;
   }
 
+  /** Records a reason, known only to the runner, why the campaign does not count as fully run. */
+  public void addGap(String reason) {
+    addedGaps.add(reason);
+  }
+
   /** Returns the reasons why the campaign does not count as fully run; empty if it does. */
   public List<String> listGaps() {
-    List<String> gaps = new ArrayList<>();
+    List<String> gaps = new ArrayList<>(addedGaps);
     if (!finished && !(config.isOpenEnded() && completedCount > 0)) {
       gaps.add(
           config.isSweep()

@@ -1,0 +1,87 @@
+package io.crashpoint.cli;
+
+import io.crashpoint.fleet.coordinator.Coordinator;
+import io.crashpoint.fleet.coordinator.CoordinatorSettings;
+import io.crashpoint.launcher.ProcessSupervisor;
+import io.crashpoint.ledger.Fingerprints;
+import io.crashpoint.ledger.Ledger;
+import io.crashpoint.simulator.scenario.ValueType;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Serves a ledger to workers and clients. */
+@Command(
+    name = "coordinator",
+    description = "Plans a fleet's campaigns and hands their runs to workers.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class CoordinatorCommand implements Callable<Integer> {
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      defaultValue = "crashpoint-coordinator",
+      description =
+          "Holds the tokens, and optionally tls.crt, tls.key and database.url (default: ${DEFAULT-VALUE}).")
+  private Path directory;
+
+  @Option(
+      names = "--database",
+      paramLabel = "URL",
+      description =
+          "A jdbc:postgresql: or jdbc:sqlite: URL (default: DIR/database.url, or else DIR/ledger.db).")
+  private @Nullable String databaseUrl;
+
+  @Option(
+      names = "--host",
+      paramLabel = "ADDRESS",
+      defaultValue = "127.0.0.1",
+      description =
+          "The address to listen on; any but loopback needs TLS (default: ${DEFAULT-VALUE}).")
+  private String host;
+
+  @Option(
+      names = "--port",
+      paramLabel = "N",
+      defaultValue = "7420",
+      description = "The port to listen on (default: ${DEFAULT-VALUE}).")
+  private String port;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ProcessSupervisor.exitWithSupervisor();
+    CoordinatorSettings settings =
+        CoordinatorSettings.readDirectory(
+            directory,
+            host,
+            (int) Main.parseOption("--port", port, ValueType.createInteger(0, 65_535)));
+    try (Ledger ledger = Ledger.openUrl(chooseDatabaseUrl());
+        Coordinator coordinator =
+            new Coordinator(settings, ledger, Fingerprints.computeCheckerId())) {
+      System.out.println(
+          "listening on " + coordinator.getUrl() + "; the tokens are in " + directory);
+      Thread.currentThread().join();
+    }
+    return ExitStatus.PASS;
+  }
+
+  private String chooseDatabaseUrl() throws IOException {
+    Path urlFile = directory.resolve("database.url");
+    if (databaseUrl != null) {
+      return databaseUrl;
+    }
+    return Files.exists(urlFile)
+        ? Files.readString(urlFile)
+            .replace("\uFEFF", "")
+            .strip()
+            .replace(
+                "@DIRECTORY@",
+                java.net.URLEncoder.encode(
+                    directory.toAbsolutePath().toString(), StandardCharsets.UTF_8))
+        : Ledger.createSqliteUrl(directory);
+  }
+}

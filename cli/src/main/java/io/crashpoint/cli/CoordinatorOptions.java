@@ -1,0 +1,58 @@
+package io.crashpoint.cli;
+
+import io.crashpoint.fleet.protocol.CoordinatorClient;
+import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.ledger.Fingerprints;
+import io.crashpoint.simulator.scenario.ValueType;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of every command that talks to coordinators. */
+final class CoordinatorOptions {
+  @Option(
+      names = "--coordinator",
+      paramLabel = "URL",
+      split = ",",
+      description =
+          "A coordinator of the fleet. May be repeated. The token is read from CRASHPOINT_TOKEN.")
+  private List<URI> urls = new ArrayList<>();
+
+  @Option(
+      names = "--certificate",
+      paramLabel = "FILE",
+      defaultValue = "${env:CRASHPOINT_CERTIFICATE}",
+      description =
+          "The PEM certificate to trust for https (default: CRASHPOINT_CERTIFICATE, or the JDK's).")
+  private @Nullable Path certificateFile;
+
+  boolean isPresent() {
+    return !urls.isEmpty();
+  }
+
+  CoordinatorClient createClient() {
+    if (urls.isEmpty()) {
+      throw new IllegalArgumentException("--coordinator URL is required");
+    }
+    AccessToken token = AccessToken.findInEnvironment();
+    if (token == null) {
+      throw new IllegalArgumentException(
+          "set "
+              + AccessToken.ENVIRONMENT_VARIABLE
+              + " to the content of the coordinator's token file");
+    }
+    return new CoordinatorClient(urls, token, certificateFile, Fingerprints.computeCheckerId());
+  }
+
+  /** Parses the {@code text} of the duration option {@code name}. */
+  static Duration parseDuration(String name, String text) {
+    return Duration.ofMillis(
+        Main.parseOption(
+                name, text, ValueType.createDuration(0, 100_000 * 3_600 * ValueType.SECOND))
+            / ValueType.MILLISECOND);
+  }
+}

@@ -1,0 +1,159 @@
+package io.crashpoint.cli;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.crashpoint.fleet.FleetLauncher;
+import io.crashpoint.fleet.client.LedgerAudit;
+import io.crashpoint.fleet.protocol.CoordinatorClient;
+import io.crashpoint.ledger.CampaignState;
+import io.crashpoint.ledger.CampaignStatus;
+import io.crashpoint.simulator.scenario.ValueType;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Starts a fleet, and administers its campaigns. */
+@Command(
+    name = "fleet",
+    description = "Starts a fleet on this machine; lists, cancels, prunes and audits campaigns.")
+final class FleetCommand {
+  /** Longer than a failover of the store. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(45);
+
+  @Command(
+      name = "up",
+      description = "Runs a store, coordinators and workers until it is interrupted.")
+  void startFleet(
+      @Option(
+              names = "--data",
+              paramLabel = "DIR",
+              required = true,
+              description = "Holds the ledger, tokens, logs and processes.json.")
+          Path directory,
+      @Option(
+              names = "--workers",
+              paramLabel = "N",
+              description = "One-thread workers (default: one a core).")
+          @Nullable String workers,
+      @Option(
+              names = "--coordinators",
+              paramLabel = "N",
+              description = "Coordinators (default: 2 with postgres-ha, otherwise 1).")
+          @Nullable String coordinators,
+      @Option(
+              names = "--store",
+              paramLabel = "NAME",
+              defaultValue = "sqlite",
+              description = "sqlite (default), postgres or postgres-ha.")
+          String storeName)
+      throws IOException, InterruptedException {
+    FleetLauncher.Store store =
+        FleetLauncher.Store.values()[
+            (int)
+                Main.parseOption(
+                    "--store", storeName, ValueType.createEnum(FleetLauncher.Store.values()))];
+    long workerCount =
+        workers == null
+            ? Runtime.getRuntime().availableProcessors()
+            : Main.parseOption("--workers", workers, ValueType.createInteger(0, 1_000));
+    long coordinatorCount =
+        Main.parseOption(
+            "--coordinators",
+            Objects.requireNonNullElse(
+                coordinators, store == FleetLauncher.Store.POSTGRES_HA ? "2" : "1"),
+            ValueType.createInteger(1, 16));
+    new FleetLauncher(Main.getHome(), Main.class.getName(), directory)
+        .runFleet(store, (int) coordinatorCount, (int) workerCount, System.out::println);
+  }
+
+  @Command(name = "list", description = "Lists the campaigns in the ledger, oldest first.")
+  void listCampaigns(@Mixin CoordinatorOptions coordinators)
+      throws IOException, InterruptedException {
+    String format = "%-12s  %-9s  %8s  %10s  %10s  %9s  %s%n";
+    List<CampaignStatus> campaigns =
+        CoordinatorClient.retryRequest(TIMEOUT, coordinators.createClient()::listCampaigns);
+    System.out.printf(
+        Locale.ROOT, format, "id", "state", "priority", "completed", "runs", "age", "target");
+    for (CampaignStatus campaign : campaigns) {
+      System.out.printf(
+          Locale.ROOT,
+          format,
+          campaign.id(),
+          ValueType.formatName(campaign.state()),
+          campaign.priority(),
+          campaign.completedRunCount(),
+          campaign.runCount(),
+          campaign.ageMillis() / 60_000 + "m",
+          campaign.target());
+    }
+  }
+
+  @Command(name = "cancel", description = "Stops a campaign. Its results stay in the ledger.")
+  void cancelCampaign(
+      @Mixin CoordinatorOptions coordinators,
+      @Parameters(paramLabel = "ID", description = "The campaign.") String campaignId)
+      throws IOException, InterruptedException {
+    CoordinatorClient client = coordinators.createClient();
+    System.out.println(
+        "stopped "
+            + CoordinatorClient.retryRequest(
+                TIMEOUT, () -> client.changeCampaign(campaignId, "cancel")));
+  }
+
+  @Command(
+      name = "prune",
+      description = "Deletes campaigns that have stopped, with their results and jars.")
+  void pruneCampaigns(
+      @Mixin CoordinatorOptions coordinators,
+      @Option(
+              names = "--older-than",
+              paramLabel = "DURATION",
+              defaultValue = "168h",
+              description =
+                  "Keeps campaigns that were submitted more recently (default: ${DEFAULT-VALUE}).")
+          String minimumAge)
+      throws IOException, InterruptedException {
+    long minimumAgeMillis = CoordinatorOptions.parseDuration("--older-than", minimumAge).toMillis();
+    CoordinatorClient client = coordinators.createClient();
+    for (CampaignStatus campaign : CoordinatorClient.retryRequest(TIMEOUT, client::listCampaigns)) {
+      if (campaign.state() != CampaignState.RUNNING && campaign.ageMillis() >= minimumAgeMillis) {
+        System.out.println(
+            "deleted "
+                + CoordinatorClient.retryRequest(
+                    TIMEOUT, () -> client.changeCampaign(campaign.id(), "delete")));
+      }
+    }
+  }
+
+  @Command(
+      name = "audit",
+      description =
+          "Checks that every result in the workers' acknowledgement logs is in the ledger exactly once.")
+  int auditCampaign(
+      @Mixin CoordinatorOptions coordinators,
+      @Parameters(index = "0", paramLabel = "ID", description = "A finished campaign.")
+          String campaignId,
+      @Parameters(
+              index = "1..*",
+              arity = "1..*",
+              paramLabel = "LOG",
+              description = "The workers' --acknowledgement-log files.")
+          List<Path> logFiles)
+      throws IOException, InterruptedException {
+    LedgerAudit audit =
+        LedgerAudit.auditCampaign(coordinators.createClient(), campaignId, logFiles, TIMEOUT);
+    System.out.println(
+        new ObjectMapper()
+            .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .writeValueAsString(audit));
+    return audit.isClean() ? ExitStatus.PASS : ExitStatus.UNDECIDED;
+  }
+}

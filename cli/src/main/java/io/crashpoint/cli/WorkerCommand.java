@@ -1,0 +1,105 @@
+package io.crashpoint.cli;
+
+import io.crashpoint.fleet.protocol.CoordinatorClient;
+import io.crashpoint.fleet.worker.Worker;
+import io.crashpoint.fleet.worker.WorkerSettings;
+import io.crashpoint.launcher.ProcessSupervisor;
+import io.crashpoint.simulator.scenario.ValueType;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Executes runs for a fleet. */
+@Command(name = "worker", description = "Executes the runs that a fleet's coordinators hand out.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class WorkerCommand implements Callable<Integer> {
+  /** Memory for each thread, at the default heap share, for runs with 20 MB snapshots. */
+  private static final long MEMORY_PER_THREAD_BYTES = 1L << 30;
+
+  @Mixin private CoordinatorOptions coordinators;
+
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      defaultValue = "crashpoint-worker",
+      description = "Holds unacknowledged results and cached jars (default: ${DEFAULT-VALUE}).")
+  private Path directory;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Simulation threads (default: one a core, as far as memory allows).")
+  private @Nullable String threads;
+
+  @Option(
+      names = "--run-timeout",
+      paramLabel = "DURATION",
+      defaultValue = "10m",
+      description = "Kills and retries a run that takes longer (default: ${DEFAULT-VALUE}).")
+  private String runTimeout;
+
+  @Option(
+      names = "--java-option",
+      paramLabel = "OPTION",
+      description = "An option for the JVM that executes runs. May be repeated.")
+  private List<String> javaOptions = new ArrayList<>();
+
+  @Option(
+      names = "--acknowledgement-log",
+      paramLabel = "FILE",
+      description = "Appends the ledger's answer to each batch, for fleet audit.")
+  private @Nullable Path acknowledgementLog;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ProcessSupervisor.exitWithSupervisor();
+    CoordinatorClient client = coordinators.createClient();
+    List<String> jvmOptions = new ArrayList<>(List.of("-XX:MaxRAMPercentage=60"));
+    if (!(javaOptions + System.getenv("JAVA_OPTS") + System.getenv("JAVA_TOOL_OPTIONS"))
+        .matches("(?s).*\\+Use\\w+GC.*")) {
+      jvmOptions.add("-XX:+UseParallelGC");
+    }
+    jvmOptions.addAll(javaOptions);
+    Worker.runWorker(
+        new WorkerSettings(
+            directory,
+            chooseThreadCount(),
+            CoordinatorOptions.parseDuration("--run-timeout", runTimeout),
+            jvmOptions,
+            acknowledgementLog),
+        client,
+        this::announceReadiness);
+    return ExitStatus.PASS;
+  }
+
+  private int chooseThreadCount() {
+    long memoryBytes =
+        java.lang.management.ManagementFactory.getPlatformMXBean(
+                com.sun.management.OperatingSystemMXBean.class)
+            .getTotalMemorySize();
+    return (int)
+        (threads != null
+            ? Main.parseOption("--threads", threads, ValueType.createInteger(1, 4_096))
+            : Math.max(
+                1,
+                Math.min(
+                    Runtime.getRuntime().availableProcessors(),
+                    memoryBytes / MEMORY_PER_THREAD_BYTES)));
+  }
+
+  private void announceReadiness() {
+    System.out.println("connected to a coordinator");
+    try {
+      Files.write(directory.resolve("ready"), new byte[0]);
+    } catch (IOException exception) {
+      System.err.println("cannot create the file ready: " + exception);
+    }
+  }
+}

@@ -1,0 +1,74 @@
+# Shared by the store scripts. load_member CONFIG_DIR INDEX DATA_DIR sets the member's variables.
+set -euo pipefail
+deploy_directory=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
+postgres_bin=${POSTGRES_BIN:-$(printf '%s\n' /usr/lib/postgresql/*/bin | sort -V | tail -n 1)}
+
+exit_with_error() {
+  echo "$*" >&2
+  exit 2
+}
+
+# PostgreSQL refuses to run as root. Under `fleet up`, a server ends when its supervisor does.
+run_prefix=(setpriv)
+if ((EUID == 0)); then run_prefix+=(--reuid=postgres --regid=postgres --init-groups); fi
+if [[ -n ${CRASHPOINT_SUPERVISOR_PID:-} ]]; then run_prefix+=(--pdeathsig=INT); else run_prefix+=(--pdeathsig=keep); fi
+
+# Patroni before 3.0.3 lets a paused primary take its lock back through etcd's v3 API, which erases
+# acknowledged commits. Its v2 driver compares before it writes.
+choose_etcd_driver() {
+  local patroni_version etcd_version
+  patroni_version=$(patroni --version | cut -d ' ' -f 2)
+  etcd_version=$(etcd --version | sed -n 's/^etcd Version: //p')
+  if printf '%s\n' 3.0.3 "$patroni_version" | sort -CV; then
+    echo etcd3
+  elif printf '%s\n' 3.6.0 "$etcd_version" | sort -CV; then
+    exit_with_error "Patroni $patroni_version is safe only with etcd's v2 API, which etcd $etcd_version lacks; install Patroni 3.0.3 or later"
+  else
+    echo etcd
+  fi
+}
+
+check_data_path() {
+  [[ $1 =~ ^[[:alnum:]_./+=,-]+$ ]] ||
+    exit_with_error "the store's directory '$1' may hold only letters, digits and _./+=,-"
+}
+
+load_member() {
+  (($# == 3)) || exit_with_error "usage: $0 CONFIG_DIR MEMBER_INDEX DATA_DIR"
+  source "$1/store.env"
+  [[ $2 =~ ^[0-9]$ && -n ${members[$2]:-} ]] ||
+    exit_with_error "MEMBER_INDEX is '$2', expected 0 to $((${#members[@]} - 1))"
+  name=member$2
+  IFS=: read -r host postgres_port patroni_port etcd_client_port etcd_peer_port <<<"${members[$2]}"
+  data=$(realpath -m "$3")
+  check_data_path "$data"
+  umask 077
+  # Each server gets its own copy of the key, because PostgreSQL checks the file's owner.
+  secrets=$data/$(basename "$0")
+  mkdir -p "$secrets"
+  cp "$1/store.crt" "$1/store.key" "$secrets"
+  cd "$data"
+  export ETCDCTL_CACERT=$secrets/store.crt ETCDCTL_CERT=$secrets/store.crt ETCDCTL_KEY=$secrets/store.key
+}
+
+# Writes a template to $secrets, with each @variable@ replaced by that shell variable.
+render_template() {
+  local text
+  text=$(<"$deploy_directory/templates/$1")
+  while [[ $text =~ @([a-z_]+)@ ]]; do
+    text=${text//"${BASH_REMATCH[0]}"/"${!BASH_REMATCH[1]}"}
+  done
+  printf '%s\n' "$text" >"$secrets/$1"
+}
+
+transfer_ownership() {
+  if ((EUID == 0)); then
+    chown postgres: "$data"
+    chown -R postgres: "$secrets"
+  fi
+}
+
+# Prints HOST:PORT of every member, comma-separated; $1 is the port's field in a member's address.
+list_addresses() {
+  printf '%s\n' "${members[@]}" | cut -d : -f "1,$1" | paste -sd ,
+}

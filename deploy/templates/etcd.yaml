@@ -1,0 +1,18 @@
+name: @name@
+data-dir: @data@/etcd
+listen-client-urls: https://@address@:@etcd_client_port@
+advertise-client-urls: https://@host@:@etcd_client_port@
+listen-peer-urls: https://@address@:@etcd_peer_port@
+initial-advertise-peer-urls: https://@host@:@etcd_peer_port@
+initial-cluster: @cluster@
+initial-cluster-state: @cluster_state@
+enable-v2: @enable_version_two@
+enable-grpc-gateway: true
+pre-vote: true
+auto-compaction-retention: "1"
+client-transport-security: &mutual-tls
+  cert-file: @secrets@/store.crt
+  key-file: @secrets@/store.key
+  trusted-ca-file: @secrets@/store.crt
+  client-cert-auth: true
+peer-transport-security: *mutual-tls

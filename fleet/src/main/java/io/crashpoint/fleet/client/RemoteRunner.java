@@ -1,0 +1,263 @@
+package io.crashpoint.fleet.client;
+
+import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.LocalRunner;
+import io.crashpoint.explorer.Planner;
+import io.crashpoint.explorer.Round;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.Tally;
+import io.crashpoint.fleet.protocol.CampaignSpecification;
+import io.crashpoint.fleet.protocol.CoordinatorClient;
+import io.crashpoint.fleet.protocol.Messages;
+import io.crashpoint.ledger.CampaignRunner;
+import io.crashpoint.ledger.CampaignState;
+import io.crashpoint.ledger.Fingerprints;
+import io.crashpoint.ledger.ResultTable;
+import io.crashpoint.simulator.config.CampaignConfig;
+import io.crashpoint.simulator.config.Option;
+import io.crashpoint.simulator.loading.TargetBundle;
+import io.crashpoint.simulator.schedule.ScenarioFactory;
+import io.crashpoint.simulator.schedule.Schedule;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Submits a campaign to a fleet, or attaches to it, and feeds its closed rounds to a planner of its
+ * own. So the tally comes from the same code as that of a campaign in one process.
+ */
+public final class RemoteRunner implements CampaignRunner {
+  private static final long POLL_MILLIS = 100;
+
+  /** A campaign this small, or with only a time limit this short, is a merge check. */
+  private static final long MERGE_CHECK_RUN_COUNT = 50_000;
+
+  private static final Duration MERGE_CHECK_TIME_LIMIT = Duration.ofHours(1);
+
+  /**
+   * @param attachId the campaign to read instead of submitting one, or null
+   * @param priority null to choose by the campaign's size
+   * @param contactTimeout how long to go on without an answer from a coordinator or contact from a
+   *     worker
+   * @param log receives one-line notes for the user
+   */
+  public record Settings(
+      @Nullable String attachId,
+      @Nullable Integer priority,
+      Duration contactTimeout,
+      Consumer<String> log) {}
+
+  private final CoordinatorClient client;
+  private final Settings settings;
+  private final Campaign campaign;
+  private final TargetBundle bundle;
+  private final ScenarioFactory factory;
+  private @Nullable String stoppedCampaignId;
+  private long runCpuNanos;
+  private long retriedRunCount;
+
+  public RemoteRunner(
+      CoordinatorClient client,
+      Settings settings,
+      Campaign campaign,
+      TargetBundle bundle,
+      ScenarioFactory factory) {
+    this.client = client;
+    this.settings = settings;
+    this.campaign = campaign;
+    this.bundle = bundle;
+    this.factory = factory;
+  }
+
+  @Override
+  public Tally runCampaign(@Nullable Duration timeLimit, LocalRunner.RoundListener listener)
+      throws IOException, InterruptedException {
+    Duration timeout =
+        timeLimit == null || timeLimit.compareTo(settings.contactTimeout()) > 0
+            ? settings.contactTimeout()
+            : timeLimit;
+    String campaignId =
+        settings.attachId() != null ? settings.attachId() : submitCampaign(timeLimit, timeout);
+    settings
+        .log()
+        .accept(
+            "campaign "
+                + campaignId
+                + "; interrupting this command leaves it running, and the same command attaches again");
+    Planner planner = new Planner(campaign);
+    try {
+      if (followCampaign(campaignId, planner, listener, timeout)) {
+        stoppedCampaignId = campaignId;
+      }
+    } catch (IOException exception) {
+      planner.getTally().addGap(String.valueOf(exception.getMessage()));
+    }
+    runCpuNanos = planner.getTally().getRunCpuNanos();
+    return planner.getTally();
+  }
+
+  @Override
+  public double getRemoteCpuSeconds() {
+    return runCpuNanos / 1e9;
+  }
+
+  @Override
+  public long getRetriedRunCount() {
+    return retriedRunCount;
+  }
+
+  private String submitCampaign(@Nullable Duration timeLimit, Duration timeout)
+      throws IOException, InterruptedException {
+    CampaignConfig config = campaign.config();
+    CampaignSpecification specification =
+        new CampaignSpecification(
+            campaign.target(),
+            campaign.buildId(),
+            config.text(),
+            config.options(),
+            IntStream.range(0, config.profiles().size())
+                .mapToObj(index -> factory.formatSeed(Schedule.createFresh(index, 0)))
+                .toList(),
+            uploadJars(bundle.adapterJars(), timeout),
+            uploadJars(bundle.libraryJars(), timeout),
+            uploadJars(bundle.dependencyJars(), timeout));
+    boolean mergeCheck =
+        config.isOpenEnded() && timeLimit != null
+            ? timeLimit.compareTo(MERGE_CHECK_TIME_LIMIT) <= 0
+            : config.getLong(Option.RUNS) <= MERGE_CHECK_RUN_COUNT;
+    Messages.Submission submission =
+        new Messages.Submission(
+            HexFormat.of().toHexDigits(new SecureRandom().nextLong(), 12),
+            specification,
+            Objects.requireNonNullElse(settings.priority(), mergeCheck ? 1 : 0),
+            timeLimit == null ? 0 : timeLimit.toMillis());
+    return CoordinatorClient.retryRequest(timeout, () -> client.submitCampaign(submission));
+  }
+
+  private List<String> uploadJars(List<Path> jars, Duration timeout)
+      throws IOException, InterruptedException {
+    List<String> hashes = new ArrayList<>();
+    for (Path jar : jars) {
+      if (Files.size(jar) > Messages.MAX_REQUEST_BYTES) {
+        throw new IllegalArgumentException(
+            jar
+                + " is larger than the fleet's limit of "
+                + Messages.MAX_REQUEST_BYTES
+                + " bytes for one jar");
+      }
+      byte[] content = Files.readAllBytes(jar);
+      hashes.add(CoordinatorClient.retryRequest(timeout, () -> client.uploadArtifact(content)));
+    }
+    return hashes;
+  }
+
+  /**
+   * Returns whether the campaign has stopped, as opposed to this client leaving it for lack of
+   * workers.
+   */
+  private boolean followCampaign(
+      String campaignId, Planner planner, LocalRunner.RoundListener listener, Duration timeout)
+      throws IOException, InterruptedException {
+    String fingerprint = Fingerprints.computeFingerprint(campaign, client.getCheckerId());
+    Tally tally = planner.getTally();
+    Set<ResultTable.Conflict> conflicts = new HashSet<>();
+    long contactStamp = 0;
+    long contactNanos = System.nanoTime();
+    while (!planner.isFinished()) {
+      int roundIndex = planner.getOpenRounds().get(0).index();
+      Messages.CampaignProgress progress =
+          CoordinatorClient.retryRequest(
+              settings.contactTimeout(), () -> client.fetchProgress(campaignId, roundIndex));
+      if (!progress.status().fingerprint().equals(fingerprint)) {
+        throw new IllegalArgumentException(
+            "campaign "
+                + campaignId
+                + " has another build, configuration, seed, run count or Crashpoint build than this command");
+      }
+      retriedRunCount = progress.status().retriedRunCount();
+      progress.conflicts().stream()
+          .filter(conflicts::add)
+          .forEach(
+              conflict ->
+                  tally.addGap(
+                      "run "
+                          + conflict.runId()
+                          + " with seed "
+                          + conflict.seed()
+                          + " gave two different results: the target or a worker is not deterministic"));
+      for (ResultTable.ClosedRound closed : progress.rounds()) {
+        Round round = planner.getOpenRounds().get(0);
+        List<RunResult> results = closed.unpackResults();
+        planner.closeRound(results);
+        if (!listener.onRoundClosed(tally, round, results)) {
+          CoordinatorClient.retryRequest(
+              timeout, () -> client.changeCampaign(campaignId, "cancel"));
+          return true;
+        }
+      }
+      if (progress.workerContactStamp() != contactStamp || !progress.rounds().isEmpty()) {
+        contactStamp = progress.workerContactStamp();
+        contactNanos = System.nanoTime();
+      }
+      if (progress.rounds().isEmpty()) {
+        CampaignState state = progress.status().state();
+        if (state != CampaignState.RUNNING) {
+          if (state != CampaignState.EXPIRED) {
+            tally.addGap(
+                "campaign "
+                    + campaignId
+                    + (state == CampaignState.FAILED
+                        ? " was stopped because most of its runs ended in errors"
+                        : " was cancelled"));
+          }
+          return true;
+        }
+        if (System.nanoTime() - contactNanos > settings.contactTimeout().toNanos()) {
+          tally.addGap(
+              "no worker contacted a coordinator for "
+                  + settings.contactTimeout().toSeconds()
+                  + " s; campaign "
+                  + campaignId
+                  + " stays queued");
+          return false;
+        }
+        Thread.sleep(POLL_MILLIS);
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public void markReported() throws InterruptedException {
+    String campaignId = stoppedCampaignId;
+    if (campaignId != null) {
+      try {
+        CoordinatorClient.retryRequest(
+            settings.contactTimeout(), () -> client.changeCampaign(campaignId, "report"));
+      } catch (IOException exception) {
+        settings
+            .log()
+            .accept(
+                "the same command will report campaign "
+                    + campaignId
+                    + " again instead of running afresh: "
+                    + exception.getMessage());
+      }
+    }
+  }
+
+  /** The campaign belongs to the fleet, so there is nothing to release. */
+  @Override
+  public void close() {}
+}

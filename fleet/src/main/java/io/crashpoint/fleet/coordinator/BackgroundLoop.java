@@ -1,0 +1,58 @@
+package io.crashpoint.fleet.coordinator;
+
+import io.crashpoint.ledger.LedgerException;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Repeats a step on a thread of its own, and carries on after failures. */
+final class BackgroundLoop implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(BackgroundLoop.class);
+  private static final long FAILURE_DELAY_MILLIS = 250;
+  private static final long LOG_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** One iteration. */
+  interface Step {
+    /** Returns whether to run again at once. */
+    boolean runStep() throws InterruptedException;
+  }
+
+  private final Thread thread;
+  private volatile boolean closed;
+
+  BackgroundLoop(String name, long idleDelayMillis, Step step) {
+    thread = new Thread(() -> repeatStep(idleDelayMillis, step), name);
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  private void repeatStep(long idleDelayMillis, Step step) {
+    long nextLogNanos = System.nanoTime();
+    try {
+      while (!closed) {
+        try {
+          if (!step.runStep()) {
+            Thread.sleep(idleDelayMillis);
+          }
+        } catch (RuntimeException exception) {
+          if (!closed && System.nanoTime() - nextLogNanos >= 0) {
+            LOG.warn(
+                "{}",
+                exception.toString(),
+                exception instanceof LedgerException ? null : exception);
+            nextLogNanos = System.nanoTime() + LOG_INTERVAL_NANOS;
+          }
+          Thread.sleep(FAILURE_DELAY_MILLIS);
+        }
+      }
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    thread.interrupt();
+  }
+}

@@ -1,0 +1,132 @@
+package io.crashpoint.fleet.coordinator;
+
+import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.Planner;
+import io.crashpoint.explorer.Round;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.RunTask;
+import io.crashpoint.fleet.protocol.Messages;
+import io.crashpoint.ledger.Batch;
+import io.crashpoint.ledger.BatchQueue;
+import io.crashpoint.ledger.CampaignState;
+import io.crashpoint.ledger.Ledger;
+import io.crashpoint.ledger.ResultTable;
+import io.crashpoint.model.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * One coordinator's planner for one campaign, fed from the ledger. Every coordinator computes the
+ * same rounds, so the ledger holds only ranges of run ids, and whichever plans a round first queues
+ * its batches. One thread advances the plan while others read it.
+ */
+final class CampaignPlan {
+  static final int ROUNDS_PER_READ = 4;
+  private static final int MAX_DELTA_BYTES = 2 << 20;
+
+  /** A campaign stops when it has this many errors and they are most of its runs. */
+  private static final int MAX_ERROR_COUNT = 16;
+
+  private final String campaignId;
+  private final Ledger ledger;
+  private final Planner planner;
+  private final BatchSizer sizer;
+  private final Map<Integer, Round> openRounds = new ConcurrentHashMap<>();
+  private final Map<Integer, byte[]> encodedKeys = new ConcurrentHashMap<>();
+  private volatile int closedRoundCount;
+  private volatile int plannedRoundCount;
+  private int publishedRoundCount;
+
+  CampaignPlan(String campaignId, Campaign campaign, Ledger ledger) {
+    this.campaignId = campaignId;
+    this.ledger = ledger;
+    planner = new Planner(campaign);
+    sizer = new BatchSizer(campaign.config());
+    planner.getOpenRounds().forEach(this::addRound);
+  }
+
+  /**
+   * Closes the rounds that have all their results, queues new ones, and returns whether any closed.
+   */
+  boolean advancePlan() {
+    publishRounds();
+    List<ResultTable.ClosedRound> closedRounds =
+        ledger.results().readClosedRounds(campaignId, closedRoundCount, ROUNDS_PER_READ);
+    for (ResultTable.ClosedRound closed : closedRounds) {
+      List<RunResult> results = closed.unpackResults();
+      Round planned = planner.closeRound(results);
+      List<RunTask> tasks = Objects.requireNonNull(openRounds.remove(closedRoundCount)).tasks();
+      for (int index = 0; index < tasks.size(); index++) {
+        sizer.recordCost(tasks.get(index), results.get(index));
+      }
+      addRound(planned);
+      closedRoundCount = planned.index() + 1 - openRounds.size();
+    }
+    long errorCount = planner.getTally().getRunCount(Verdict.ERROR);
+    if (planner.isFinished()) {
+      ledger.campaigns().stopCampaign(campaignId, CampaignState.FINISHED);
+      return false;
+    }
+    if (errorCount >= MAX_ERROR_COUNT && 2 * errorCount > planner.getTally().getCompletedCount()) {
+      ledger.campaigns().stopCampaign(campaignId, CampaignState.FAILED);
+      return false;
+    }
+    return !closedRounds.isEmpty();
+  }
+
+  private void addRound(Round round) {
+    openRounds.put(round.index(), round);
+    encodedKeys.put(round.index(), Messages.KeyDelta.encodeKeys(round.newKeys()));
+    plannedRoundCount = round.index() + 1;
+  }
+
+  private void publishRounds() {
+    int firstIndex = Math.max(publishedRoundCount, closedRoundCount);
+    if (firstIndex < plannedRoundCount) {
+      List<BatchQueue.PlannedBatch> batches =
+          planner.getOpenRounds().stream()
+              .filter(round -> round.index() >= firstIndex)
+              .flatMap(round -> sizer.splitRound(campaignId, round).stream())
+              .toList();
+      publishedRoundCount =
+          ledger
+              .queue()
+              .publishRounds(campaignId, firstIndex, plannedRoundCount - firstIndex, batches);
+    }
+  }
+
+  /** See {@link BatchQueue#leaseBatches}. */
+  List<Messages.Assignment> leaseAssignments(int batchCount, int idleCount) {
+    List<Messages.Assignment> assignments = new ArrayList<>();
+    for (Batch batch :
+        ledger
+            .queue()
+            .leaseBatches(campaignId, closedRoundCount, plannedRoundCount, batchCount, idleCount)) {
+      Round round = openRounds.get(batch.roundIndex());
+      if (round != null) {
+        int offset = (int) (batch.firstRunId() - round.tasks().get(0).runId());
+        assignments.add(
+            new Messages.Assignment(
+                batch, round.tasks().subList(offset, offset + batch.runCount())));
+      }
+    }
+    return assignments;
+  }
+
+  /** Returns the keys of the planned rounds in the given range, cut off after a bounded size. */
+  Messages.KeyDelta getKeys(int firstRoundIndex, int endRoundIndex) {
+    List<byte[]> rounds = new ArrayList<>();
+    long byteCount = 0;
+    for (int index = Math.max(0, firstRoundIndex);
+        index < Math.min(endRoundIndex, plannedRoundCount) && byteCount < MAX_DELTA_BYTES;
+        index++) {
+      byte[] keys = Objects.requireNonNull(encodedKeys.get(index));
+      rounds.add(keys);
+      byteCount += keys.length;
+    }
+    return new Messages.KeyDelta(campaignId, Math.max(0, firstRoundIndex), rounds);
+  }
+}

@@ -1,0 +1,105 @@
+package io.crashpoint.fleet.coordinator;
+
+import io.crashpoint.explorer.Campaign;
+import io.crashpoint.fleet.protocol.CampaignSpecification;
+import io.crashpoint.fleet.protocol.CoordinatorClient;
+import io.crashpoint.fleet.protocol.Messages;
+import io.crashpoint.ledger.CampaignState;
+import io.crashpoint.ledger.CampaignStatus;
+import io.crashpoint.ledger.Codec;
+import io.crashpoint.ledger.Fingerprints;
+import io.crashpoint.ledger.Ledger;
+import io.crashpoint.ledger.NewCampaign;
+import io.crashpoint.ledger.ResultTable;
+import io.crashpoint.simulator.config.Option;
+import io.javalin.http.Context;
+import io.javalin.http.NotFoundResponse;
+import java.util.List;
+
+/** The requests of submitters. */
+final class CampaignRoutes {
+  private final Ledger ledger;
+  private final String checkerId;
+
+  CampaignRoutes(Ledger ledger, String checkerId) {
+    this.ledger = ledger;
+    this.checkerId = checkerId;
+  }
+
+  void saveArtifact(Context context) {
+    context.result(Codec.encodeValue(ledger.artifacts().saveArtifact(context.bodyAsBytes())));
+  }
+
+  void submitCampaign(Context context) {
+    Messages.Submission submission =
+        Codec.decodeValue(context.bodyAsBytes(), Messages.Submission.class);
+    CampaignSpecification specification = submission.specification();
+    Campaign campaign = specification.createCampaign();
+    if (!specification.listHashes().stream().allMatch(hash -> hash.matches("[0-9a-f]{64}"))) {
+      throw new IllegalArgumentException(
+          "every jar must be named by its SHA-256 hash, in hexadecimal");
+    }
+    context.result(
+        Codec.encodeValue(
+            ledger
+                .campaigns()
+                .submitCampaign(
+                    new NewCampaign(
+                        CoordinatorClient.checkCampaignId(submission.id()),
+                        Fingerprints.computeFingerprint(campaign, checkerId),
+                        checkerId,
+                        campaign.target(),
+                        campaign.config().getLong(Option.RUNS),
+                        submission.priority(),
+                        submission.timeLimitMillis(),
+                        Codec.encodeValue(specification),
+                        specification.listHashes()))));
+  }
+
+  void listCampaigns(Context context) {
+    context.result(
+        Codec.encodeValue(ledger.campaigns().listCampaigns().toArray(CampaignStatus[]::new)));
+  }
+
+  /**
+   * Reads the state first: if it is stopped and no round follows, the client has every closed
+   * round.
+   */
+  void sendProgress(Context context) {
+    CampaignStatus status = findCampaign(context);
+    List<ResultTable.ClosedRound> rounds =
+        ledger
+            .results()
+            .readClosedRounds(
+                status.id(),
+                Integer.parseUnsignedInt(context.pathParam("round")),
+                CampaignPlan.ROUNDS_PER_READ);
+    context.result(
+        Codec.encodeValue(
+            new Messages.CampaignProgress(
+                status,
+                rounds,
+                ledger.results().listConflicts(status.id()),
+                ledger.campaigns().getWorkerContactStamp())));
+  }
+
+  void cancelCampaign(Context context) {
+    ledger.campaigns().stopCampaign(findCampaign(context).id(), CampaignState.CANCELLED);
+  }
+
+  void markReported(Context context) {
+    ledger.campaigns().markReported(context.pathParam("id"));
+  }
+
+  void deleteCampaign(Context context) {
+    ledger.campaigns().deleteCampaign(context.pathParam("id"));
+  }
+
+  private CampaignStatus findCampaign(Context context) {
+    return ledger
+        .campaigns()
+        .findCampaign(context.pathParam("id"))
+        .orElseThrow(
+            () -> new NotFoundResponse("no campaign has the id " + context.pathParam("id")));
+  }
+}

@@ -1,0 +1,171 @@
+package io.crashpoint.fleet.coordinator;
+
+import io.crashpoint.fleet.protocol.Messages;
+import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.ledger.Ledger;
+import io.crashpoint.ledger.LedgerException;
+import io.crashpoint.ledger.NotDurableException;
+import io.javalin.Javalin;
+import io.javalin.config.JavalinConfig;
+import io.javalin.http.ConflictResponse;
+import io.javalin.http.Context;
+import io.javalin.http.ForbiddenResponse;
+import io.javalin.http.Handler;
+import io.javalin.http.UnauthorizedResponse;
+import io.javalin.util.JavalinBindException;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.net.URI;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+
+/** The HTTP server: routes, authentication, health and metrics. */
+public final class Coordinator implements AutoCloseable {
+  private static final int ACCEPT_QUEUE_SIZE = 4_096;
+
+  private final CoordinatorSettings settings;
+  private final String checkerId;
+  private final Ledger ledger;
+  private final PrometheusMeterRegistry metrics =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final WorkRoutes work;
+  private final Javalin server;
+
+  /** Starts to serve {@code ledger}, which the caller closes. */
+  public Coordinator(CoordinatorSettings settings, Ledger ledger, String checkerId) {
+    this.settings = settings;
+    this.ledger = ledger;
+    this.checkerId = checkerId;
+    new JvmMemoryMetrics().bindTo(metrics);
+    new ProcessorMetrics().bindTo(metrics);
+    work = new WorkRoutes(ledger, checkerId, metrics);
+    try {
+      server = Javalin.create(this::configureServer).start();
+    } catch (JavalinBindException exception) {
+      work.close();
+      throw new IllegalArgumentException(
+          "cannot listen on "
+              + settings.host()
+              + ":"
+              + settings.port()
+              + ": "
+              + exception.getCause(),
+          exception);
+    }
+  }
+
+  public URI getUrl() {
+    String host = settings.host().contains(":") ? "[" + settings.host() + "]" : settings.host();
+    return URI.create(
+        (settings.tls() == null ? "http://" : "https://") + host + ":" + server.port());
+  }
+
+  private void configureServer(JavalinConfig config) {
+    config.startup.showJavalinBanner = false;
+    config.startup.showOldJavalinVersionWarning = false;
+    config.http.maxRequestSize = Messages.MAX_REQUEST_BYTES;
+    config.http.compressionStrategy = io.javalin.compression.CompressionStrategy.NONE;
+    config.jetty.addConnector(this::createConnector);
+    CampaignRoutes campaigns = new CampaignRoutes(ledger, checkerId);
+    config.routes.get("/health", this::checkHealth);
+    config.routes.get("/metrics", requireToken(context -> context.result(metrics.scrape())));
+    config.routes.post("/v1/work/exchange", requireToken(requireChecker(work::exchangeBatches)));
+    config.routes.get("/v1/work/campaigns/{id}", requireToken(work::sendSpecification));
+    config.routes.get("/v1/work/campaigns/{id}/keys/{round}", requireToken(work::sendKeys));
+    config.routes.get("/v1/work/artifacts/{hash}", requireToken(work::sendArtifact));
+    config.routes.post("/v1/artifacts", requireSubmitter(campaigns::saveArtifact));
+    config.routes.post(
+        "/v1/campaigns", requireSubmitter(requireChecker(campaigns::submitCampaign)));
+    config.routes.get("/v1/campaigns", requireSubmitter(campaigns::listCampaigns));
+    config.routes.get(
+        "/v1/campaigns/{id}/rounds/{round}", requireSubmitter(campaigns::sendProgress));
+    config.routes.post("/v1/campaigns/{id}/cancel", requireSubmitter(campaigns::cancelCampaign));
+    config.routes.post("/v1/campaigns/{id}/report", requireSubmitter(campaigns::markReported));
+    config.routes.post("/v1/campaigns/{id}/delete", requireSubmitter(campaigns::deleteCampaign));
+    config.routes.exception(
+        LedgerException.class,
+        (exception, context) -> context.status(503).result(String.valueOf(exception.getMessage())));
+    config.routes.exception(
+        IllegalArgumentException.class,
+        (exception, context) ->
+            context
+                .status(exception instanceof NotDurableException ? 503 : 400)
+                .result(String.valueOf(exception.getMessage())));
+  }
+
+  private ServerConnector createConnector(Server jetty, HttpConfiguration httpConfiguration) {
+    SslContextFactory.Server tls = null;
+    if (settings.tls() != null) {
+      tls = new SslContextFactory.Server();
+      tls.setSslContext(settings.tls());
+      // The client verifies the host name; Jetty's own check needs a key store.
+      httpConfiguration.addCustomizer(new SecureRequestCustomizer(false));
+    }
+    ServerConnector connector =
+        new ServerConnector(jetty, tls, new HttpConnectionFactory(httpConfiguration));
+    connector.setHost(settings.host());
+    connector.setPort(settings.port());
+    connector.setAcceptQueueSize(ACCEPT_QUEUE_SIZE);
+    return connector;
+  }
+
+  /** Needs no token, so it names no detail of the database. */
+  private void checkHealth(Context context) {
+    try {
+      ledger.campaigns().getWorkerContactStamp();
+      context.result("ok\n");
+    } catch (LedgerException | NotDurableException exception) {
+      context.status(503).result("the ledger is unavailable\n");
+    }
+  }
+
+  /** A submitter's code runs on every worker, so its token also grants what a worker's does. */
+  private Handler requireToken(Handler handler) {
+    return context -> {
+      String header = context.header("Authorization");
+      if (!settings.workerToken().matchesHeader(header)
+          && !settings.submitterToken().matchesHeader(header)) {
+        throw new UnauthorizedResponse(
+            "missing or wrong token; set " + AccessToken.ENVIRONMENT_VARIABLE);
+      }
+      handler.handle(context);
+    };
+  }
+
+  private Handler requireSubmitter(Handler handler) {
+    return requireToken(
+        context -> {
+          if (!settings.submitterToken().matchesHeader(context.header("Authorization"))) {
+            throw new ForbiddenResponse(
+                "this request needs the submitter token, not the worker token");
+          }
+          handler.handle(context);
+        });
+  }
+
+  private Handler requireChecker(Handler handler) {
+    return context -> {
+      if (!checkerId.equals(context.header(Messages.CHECKER_HEADER))) {
+        throw new ConflictResponse(
+            "the coordinator runs Crashpoint build "
+                + checkerId
+                + ", but the request comes from build "
+                + context.header(Messages.CHECKER_HEADER)
+                + "; use one build everywhere");
+      }
+      handler.handle(context);
+    };
+  }
+
+  @Override
+  public void close() {
+    server.stop();
+    work.close();
+  }
+}

@@ -1,0 +1,77 @@
+package io.crashpoint.fleet.coordinator;
+
+import io.crashpoint.fleet.protocol.CampaignSpecification;
+import io.crashpoint.ledger.CampaignState;
+import io.crashpoint.ledger.CampaignStatus;
+import io.crashpoint.ledger.Codec;
+import io.crashpoint.ledger.Ledger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Keeps a plan advancing for each running campaign of this checker build. */
+final class PlanCache implements AutoCloseable {
+  private static final long REFRESH_INTERVAL_MILLIS = 200;
+  private static final long PLAN_POLL_MILLIS = 20;
+
+  private record Entry(CampaignPlan plan, BackgroundLoop loop) {}
+
+  private final Ledger ledger;
+  private final String checkerId;
+  private final Map<String, Entry> entries = new ConcurrentHashMap<>();
+  private volatile List<CampaignPlan> orderedPlans = List.of();
+  private final BackgroundLoop refreshLoop;
+
+  PlanCache(Ledger ledger, String checkerId) {
+    this.ledger = ledger;
+    this.checkerId = checkerId;
+    refreshLoop = new BackgroundLoop("campaigns", REFRESH_INTERVAL_MILLIS, this::refreshPlans);
+  }
+
+  /** Returns the plans in the order in which they get workers. */
+  List<CampaignPlan> listPlans() {
+    return orderedPlans;
+  }
+
+  Optional<CampaignPlan> findPlan(String campaignId) {
+    return Optional.ofNullable(entries.get(campaignId)).map(Entry::plan);
+  }
+
+  private boolean refreshPlans() {
+    List<CampaignPlan> plans = new ArrayList<>();
+    for (CampaignStatus status : ledger.campaigns().listRunningCampaigns(checkerId)) {
+      if (status.timeLimitMillis() > 0 && status.ageMillis() > status.timeLimitMillis()) {
+        ledger.campaigns().stopCampaign(status.id(), CampaignState.EXPIRED);
+      } else {
+        plans.add(entries.computeIfAbsent(status.id(), this::startPlan).plan());
+      }
+    }
+    orderedPlans = plans;
+    entries.forEach(
+        (campaignId, entry) -> {
+          if (!plans.contains(entry.plan())) {
+            entry.loop().close();
+            entries.remove(campaignId);
+          }
+        });
+    return false;
+  }
+
+  private Entry startPlan(String campaignId) {
+    CampaignSpecification specification =
+        Codec.decodeValue(
+            ledger.campaigns().findSpecification(campaignId).orElseThrow(),
+            CampaignSpecification.class);
+    CampaignPlan plan = new CampaignPlan(campaignId, specification.createCampaign(), ledger);
+    return new Entry(
+        plan, new BackgroundLoop("plan-" + campaignId, PLAN_POLL_MILLIS, plan::advancePlan));
+  }
+
+  @Override
+  public void close() {
+    refreshLoop.close();
+    entries.values().forEach(entry -> entry.loop().close());
+  }
+}

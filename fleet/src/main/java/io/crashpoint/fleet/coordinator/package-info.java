@@ -1,0 +1,8 @@
+/**
+ * The coordinator: plans rounds and serves workers and clients. All its state is a cache of the
+ * ledger.
+ */
+@NullMarked
+package io.crashpoint.fleet.coordinator;
+
+import org.jspecify.annotations.NullMarked;

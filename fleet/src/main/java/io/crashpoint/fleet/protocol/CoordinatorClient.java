@@ -1,0 +1,247 @@
+package io.crashpoint.fleet.protocol;
+
+import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.ledger.CampaignStatus;
+import io.crashpoint.ledger.Codec;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends each request to one coordinator, and moves to the next after a failure. Every request is
+ * idempotent, so the caller may repeat one that throws {@link IOException}.
+ */
+public final class CoordinatorClient {
+  /** A request that can be repeated. */
+  public interface Request<T> {
+    T sendRequest() throws IOException, InterruptedException;
+  }
+
+  private static final Duration EXCHANGE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(60);
+
+  private final List<URI> urls;
+  private final AccessToken token;
+  private final String checkerId;
+  private final HttpClient httpClient;
+  private final AtomicInteger urlIndex;
+  private final Set<URI> refusingUrls;
+
+  /**
+   * @param certificateFile the certificates to trust; null for the JDK's
+   */
+  public CoordinatorClient(
+      List<URI> urls, AccessToken token, @Nullable Path certificateFile, String checkerId) {
+    this(urls, token, checkerId, createHttpClient(certificateFile));
+    urls.forEach(CoordinatorClient::checkUrl);
+  }
+
+  private CoordinatorClient(
+      List<URI> urls, AccessToken token, String checkerId, HttpClient httpClient) {
+    this.urls = urls.stream().distinct().toList();
+    this.token = token;
+    this.checkerId = checkerId;
+    this.httpClient = httpClient;
+    urlIndex = new AtomicInteger(ThreadLocalRandom.current().nextInt(urls.size()));
+    refusingUrls = ConcurrentHashMap.newKeySet();
+  }
+
+  /**
+   * Returns a client that shares this one's connection pool and chooses its coordinator
+   * independently.
+   */
+  public CoordinatorClient createSibling() {
+    return new CoordinatorClient(urls, token, checkerId, httpClient);
+  }
+
+  private static HttpClient createHttpClient(@Nullable Path certificateFile) {
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .connectTimeout(Duration.ofSeconds(4));
+    return (certificateFile == null
+            ? builder
+            : builder.sslContext(Tls.createClientContext(certificateFile)))
+        .build();
+  }
+
+  private static void checkUrl(URI url) {
+    if (url.getHost() == null
+        || !("https".equalsIgnoreCase(url.getScheme())
+            || ("http".equalsIgnoreCase(url.getScheme()) && Tls.isLoopback(url.getHost())))) {
+      throw new IllegalArgumentException(
+          "--coordinator " + url + ": expected https://HOST:PORT, or http:// with a loopback host");
+    }
+  }
+
+  /** Repeats {@code request} until it succeeds; throws its last failure after {@code timeout}. */
+  public static <T> T retryRequest(Duration timeout, Request<T> request)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        return request.sendRequest();
+      } catch (IOException exception) {
+        if (System.nanoTime() - startNanos > timeout.toNanos()) {
+          throw exception;
+        }
+        Thread.sleep(ThreadLocalRandom.current().nextInt(100, 500));
+      }
+    }
+  }
+
+  public String getCheckerId() {
+    return checkerId;
+  }
+
+  /** Sends the following requests to the next coordinator. */
+  public void switchCoordinator() {
+    urlIndex.incrementAndGet();
+  }
+
+  public Messages.ExchangeResponse exchangeBatches(Messages.ExchangeRequest request)
+      throws IOException, InterruptedException {
+    return Codec.decodeValue(
+        sendRequest("POST", "work/exchange", Codec.encodeValue(request), EXCHANGE_TIMEOUT),
+        Messages.ExchangeResponse.class);
+  }
+
+  public CampaignSpecification fetchSpecification(String campaignId)
+      throws IOException, InterruptedException {
+    return fetchValue("work/campaigns/" + campaignId, CampaignSpecification.class);
+  }
+
+  /** Returns the keys of one or more rounds from {@code firstRoundIndex}. */
+  public Messages.KeyDelta fetchKeys(String campaignId, int firstRoundIndex)
+      throws IOException, InterruptedException {
+    return fetchValue(
+        "work/campaigns/" + campaignId + "/keys/" + firstRoundIndex, Messages.KeyDelta.class);
+  }
+
+  public byte[] fetchArtifact(String hash) throws IOException, InterruptedException {
+    return sendRequest("GET", "work/artifacts/" + hash, new byte[0], TRANSFER_TIMEOUT);
+  }
+
+  /** Returns the content hash. */
+  public String uploadArtifact(byte[] content) throws IOException, InterruptedException {
+    return Codec.decodeValue(
+        sendRequest("POST", "artifacts", content, TRANSFER_TIMEOUT), String.class);
+  }
+
+  /**
+   * Returns the id of the campaign, which is that of an earlier one if the submission attaches to
+   * it.
+   */
+  public String submitCampaign(Messages.Submission submission)
+      throws IOException, InterruptedException {
+    return Codec.decodeValue(
+        sendRequest("POST", "campaigns", Codec.encodeValue(submission), READ_TIMEOUT),
+        String.class);
+  }
+
+  public List<CampaignStatus> listCampaigns() throws IOException, InterruptedException {
+    return List.of(fetchValue("campaigns", CampaignStatus[].class));
+  }
+
+  public Messages.CampaignProgress fetchProgress(String campaignId, int firstRoundIndex)
+      throws IOException, InterruptedException {
+    return fetchValue(
+        formatCampaignPath(campaignId) + "/rounds/" + firstRoundIndex,
+        Messages.CampaignProgress.class);
+  }
+
+  /** Sends {@code action}, one of cancel, report and delete, and returns {@code campaignId}. */
+  public String changeCampaign(String campaignId, String action)
+      throws IOException, InterruptedException {
+    sendRequest(
+        "POST", formatCampaignPath(campaignId) + "/" + action, new byte[0], TRANSFER_TIMEOUT);
+    return campaignId;
+  }
+
+  /** Throws {@link IllegalArgumentException} unless {@code campaignId} is safe in a path. */
+  public static String checkCampaignId(String campaignId) {
+    if (!campaignId.matches("[0-9a-f]{12}")) {
+      throw new IllegalArgumentException(
+          "campaign id '" + campaignId + "' is not 12 lowercase hexadecimal digits");
+    }
+    return campaignId;
+  }
+
+  private static String formatCampaignPath(String campaignId) {
+    return "campaigns/" + checkCampaignId(campaignId);
+  }
+
+  private <T> T fetchValue(String path, Class<T> type) throws IOException, InterruptedException {
+    return Codec.decodeValue(sendRequest("GET", path, new byte[0], READ_TIMEOUT), type);
+  }
+
+  /** Throws {@link IllegalArgumentException} for a request that repeating cannot fix. */
+  private byte[] sendRequest(String method, String path, byte[] body, Duration timeout)
+      throws IOException, InterruptedException {
+    int index = urlIndex.get();
+    URI url = urls.get(Math.floorMod(index, urls.size()));
+    HttpRequest request =
+        HttpRequest.newBuilder(url.resolve("/v1/" + path))
+            .header("Authorization", token.formatHeader())
+            .header(Messages.CHECKER_HEADER, checkerId)
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
+            .build();
+    // HttpRequest.timeout ends with the headers, and would miss a coordinator that stops in the
+    // body.
+    Future<HttpResponse<byte[]>> future =
+        httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+    HttpResponse<byte[]> response;
+    try {
+      response = future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException exception) {
+      urlIndex.compareAndSet(index, index + 1);
+      throw new IOException(
+          "coordinator "
+              + url
+              + " did not answer: "
+              + Objects.requireNonNullElse(exception.getCause(), exception),
+          exception);
+    } finally {
+      future.cancel(true);
+    }
+    int status = response.statusCode();
+    if (status == 200) {
+      refusingUrls.remove(url);
+      return response.body();
+    }
+    urlIndex.compareAndSet(index, index + 1);
+    String message =
+        "coordinator "
+            + url
+            + " answered "
+            + status
+            + ": "
+            + new String(response.body(), StandardCharsets.UTF_8);
+    // During an upgrade or a change of token, another coordinator may accept the request.
+    boolean refused = status == 401 || status == 409;
+    if (refused) {
+      refusingUrls.add(url);
+    }
+    if (refused ? refusingUrls.size() == urls.size() : (status / 100 == 4 && status != 408)) {
+      throw new IllegalArgumentException(message);
+    }
+    throw new IOException(message);
+  }
+}

@@ -1,0 +1,19 @@
+package io.crashpoint.fleet.worker;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * @param directory holds the spool and the cached jars; workers on one machine may share it
+ * @param runTimeout the wall-clock time after which a run's JVM is killed
+ * @param jvmOptions for the JVM that executes runs
+ * @param acknowledgementLog the file that gets a line for each answered batch, or null
+ */
+public record WorkerSettings(
+    Path directory,
+    int threadCount,
+    Duration runTimeout,
+    List<String> jvmOptions,
+    @Nullable Path acknowledgementLog) {}

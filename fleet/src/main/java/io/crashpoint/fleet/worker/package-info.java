@@ -1,0 +1,8 @@
+/**
+ * The worker: leases batches, runs them in a child JVM, and keeps results until they are
+ * acknowledged.
+ */
+@NullMarked
+package io.crashpoint.fleet.worker;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,43 @@
+package io.crashpoint.ledger;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.Optional;
+
+/** Stores jar files by the SHA-256 hash of their content. */
+public final class ArtifactTable {
+  private final Database database;
+
+  ArtifactTable(Database database) {
+    this.database = database;
+  }
+
+  public static String computeHash(byte[] content) {
+    try {
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));
+    } catch (NoSuchAlgorithmException exception) {
+      throw new IllegalStateException(exception);
+    }
+  }
+
+  /** Stores {@code content} and returns its hash. */
+  public String saveArtifact(byte[] content) {
+    String hash = computeHash(content);
+    database.runTransaction(
+        transaction ->
+            transaction.executeUpdate(
+                "INSERT INTO artifact VALUES (?, ?, %s) ON CONFLICT (hash) DO UPDATE SET uploaded_at = excluded.uploaded_at"
+                    .formatted(database.getDialect().currentMillis()),
+                hash,
+                content));
+    return hash;
+  }
+
+  public Optional<byte[]> findArtifact(String hash) {
+    return database.runTransaction(
+        transaction ->
+            transaction.queryFirst(
+                "SELECT content FROM artifact WHERE hash = ?", row -> row.getBytes(1), hash));
+  }
+}

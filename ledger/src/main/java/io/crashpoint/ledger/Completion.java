@@ -1,0 +1,45 @@
+package io.crashpoint.ledger;
+
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.trace.Digests;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/**
+ * The encoded results of a batch, with their signatures: one row of the ledger.
+ *
+ * @param digest covers what every execution of the batch must agree on
+ */
+public record Completion(Batch batch, long digest, boolean hasErrors, byte[] encodedResults) {
+  /**
+   * Throws {@link IllegalArgumentException} unless {@code results} are those of the runs of {@code
+   * batch}.
+   */
+  public static Completion packResults(Batch batch, List<RunResult> results) {
+    if (!results.stream()
+            .map(RunResult::runId)
+            .toList()
+            .equals(
+                LongStream.range(0, results.size())
+                    .mapToObj(index -> batch.firstRunId() + index)
+                    .toList())
+        || results.size() != batch.runCount()) {
+      throw new IllegalArgumentException(
+          "the " + results.size() + " results are not those of " + batch);
+    }
+    return new Completion(
+        batch,
+        computeDigest(results),
+        results.stream().anyMatch(result -> result.verdict() == Verdict.ERROR),
+        Codec.encodeValue(results.toArray(RunResult[]::new)));
+  }
+
+  public static long computeDigest(List<RunResult> results) {
+    return results.stream().mapToLong(RunResult::computeDigest).reduce(0, Digests::combine);
+  }
+
+  public static List<RunResult> unpackResults(byte[] encodedResults) {
+    return List.of(Codec.decodeValue(encodedResults, RunResult[].class));
+  }
+}

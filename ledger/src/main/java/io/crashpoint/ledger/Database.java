@@ -1,0 +1,41 @@
+package io.crashpoint.ledger;
+
+import java.sql.SQLException;
+
+/** A database with durable commits, and the few SQL fragments in which its kinds differ. */
+public interface Database extends AutoCloseable {
+  /** The statements of one transaction. */
+  interface Work<T> {
+    T runStatements(Transaction transaction) throws SQLException;
+  }
+
+  /**
+   * @param currentMillis an expression for the database's clock, in Unix milliseconds
+   * @param skipLocked the clause that makes a query lock its rows and skip those locked already
+   * @param schemaLock a statement that serialises migrations until the end of the transaction
+   */
+  record Dialect(String currentMillis, String skipLocked, String schemaLock) {}
+
+  /** Opens a {@code jdbc:sqlite:FILE} or {@code jdbc:postgresql://HOSTS/DATABASE} URL. */
+  static Database openUrl(String url) {
+    if (url.startsWith(SqliteDatabase.URL_PREFIX)) {
+      return new SqliteDatabase(url);
+    }
+    if (url.startsWith("jdbc:postgresql://")) {
+      return new PostgresDatabase(url);
+    }
+    throw new IllegalArgumentException(
+        "the database URL must start with jdbc:sqlite: or jdbc:postgresql://");
+  }
+
+  Dialect getDialect();
+
+  /** Returns only after a durable commit; otherwise throws {@link LedgerException}. */
+  <T> T runTransaction(Work<T> work);
+
+  /** Aborts the transactions of other processes that hold locks and have stopped sending. */
+  default void abortStalledTransactions() {}
+
+  @Override
+  void close();
+}

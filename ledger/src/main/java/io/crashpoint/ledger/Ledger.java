@@ -1,0 +1,46 @@
+package io.crashpoint.ledger;
+
+import java.nio.file.Path;
+
+/**
+ * The campaigns, batches and artifacts of one database. Every operation is idempotent, so a caller
+ * repeats one whose outcome is unknown.
+ */
+public record Ledger(
+    Database database,
+    CampaignTable campaigns,
+    BatchQueue queue,
+    ResultTable results,
+    ArtifactTable artifacts)
+    implements AutoCloseable {
+  /**
+   * Opens and migrates the database at {@code url}.
+   *
+   * @throws IllegalArgumentException if its commits are not durable or its schema is too new
+   */
+  public static Ledger openUrl(String url) {
+    Database database = Database.openUrl(url);
+    try {
+      Schema.migrateDatabase(database);
+    } catch (RuntimeException exception) {
+      database.close();
+      throw exception;
+    }
+    return new Ledger(
+        database,
+        new CampaignTable(database),
+        new BatchQueue(database),
+        new ResultTable(database),
+        new ArtifactTable(database));
+  }
+
+  /** Returns the URL of the SQLite ledger in {@code directory}. */
+  public static String createSqliteUrl(Path directory) {
+    return SqliteDatabase.URL_PREFIX + directory.resolve("ledger.db").toUri();
+  }
+
+  @Override
+  public void close() {
+    database.close();
+  }
+}

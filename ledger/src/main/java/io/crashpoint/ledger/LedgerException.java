@@ -1,0 +1,18 @@
+package io.crashpoint.ledger;
+
+import java.sql.SQLException;
+
+/** The database failed or did not answer. A write may or may not have been committed. */
+public final class LedgerException extends IllegalStateException {
+  private static final long serialVersionUID = 1;
+
+  LedgerException(String location, SQLException cause) {
+    super(
+        "ledger "
+            + location
+            + ": "
+            + cause.getMessage()
+            + (cause.getCause() == null ? "" : ": " + cause.getCause().getMessage()),
+        cause);
+  }
+}

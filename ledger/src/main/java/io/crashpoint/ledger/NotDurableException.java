@@ -1,0 +1,10 @@
+package io.crashpoint.ledger;
+
+/** The database is configured so that a crash or a failover could lose a commit. */
+public final class NotDurableException extends IllegalArgumentException {
+  private static final long serialVersionUID = 1;
+
+  NotDurableException(String message) {
+    super(message);
+  }
+}

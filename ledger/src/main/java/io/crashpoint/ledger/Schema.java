@@ -1,0 +1,62 @@
+package io.crashpoint.ledger;
+
+import java.util.List;
+
+/** The tables, as migrations that each run once. To change the schema, append a migration. */
+final class Schema {
+  /** SQLite accepts BYTEA as a column type, and stores the bytes unchanged. */
+  private static final List<String> MIGRATIONS =
+      List.of(
+          """
+      CREATE TABLE campaign (
+        id TEXT PRIMARY KEY, fingerprint TEXT NOT NULL, checker_id TEXT NOT NULL, target TEXT NOT NULL,
+        run_count BIGINT NOT NULL, priority INTEGER NOT NULL, specification BYTEA NOT NULL,
+        state TEXT NOT NULL, reported INTEGER NOT NULL DEFAULT 0, created_at BIGINT NOT NULL,
+        time_limit_millis BIGINT NOT NULL, planned_round_count INTEGER NOT NULL DEFAULT 0,
+        completed_run_count BIGINT NOT NULL DEFAULT 0, retried_run_count BIGINT NOT NULL DEFAULT 0,
+        write_count BIGINT NOT NULL DEFAULT 0);
+      CREATE TABLE artifact (hash TEXT PRIMARY KEY, content BYTEA NOT NULL, uploaded_at BIGINT NOT NULL);
+      CREATE TABLE campaign_artifact (campaign_id TEXT, hash TEXT, PRIMARY KEY (campaign_id, hash));
+      CREATE TABLE pending_batch (
+        campaign_id TEXT, round_index INTEGER, first_run_id BIGINT, run_count INTEGER NOT NULL,
+        lease_millis BIGINT NOT NULL, leased_at BIGINT NOT NULL DEFAULT 0,
+        lease_count INTEGER NOT NULL DEFAULT 0, failure_count INTEGER NOT NULL DEFAULT 0,
+        PRIMARY KEY (campaign_id, round_index, first_run_id));
+      CREATE TABLE finished_batch (
+        campaign_id TEXT, round_index INTEGER, first_run_id BIGINT, run_count INTEGER NOT NULL,
+        digest BIGINT NOT NULL, acknowledgement_count INTEGER NOT NULL DEFAULT 1, results BYTEA NOT NULL,
+        PRIMARY KEY (campaign_id, round_index, first_run_id));
+      CREATE TABLE conflict (campaign_id TEXT, run_id BIGINT, seed TEXT NOT NULL, PRIMARY KEY (campaign_id, run_id));
+      CREATE TABLE worker_contact (contacted_at BIGINT NOT NULL);
+      INSERT INTO worker_contact VALUES (0)
+      """);
+
+  private Schema() {}
+
+  static void migrateDatabase(Database database) {
+    database.runTransaction(
+        transaction -> {
+          transaction.executeUpdate(database.getDialect().schemaLock());
+          transaction.executeUpdate(
+              "CREATE TABLE IF NOT EXISTS migration (version INTEGER PRIMARY KEY)");
+          int version =
+              transaction
+                  .queryFirst("SELECT max(version) FROM migration", row -> row.getInt(1))
+                  .orElseThrow();
+          if (version > MIGRATIONS.size()) {
+            throw new IllegalArgumentException(
+                "the ledger has schema version "
+                    + version
+                    + ", but this release reads up to version "
+                    + MIGRATIONS.size());
+          }
+          for (String migration : MIGRATIONS.subList(version, MIGRATIONS.size())) {
+            for (String statement : migration.split(";", -1)) {
+              transaction.executeUpdate(statement);
+            }
+            transaction.executeUpdate("INSERT INTO migration VALUES (?)", ++version);
+          }
+          return version;
+        });
+  }
+}

@@ -1,0 +1,76 @@
+package io.crashpoint.ledger;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.sqlite.SQLiteConfig;
+
+/** One connection to a SQLite file in write-ahead mode, synced at every commit. */
+final class SqliteDatabase implements Database {
+  static final String URL_PREFIX = "jdbc:sqlite:";
+  private static final Dialect DIALECT =
+      new Dialect("CAST(unixepoch('subsec') * 1000 AS BIGINT)", "", "SELECT 1");
+
+  private final String location;
+  private final Connection connection;
+
+  SqliteDatabase(String url) {
+    location = url.substring(URL_PREFIX.length());
+    SQLiteConfig config = new SQLiteConfig();
+    config.setBusyTimeout(10_000);
+    config.setGetGeneratedKeys(false);
+    try {
+      connection = config.createConnection(url);
+      Transaction statements = new Transaction(connection);
+      statements.executeUpdate("PRAGMA synchronous = FULL");
+      String mode =
+          statements.queryFirst("PRAGMA journal_mode = WAL", row -> row.getString(1)).orElseThrow();
+      if (!mode.equals("wal")) {
+        connection.close();
+        throw new NotDurableException(
+            "commits to "
+                + url
+                + " are not durable: journal_mode is "
+                + mode
+                + ", expected wal; name a file");
+      }
+    } catch (SQLException exception) {
+      throw new LedgerException(location, exception);
+    }
+  }
+
+  @Override
+  public Dialect getDialect() {
+    return DIALECT;
+  }
+
+  @Override
+  public synchronized <T> T runTransaction(Work<T> work) {
+    Transaction transaction = new Transaction(connection);
+    try {
+      transaction.executeUpdate("BEGIN IMMEDIATE");
+      try {
+        T value = work.runStatements(transaction);
+        transaction.executeUpdate("COMMIT");
+        return value;
+      } catch (SQLException | RuntimeException | Error failure) {
+        try {
+          transaction.executeUpdate("ROLLBACK");
+        } catch (SQLException alreadyRolledBack) {
+          failure.addSuppressed(alreadyRolledBack);
+        }
+        throw failure;
+      }
+    } catch (SQLException exception) {
+      throw new LedgerException(location, exception);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    try {
+      connection.close();
+    } catch (SQLException exception) {
+      throw new LedgerException(location, exception);
+    }
+  }
+}
