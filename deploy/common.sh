@@ -48,6 +48,7 @@ load_member() {
   mkdir -p "$secrets"
   cp "$1/store.crt" "$1/store.key" "$secrets"
   cd "$data"
+  export HOME=$data
   export ETCDCTL_CACERT=$secrets/store.crt ETCDCTL_CERT=$secrets/store.crt ETCDCTL_KEY=$secrets/store.key
 }
 

@@ -19,13 +19,17 @@ public interface CampaignRunner extends Closeable {
   Tally runCampaign(@Nullable Duration timeLimit, LocalRunner.RoundListener listener)
       throws IOException, InterruptedException;
 
-/** Returns the CPU time that other machines spent in the runs of the closed rounds. */
-default double getRemoteCpuSeconds() { return 0; }
+  /** Returns the CPU time that other machines spent in the runs of the closed rounds. */
+  default double getRemoteCpuSeconds() {
+    return 0;
+  }
 
-/** Returns the number of runs that were handed out more than once. */
-default long getRetriedRunCount() { return 0; }
+  /** Returns the number of runs that were handed out more than once. */
+  default long getRetriedRunCount() {
+    return 0;
+  }
 
-/**
+  /**
    * Called once the reports are written: unless runs are left, the same campaign next starts
    * afresh.
    */

@@ -49,26 +49,13 @@ public final class CoordinatorClient {
    */
   public CoordinatorClient(
       List<URI> urls, AccessToken token, @Nullable Path certificateFile, String checkerId) {
-    this(urls, token, checkerId, createHttpClient(certificateFile));
     urls.forEach(CoordinatorClient::checkUrl);
-  }
-
-  private CoordinatorClient(
-      List<URI> urls, AccessToken token, String checkerId, HttpClient httpClient) {
     this.urls = urls.stream().distinct().toList();
     this.token = token;
     this.checkerId = checkerId;
-    this.httpClient = httpClient;
+    httpClient = createHttpClient(certificateFile);
     urlIndex = new AtomicInteger(ThreadLocalRandom.current().nextInt(urls.size()));
     refusingUrls = ConcurrentHashMap.newKeySet();
-  }
-
-  /**
-   * Returns a client that shares this one's connection pool and chooses its coordinator
-   * independently.
-   */
-  public CoordinatorClient createSibling() {
-    return new CoordinatorClient(urls, token, checkerId, httpClient);
   }
 
   private static HttpClient createHttpClient(@Nullable Path certificateFile) {

@@ -1,0 +1,151 @@
+package io.crashpoint.fleet.load;
+
+import io.crashpoint.explorer.Knowledge;
+import io.crashpoint.fleet.protocol.Acknowledgement;
+import io.crashpoint.fleet.protocol.CampaignSpecification;
+import io.crashpoint.fleet.protocol.CoordinatorClient;
+import io.crashpoint.fleet.protocol.Messages;
+import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.ledger.CompletionOutcome;
+import io.crashpoint.ledger.Fingerprints;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Clients that speak the worker protocol, each on its own connection and with its own copy of the
+ * key stream, and return made-up results at a fixed rate. It is test code, so that no installation
+ * can feed a campaign with results that were never computed.
+ *
+ * <p>Arguments: URLS CERTIFICATE CLIENT_COUNT RESULTS_PER_SECOND ACKNOWLEDGEMENT_LOG
+ */
+public final class LoadGenerator {
+  private final Knowledge knowledge = new Knowledge();
+  private final LongAdder keyByteCount = new LongAdder();
+  private final long runNanos;
+  private final Path log;
+  private int sharedRoundCount;
+
+  private LoadGenerator(long runNanos, Path log) {
+    this.runNanos = runNanos;
+    this.log = log;
+  }
+
+  public static void main(String[] arguments) throws InterruptedException {
+    List<URI> urls = Arrays.stream(arguments[0].split(",")).map(URI::create).toList();
+    int clientCount = Integer.parseInt(arguments[2]);
+    LoadGenerator generator =
+        new LoadGenerator(
+            (long) (1e9 * clientCount / Double.parseDouble(arguments[3])), Path.of(arguments[4]));
+    String checkerId = Fingerprints.computeCheckerId();
+    for (int index = 0; index < clientCount; index++) {
+      CoordinatorClient client =
+          new CoordinatorClient(
+              urls, AccessToken.findInEnvironment(), Path.of(arguments[1]), checkerId);
+      new Thread(generator.new Client(client)).start();
+    }
+    while (true) {
+      Thread.sleep(10_000);
+      System.out.println("key bytes received: " + generator.keyByteCount);
+    }
+  }
+
+  private synchronized void shareKeys(Messages.KeyDelta delta) {
+    int skippedCount = sharedRoundCount - delta.firstRoundIndex();
+    if (skippedCount < delta.rounds().size()) {
+      new Messages.KeyDelta(
+              delta.campaignId(),
+              sharedRoundCount,
+              delta.rounds().subList(skippedCount, delta.rounds().size()))
+          .addTo(knowledge);
+      sharedRoundCount = delta.firstRoundIndex() + delta.rounds().size();
+    }
+  }
+
+  /**
+   * Serves one campaign. Like a worker's, its exchange overlaps the execution of its next batch.
+   */
+  private final class Client implements Runnable {
+    private final CoordinatorClient client;
+    private Map<String, Integer> knownRoundCounts = Map.of();
+    private CampaignSpecification specification;
+
+    Client(CoordinatorClient client) {
+      this.client = client;
+    }
+
+    @Override
+    public void run() {
+      try {
+        List<Messages.BatchResults> completed = List.of();
+        long startedAtMillis = 0;
+        long elapsedMillis = 0;
+        while (true) {
+          long sentAtMillis = startedAtMillis + elapsedMillis;
+          Messages.ExchangeRequest request =
+              new Messages.ExchangeRequest(
+                  completed, 1, completed.isEmpty() ? 1 : 0, completed.isEmpty(), knownRoundCounts);
+          Messages.ExchangeResponse response =
+              CoordinatorClient.retryRequest(
+                  Duration.ofHours(1), () -> client.exchangeBatches(request));
+          for (CompletionOutcome outcome : response.outcomes()) {
+            Acknowledgement.create(completed.get(0), outcome, startedAtMillis, elapsedMillis)
+                .appendTo(log);
+          }
+          startedAtMillis = System.currentTimeMillis();
+          long overlapMillis = completed.isEmpty() ? 0 : startedAtMillis - sentAtMillis;
+          completed =
+              response.assignments().isEmpty()
+                  ? List.of()
+                  : List.of(
+                      CoordinatorClient.retryRequest(
+                          Duration.ofHours(1), () -> executeBatch(response)));
+          for (Messages.BatchResults results : completed) {
+            Thread.sleep(
+                Math.max(
+                    0,
+                    results.batch().runCount() * runNanos / 1_000_000
+                        - overlapMillis
+                        - (System.currentTimeMillis() - startedAtMillis)));
+          }
+          elapsedMillis = System.currentTimeMillis() - startedAtMillis;
+        }
+      } catch (IOException | InterruptedException exception) {
+        throw new IllegalStateException(exception);
+      }
+    }
+
+    private Messages.BatchResults executeBatch(Messages.ExchangeResponse response)
+        throws IOException, InterruptedException {
+      Messages.Assignment assignment = response.assignments().get(0);
+      String campaignId = assignment.batch().campaignId();
+      if (specification == null) {
+        specification = client.fetchSpecification(campaignId);
+      }
+      response.keyDeltas().forEach(this::addKeys);
+      while (knownRoundCounts.getOrDefault(campaignId, 0) <= assignment.batch().roundIndex()) {
+        addKeys(client.fetchKeys(campaignId, knownRoundCounts.getOrDefault(campaignId, 0)));
+      }
+      return new Messages.BatchResults(
+          assignment.batch(),
+          assignment.tasks().stream()
+              .map(
+                  task ->
+                      SyntheticResults.createResult(
+                          task, specification.formatSeed(task.schedule()), knowledge))
+              .toList());
+    }
+
+    private void addKeys(Messages.KeyDelta delta) {
+      shareKeys(delta);
+      delta.rounds().forEach(keys -> keyByteCount.add(keys.length));
+      knownRoundCounts =
+          Map.of(delta.campaignId(), delta.firstRoundIndex() + delta.rounds().size());
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.crashpoint.fleet.load;
+
+import io.crashpoint.disk.CallKind;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.explorer.CrashPointCounts;
+import io.crashpoint.explorer.Discovery;
+import io.crashpoint.explorer.Knowledge;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.RunTask;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.simulator.scenario.CallAddress;
+import io.crashpoint.simulator.scenario.Fault;
+import io.crashpoint.simulator.scenario.FaultEffect;
+import io.crashpoint.simulator.scenario.FaultKind;
+import io.crashpoint.simulator.scenario.Phase;
+import io.crashpoint.trace.Digests;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+
+/**
+ * Makes up results with the shape of a full-size run's: two probes, each with three context keys
+ * and three signatures, drawn with a power law. Like real ones, they depend only on the task and
+ * its round's knowledge.
+ */
+public final class SyntheticResults {
+  public static final long CPU_NANOS = 200_000_000;
+  private static final double ZIPF_EXPONENT = 1.1;
+  private static final double[] VALUE_COUNTS = {1e3, 1e5, 1e8};
+
+  private SyntheticResults() {}
+
+  public static RunResult createResult(RunTask task, String seed, Knowledge knowledge) {
+    SplittableRandom random = new SplittableRandom(task.runId());
+    LongStream.Builder probedKeys = LongStream.builder();
+    List<Discovery> discoveries = new ArrayList<>();
+    for (int probe = 0; probe < 2; probe++) {
+      Arrays.stream(drawKeys(random, 1))
+          .filter(key -> !knowledge.isKnown(key, task.round()))
+          .forEach(probedKeys);
+      long[] signatures = drawKeys(random, 2);
+      if (!knowledge.isKnown(signatures[2], task.round()) && task.schedule().faults().size() < 4) {
+        CallAddress address =
+            new CallAddress(
+                random.nextInt(5),
+                1,
+                Phase.RECOVERY,
+                "wal/segment",
+                CallKind.values()[0],
+                1 + random.nextInt(100));
+        discoveries.add(
+            new Discovery(
+                signatures,
+                new Fault(address, FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL)),
+                random.nextInt(20)));
+      }
+    }
+    return new RunResult(
+        task.runId(),
+        seed,
+        Verdict.PASS,
+        random.nextLong(),
+        60_000,
+        true,
+        null,
+        "",
+        "",
+        0,
+        new CrashPointCounts(9_000, 2, 2, 0, 0, 0),
+        probedKeys.build().toArray(),
+        discoveries,
+        null,
+        CPU_NANOS);
+  }
+
+  private static long[] drawKeys(SplittableRandom random, long kind) {
+    return Arrays.stream(VALUE_COUNTS)
+        .mapToLong(
+            valueCount -> {
+              double tail = 1 - random.nextDouble() * (1 - Math.pow(valueCount, 1 - ZIPF_EXPONENT));
+              return Digests.combine(
+                  kind * (long) valueCount, (long) Math.pow(tail, 1 / (1 - ZIPF_EXPONENT)));
+            })
+        .toArray();
+  }
+}
