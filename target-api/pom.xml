@@ -16,5 +16,10 @@
       <groupId>io.crashpoint</groupId>
       <artifactId>crashpoint-trace</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.crashpoint</groupId>
+      <artifactId>crashpoint-disk</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -54,6 +54,10 @@
     <plugins>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- The reproductions show what the library does in production. -->
+          <enableAssertions>false</enableAssertions>
+        </configuration>
         <executions>
           <execution>
             <id>old-release</id>

@@ -1,10 +1,12 @@
 package io.crashpoint.junit;
 
 import io.crashpoint.simulator.loading.TargetBundle;
+import io.crashpoint.target.Target;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URISyntaxException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -33,7 +35,7 @@ final class ClassPathBundle implements AutoCloseable {
     bundle =
         new TargetBundle(
             annotation.adapter().getName(),
-            packJars(List.of(adapter)),
+            List.of(writeJar(output -> writeServiceEntry(output, annotation)), packJar(adapter)),
             packJars(library),
             packJars(dependencies));
   }
@@ -55,21 +57,42 @@ final class ClassPathBundle implements AutoCloseable {
   }
 
   private List<Path> packJars(List<Path> entries) {
-    return entries.stream()
-        .map(entry -> Files.isDirectory(entry) ? packDirectory(entry) : entry)
-        .toList();
+    return entries.stream().map(this::packJar).toList();
   }
 
-  private Path packDirectory(Path directory) {
-    try (Stream<Path> files = Files.walk(directory)) {
+  private Path packJar(Path entry) {
+    if (!Files.isDirectory(entry)) {
+      return entry;
+    }
+    return writeJar(
+        output -> {
+          try (Stream<Path> files = Files.walk(entry)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+              output.putNextEntry(
+                  new ZipEntry(entry.relativize(file).toString().replace(File.separatorChar, '/')));
+              Files.copy(file, output);
+            }
+          }
+        });
+  }
+
+  /** Selects the annotation's adapter, whichever others the class path declares. */
+  private static void writeServiceEntry(ZipOutputStream output, CrashpointTarget annotation)
+      throws IOException {
+    output.putNextEntry(new ZipEntry("META-INF/services/" + Target.class.getName()));
+    output.write(annotation.adapter().getName().getBytes(StandardCharsets.UTF_8));
+  }
+
+  private interface JarContent {
+    void writeEntries(ZipOutputStream output) throws IOException;
+  }
+
+  private Path writeJar(JarContent content) {
+    try {
       Path jar = Files.createTempFile("crashpoint-", ".jar");
       temporaryJars.add(jar);
       try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(jar))) {
-        for (Path file : files.filter(Files::isRegularFile).toList()) {
-          output.putNextEntry(
-              new ZipEntry(directory.relativize(file).toString().replace(File.separatorChar, '/')));
-          Files.copy(file, output);
-        }
+        content.writeEntries(output);
       }
       return jar;
     } catch (IOException exception) {

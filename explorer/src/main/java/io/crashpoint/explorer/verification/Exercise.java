@@ -19,40 +19,31 @@ import java.util.Set;
  * @param script the body of a scenario file
  */
 record Exercise(String name, boolean optional, String script, List<Evidence> evidence) {
-  /** The exercises without which no other can pass. */
-  static final List<Exercise> BASIC =
-      List.of(
-          create(
-              "start",
-              false,
-              "steps: [{wait: 1s}]",
-              expectEvent(
-                  Event.Recovered.class, "call NodeObserver.reportRecovered when recovery ends")),
-          create(
-              "election",
-              false,
-              "steps: [{elect: all}]",
-              expectEvent(Event.VoteDurable.class, "report it when the term and vote are durable"),
-              expectMessage(Kind.VOTE_REQUEST),
-              expectMessage(Kind.VOTE_RESPONSE),
-              expectEvent(Event.BecameLeader.class, "report it before the leader's first message")),
-          create(
-              "writes",
-              false,
-              "steps: [{write: 5}]",
-              expectEvent(Event.EntryAppended.class, "report each entry that the log gains"),
-              expectEvent(Event.LogDurable.class, "report it when a sync of the log returns"),
-              expectMessage(Kind.APPEND_REQUEST),
-              expectMessage(Kind.APPEND_RESPONSE, Kind.FETCH_REQUEST),
-              expectEvent(Event.Committed.class, "report it before the entries are applied"),
-              expectEvent(
-                  Event.Applied.class, "pass each command to KeyValueStateMachine.applyCommand"),
-              expectEvent(
-                  Event.WriteAcknowledged.class,
-                  "call OperationCallback.onSuccess with the entry's index"),
-              expectEvent(
-                  Event.StorageCalled.class,
-                  "there is no crash point: keep files in NodeEnvironment.getDataDirectory, or use DeclaredStore")));
+  /** The exercise without which no other can pass. */
+  static final Exercise REPLICATION =
+      create(
+          "replication",
+          false,
+          "steps: [{write: 5}]",
+          expectEvent(
+              Event.Recovered.class, "call NodeObserver.reportRecovered when recovery ends"),
+          expectEvent(Event.VoteDurable.class, "report it when the term and vote are durable"),
+          expectMessage(Kind.VOTE_REQUEST),
+          expectMessage(Kind.VOTE_RESPONSE),
+          expectEvent(Event.BecameLeader.class, "report it before the leader's first message"),
+          expectEvent(Event.EntryAppended.class, "report each entry that the log gains"),
+          expectEvent(Event.LogDurable.class, "report it when a sync of the log returns"),
+          expectMessage(Kind.APPEND_REQUEST),
+          expectMessage(Kind.APPEND_RESPONSE, Kind.FETCH_REQUEST),
+          expectEvent(Event.Committed.class, "report it before the entries are applied"),
+          expectEvent(
+              Event.Applied.class, "pass each command to KeyValueStateMachine.applyCommand"),
+          expectEvent(
+              Event.WriteAcknowledged.class,
+              "call OperationCallback.onSuccess with the entry's index"),
+          expectEvent(
+              Event.StorageCalled.class,
+              "there is no crash point: keep files in NodeEnvironment.getDataDirectory, or use DeclaredStore"));
 
   /** Returns the further exercises for a target with {@code capabilities}. */
   static List<Exercise> listFeatureExercises(Set<Capability> capabilities) {

@@ -53,7 +53,7 @@ public final class TargetVerifier {
 
   private void runChecks(int runCount) {
     if (!runCheck("declarations", this::findDeclarationProblem)
-        || !Exercise.BASIC.stream().allMatch(this::runExercise)) {
+        || !runExercise(Exercise.REPLICATION)) {
       return;
     }
     Exercise.listFeatureExercises(target.getTarget().getCapabilities()).forEach(this::runExercise);

@@ -223,4 +223,45 @@ class CurrentReleaseBugsTest {
       assertThat(joiner.appliedValues).isEmpty();
     }
   }
+
+  @Test
+  void m10RefusesWritesAfterATransferToARemovedMember() {
+    try (var cluster = new PlainCluster(directory, 4, 100)) {
+      cluster.partitionNodes(C);
+      cluster.getServer(A).node.transferLeadership(new Endpoint(C));
+      cluster.waitForSuccess(cluster.changeMember(A, C, REMOVE_MEMBER));
+      cluster.advanceTime(600_000);
+
+      assertThat(cluster.getServer(A).uncaughtExceptions)
+          .singleElement()
+          .isInstanceOf(NullPointerException.class);
+      assertThatThrownBy(() -> cluster.writeValue(A, "refused"))
+          .hasCauseInstanceOf(CannotReplicateException.class);
+    }
+  }
+
+  @Test
+  void m11IgnoresTheSnapshotOfTheLeader() {
+    try (var cluster = new PlainCluster(directory, 3, 10)) {
+      cluster.partitionNodes(C);
+      cluster.writeValues(A, 10);
+      cluster.advanceTime(5_000);
+      cluster.takeSnapshot(B);
+      // C's first request for a chunk is delayed, and its later ones are lost.
+      List<RaftMessage> requests = new ArrayList<>();
+      cluster.filterMessages(
+          (message, receiver) ->
+              !(message instanceof InstallSnapshotResponse && requests.add(message)));
+      cluster.getServer(A).node.transferLeadership(new Endpoint(B));
+      cluster.waitUntil(() -> !requests.isEmpty());
+      cluster.getServer(B).node.transferLeadership(new Endpoint(A));
+      cluster.advanceTime(5_000);
+      cluster.partitionNodes();
+      cluster.getServer(B).node.handle(requests.get(0));
+      cluster.advanceTime(600_000);
+
+      assertThat(cluster.getServer(C).getState().leader()).isEqualTo(new Endpoint(A));
+      assertThat(cluster.getServer(C).appliedValues).containsExactly("no-op", "first");
+    }
+  }
 }

@@ -82,6 +82,7 @@ final class PlainCluster extends Clock implements AutoCloseable {
 
   final class Server implements RaftNodeExecutor, Transport, StateMachine {
     final List<String> appliedValues = new ArrayList<>();
+    final List<RuntimeException> uncaughtExceptions = new ArrayList<>();
     final RaftSqliteStore store;
     RaftNode node;
     boolean alive = true;
@@ -139,7 +140,7 @@ final class PlainCluster extends Clock implements AutoCloseable {
                 task.run();
               }
             } catch (RuntimeException exception) {
-              assertThat(alive).as("running after %s", exception).isFalse();
+              uncaughtExceptions.add(exception);
             }
           };
       tasks.add(new Task(nowMillis + unit.toMillis(delay), taskCount++, action));

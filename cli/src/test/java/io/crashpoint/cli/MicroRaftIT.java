@@ -1,0 +1,118 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.LocalRunner;
+import io.crashpoint.explorer.ResultStore;
+import io.crashpoint.explorer.RunExecutor;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.Tally;
+import io.crashpoint.simulator.config.CampaignConfig;
+import io.crashpoint.simulator.config.ConfigReader;
+import io.crashpoint.simulator.config.Option;
+import io.crashpoint.simulator.config.Strategy;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks the bundled releases of MicroRaft. No test depends on one seed. */
+class MicroRaftIT {
+  private static final Path FINDINGS =
+      Path.of(System.getProperty("crashpoint.root"), "examples", "findings");
+
+  /** Runs until a violation's message contains {@code text}, and returns every message seen. */
+  private static List<String> searchViolations(
+      String target, CampaignConfig config, int runCount, String text) throws InterruptedException {
+    List<String> messages = new ArrayList<>();
+    try (Build build = Build.loadBuild(target, List.of())) {
+      Campaign campaign = build.createCampaign(config.withOption(Option.RUNS, runCount));
+      Tally tally =
+          new LocalRunner(campaign, new RunExecutor(campaign, build.target()), ResultStore.NONE)
+              .runCampaign(
+                  2,
+                  null,
+                  (progress, round, results) -> {
+                    results.stream()
+                        .map(RunResult::violation)
+                        .filter(Objects::nonNull)
+                        .forEach(violation -> messages.add(violation.message()));
+                    return messages.stream().noneMatch(message -> message.contains(text));
+                  });
+      assertThat(tally.getUndecidedExamples()).isEmpty();
+    }
+    return messages;
+  }
+
+  private static CampaignConfig readFinding(String name) {
+    return ConfigReader.read(FINDINGS.resolve("microraft-" + name + ".yaml"))
+        .withOption(Option.STRATEGY, Strategy.RANDOM.ordinal());
+  }
+
+  private static CampaignConfig createCampaign(String store) {
+    return ConfigReader.parse("campaign", "version: 1\nlibrary: {store: " + store + "}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "m1-joining-voter-cannot-restart, RaftState.promoteToVotingMember",
+    "m2-first-start-cannot-restart, RaftSqliteStore.checkState",
+    "m3-acknowledged-writes-lost, lacks the saved entry",
+    "m4-removed-leader-votes-for-itself, A became leader",
+    "m5-follower-never-catches-up, D stalled",
+    "m6-full-log-stops-commits, the cluster saved no write",
+    "m7-follower-deletes-its-snapshot, RaftNodeImpl.applyRestoredRaftGroupOps",
+    "m8-pre-vote-deadlock, the cluster saved no write",
+    "m9-download-never-finishes, E stalled",
+    "m10-transfer-to-removed-member, TransferLeadershipTask.transferLeadership",
+    "m11-newer-partial-snapshot-blocks-download, C stalled"
+  })
+  void showsEachBugOfTheCurrentRelease(String name, String text) throws InterruptedException {
+    assertThat(searchViolations("microraft", readFinding(name), 10, text))
+        .anyMatch(message -> message.contains(text));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "f1-term-without-vote-loses-state, recovered a history through index 0",
+    "f2-install-keeps-conflicting-log, its log does not continue the snapshot"
+  })
+  void showsEachFixedBugOnlyInTheOldRelease(String name, String text) throws InterruptedException {
+    assertThat(searchViolations("microraft-0.7", readFinding(name), 10, text))
+        .anyMatch(message -> message.contains(text));
+    assertThat(searchViolations("microraft", readFinding(name), 10, text)).isEmpty();
+  }
+
+  @Test
+  void findsTheJoiningVoterBugWithoutAScenario() throws InterruptedException {
+    String text = "RaftState.promoteToVotingMember";
+    assertThat(searchViolations("microraft", createCampaign("model"), 20_000, text))
+        .anyMatch(message -> message.contains(text));
+  }
+
+  @Test
+  void findsTheLostTermWithoutAScenario() throws InterruptedException {
+    String text = "recovered term 0";
+    assertThat(searchViolations("microraft-0.7", createCampaign("sqlite"), 2_000, text))
+        .anyMatch(message -> message.contains(text));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"microraft", "microraft-0.7"})
+  void passesVerifyTarget(String target) {
+    StringWriter output = new StringWriter();
+    int status =
+        Main.createCommandLine()
+            .setOut(new PrintWriter(output))
+            .execute("verify-target", "--target", target, "--runs", "4");
+    assertThat(output.toString().lines()).hasSize(11).allMatch(line -> line.startsWith("passed"));
+    assertThat(status).isEqualTo(ExitStatus.PASS);
+  }
+}

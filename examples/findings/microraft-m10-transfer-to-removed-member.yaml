@@ -1,0 +1,11 @@
+# The leader retries a transfer to C after it has removed C.
+version: 1
+target: microraft
+cluster: {voters: 4, spares: 0}
+steps:
+  - elect: A
+  - write: 2
+  - isolate: C
+  - transfer: C
+  - change_voters: [A, B, D]
+  - wait: 500ms

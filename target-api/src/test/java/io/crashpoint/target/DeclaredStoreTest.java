@@ -1,0 +1,135 @@
+package io.crashpoint.target;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crashpoint.disk.DiskImage;
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.DiskState;
+import io.crashpoint.disk.IoFault;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.SimulatedDisk;
+import io.crashpoint.disk.StorageCall;
+import io.crashpoint.target.DeclaredStore.Atomicity;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class DeclaredStoreTest {
+  private enum Call {
+    APPEND,
+    COMMIT
+  }
+
+  /** A crash point, with the calls that were durable and the calls that had begun. */
+  private record Crash(DiskState disk, int durableCount, List<String> begunCalls) {}
+
+  /** One life of a store, which records the disk before each of its storage calls. */
+  private static final class Life {
+    final List<Crash> crashes = new ArrayList<>();
+    final List<String> calls = new ArrayList<>();
+    final SimulatedDisk disk;
+    final NodeEnvironment environment;
+    DeclaredStore<Call> store;
+    int durableCount;
+
+    Life(DiskImage image) {
+      disk = new SimulatedDisk(image, this::captureCrash);
+      environment =
+          (NodeEnvironment)
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(),
+                  new Class<?>[] {NodeEnvironment.class},
+                  (proxy, method, arguments) ->
+                      method.getName().equals("getDataDirectory") ? disk.getRoot() : null);
+    }
+
+    IoFault captureCrash(StorageCall call) {
+      if (store != null) {
+        crashes.add(new Crash(disk.captureState(), durableCount, List.copyOf(calls)));
+      }
+      return null;
+    }
+
+    Life openStore(Atomicity atomicity) throws IOException {
+      store =
+          DeclaredStore.openJournal(
+              environment,
+              Call.class,
+              atomicity,
+              (call, payload) -> calls.add(call + new String(payload, StandardCharsets.UTF_8)));
+      return this;
+    }
+
+    /** Payloads repeat, so a record that a crash cut off would be valid in a later life. */
+    void makeCalls(Random random) throws IOException {
+      for (int count = 0; count < 6; count++) {
+        Call call = random.nextInt(3) == 0 ? Call.COMMIT : Call.APPEND;
+        String payload = "x".repeat(700 * random.nextInt(2));
+        calls.add(call + payload);
+        if (call == Call.COMMIT) {
+          store.recordFlushingCall(call, payload.getBytes(StandardCharsets.UTF_8));
+          durableCount = calls.size();
+        } else {
+          store.recordCall(call, payload.getBytes(StandardCharsets.UTF_8));
+        }
+      }
+      captureCrash(null);
+    }
+  }
+
+  private static DiskImage formatDisk() throws IOException {
+    Life life = new Life(DiskImage.EMPTY);
+    DeclaredStore.formatJournal(life.environment);
+    return life.disk.captureState().createImage(DiskModel.LINUX, Loss.NONE);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void recoversAPrefixThatHoldsEveryFlushedCall(Atomicity atomicity) throws IOException {
+    Random random = new Random(1);
+    boolean unflushedCallSurvived = false;
+    boolean callLost = false;
+    for (int history = 0; history < 20; history++) {
+      Life life = new Life(formatDisk()).openStore(atomicity);
+      for (int restart = 0; restart < 3; restart++) {
+        life.makeCalls(random);
+        List<Life> successors = new ArrayList<>();
+        for (Crash crash : life.crashes) {
+          for (DiskModel model : List.of(DiskModel.PROCESS, DiskModel.LINUX, DiskModel.TORN)) {
+            for (Loss loss : crash.disk().listLosses(model)) {
+              Life next = new Life(crash.disk().createImage(model, loss)).openStore(atomicity);
+              assertThat(next.calls.size())
+                  .isBetween(crash.durableCount(), crash.begunCalls().size());
+              assertThat(next.calls).isEqualTo(crash.begunCalls().subList(0, next.calls.size()));
+              unflushedCallSurvived |=
+                  !next.calls.isEmpty()
+                      && next.calls.get(next.calls.size() - 1).startsWith("APPEND");
+              callLost |= next.calls.size() < crash.begunCalls().size() - 1;
+              next.durableCount = crash.durableCount();
+              successors.add(next);
+            }
+          }
+        }
+        life = successors.get(random.nextInt(successors.size()));
+      }
+    }
+    assertThat(unflushedCallSurvived).isEqualTo(atomicity == Atomicity.CALL);
+    assertThat(callLost).isTrue();
+  }
+
+  @Test
+  void refusesAnotherFormatVersion() throws IOException {
+    Life life = new Life(DiskImage.EMPTY);
+    Files.write(life.disk.getRoot().resolve("store-journal"), new byte[] {0, 0, 0, 2});
+    assertThatThrownBy(() -> life.openStore(Atomicity.CALL))
+        .hasMessageContaining("format version 2");
+  }
+}
