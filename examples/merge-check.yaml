@@ -1,10 +1,10 @@
 # A merge gate. The seed and the run count are fixed, so one build always gives one result.
 version: 1
 seed: 1
-runs: 30000
+runs: 50000
 
 include: retained-voter.yaml
-saved_findings: findings # Copy a fixed bug's findings/ID.yaml here, to keep it fixed.
+saved_findings: saved-findings # Copy a fixed bug's findings/ID.yaml here, to keep it fixed.
 
 require:
   canary: ack-before-log-sync

@@ -1,0 +1,100 @@
+// Runs real campaigns and opens their reports in headless Chromium. Screenshots go to build/browser.
+import assert from "node:assert/strict";
+import { execFileSync, spawnSync } from "node:child_process";
+import fs from "node:fs";
+import path from "node:path";
+import { after, test } from "node:test";
+import { fileURLToPath, pathToFileURL } from "node:url";
+import { chromium } from "playwright-core";
+
+const root = fileURLToPath(new URL("../../../..", import.meta.url));
+const outputRoot = path.join(root, "build/browser");
+const readOutput = (program, ...args) => execFileSync(program, args, { cwd: root, encoding: "utf8" }).trim();
+const browser = await chromium.launch({
+  executablePath: process.env.CHROMIUM ?? readOutput("which", "chromium"),
+  args: ["--disable-quic", "--disable-background-networking", "--disable-component-update"],
+});
+after(() => browser.close());
+fs.rmSync(outputRoot, { recursive: true, force: true });
+fs.mkdirSync(outputRoot, { recursive: true });
+
+function writeConfig(name, config) {
+  const file = path.join(outputRoot, `${name}.yaml`);
+  fs.writeFileSync(file, JSON.stringify(config));
+  return file;
+}
+
+/** Runs `crashpoint check`, opens its report, and checks that the page is self-contained. */
+async function openReport(name, expectedStatus, args) {
+  const directory = path.join(outputRoot, name);
+  const result = spawnSync("./crashpoint", ["check", ...args, "--output", directory], { cwd: root, encoding: "utf8" });
+  assert.equal(result.status, expectedStatus, result.stdout + result.stderr);
+  const page = await browser.newPage({ viewport: { width: 1200, height: 900 } });
+  const requests = [];
+  const messages = [];
+  page.on("request", (request) => requests.push(request.url()));
+  page.on("console", (message) => messages.push(message.text()));
+  const url = pathToFileURL(path.join(directory, "report.html")).href;
+  await page.goto(url);
+  await page.screenshot({ path: `${directory}.png`, fullPage: true });
+  assert.deepEqual({ requests, messages }, { requests: [url], messages: [] });
+  return { page, directory, stdout: result.stdout };
+}
+
+test("a finding shows its crash, source lines, disk and voters", async () => {
+  const library = readOutput("mutants/build", "mutants/snapshot-and-voters-saved-separately.patch");
+  const { page } = await openReport("finding", 1, ["examples/retained-voter.yaml", "--library", library, "--fail-fast"]);
+  const finding = page.locator(".finding");
+
+  assert.equal(await page.textContent("#verdict"), "violation");
+  assert.equal(await finding.locator("svg .marker-crash").count(), 1);
+  assert.match(await finding.locator(".calls").innerText(), /rename [^]*\.java:\d+[^]*Files\.move[^]*on B, phase install[^]*never ran/);
+  assert.match(await finding.locator(".files").innerText(), /\.snapshot/);
+  assert.match(await finding.locator(".answers").innerText(), /data\s+correct[^]*voters\s+incorrect\s+.*A,B,D\s+A,B,C/);
+  assert.match(await finding.locator(".command").innerText(), /crashpoint replay .*\.yaml --library /);
+  const boxes = await finding.locator("svg .label").evaluateAll((labels) => labels.map((label) => label.getBoundingClientRect().toJSON()));
+  const isOverlapping = (first, second) => first.left < second.right && second.left < first.right && Math.abs(first.top - second.top) < 10;
+  assert.deepEqual(boxes.filter((box, index) => boxes.slice(0, index).some((other) => isOverlapping(box, other))), []);
+  await page.screenshot({ path: path.join(outputRoot, "finding-excerpt.png"), fullPage: true, clip: { ...(await finding.boundingBox()) } });
+
+  await page.emulateMedia({ colorScheme: "dark" });
+  await page.setViewportSize({ width: 420, height: 900 });
+  await page.screenshot({ path: path.join(outputRoot, "finding-narrow-dark.png"), fullPage: true });
+  assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), "the page is wider than a phone");
+});
+
+test("markup in an exception and a profile name stays text", async () => {
+  const name = `<script id=injected>document.title="x"</script>"'&`;
+  const config = writeConfig("markup", { runs: 16, profiles: [{ name, steps: [{ write: 2 }, { crash: "B" }] }] });
+  const library = readOutput("mutants/build", "report/src/test/browser/markup.patch");
+  const { page, directory, stdout } = await openReport("markup", 1, [config, "--library", library, "--fail-fast"]);
+
+  assert.equal(await page.locator("#injected, script, img").count(), 0);
+  assert.equal(await page.textContent(".profile"), name);
+  assert.ok((await page.textContent(".message")).includes(`</title></svg><img id=injected src=x> "' &amp; ]]>`));
+  assert.ok(!stdout.includes("\x1b"), "a terminal escape was printed");
+  const failure = await page.evaluate(
+    (xml) => new DOMParser().parseFromString(xml, "text/xml").querySelector(":root:not(:has(parsererror)) failure")?.textContent,
+    fs.readFileSync(path.join(directory, "junit.xml"), "utf8"),
+  );
+  assert.ok(failure?.includes(name), "junit.xml is not well-formed");
+});
+
+test("an incomplete campaign shows its growth and the situation that it missed", async () => {
+  const config = writeConfig("coverage", { runs: 100, faults: { io_errors: 0, lost_disk_percent: 0 }, require: { situations: ["lost-disk"] } });
+  const { page } = await openReport("coverage", 3, [config]);
+
+  assert.match(await page.innerText("#checks"), /incomplete\s+situations\s+lost-disk/);
+  assert.match(await page.innerText("#situations .required"), /lost-disk\s+never reached/);
+  assert.ok((await page.locator("#growth polyline").boundingBox()).height > 100);
+});
+
+test("the report of 200,000 runs is small", async (context) => {
+  const config = writeConfig("large", { runs: 200000, strategy: "random", cluster: { voters: 1, spares: 0 }, steps: [{ write: 1 }] });
+  const { page, directory } = await openReport("large", 0, [config]);
+
+  assert.match(await page.innerText("h1"), /200,000 runs/);
+  const byteCount = fs.statSync(path.join(directory, "report.html")).size;
+  assert.ok(byteCount < 100_000, `report.html has ${byteCount} bytes`);
+  context.diagnostic(`${byteCount} bytes, loaded in ${await page.evaluate(() => performance.getEntriesByType("navigation")[0].loadEventEnd)} ms`);
+});
