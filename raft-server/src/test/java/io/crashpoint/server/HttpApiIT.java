@@ -85,6 +85,21 @@ class HttpApiIT {
   }
 
   @Test
+  void refusesPutsWhileStoreExceedsItsShareOfHeap() throws Exception {
+    int keyCount = 260;
+    for (int key = 0; key < keyCount; key++) {
+      assertResponse(200, "index", "PUT", "/v1/keys/large" + key, "x".repeat(65_536));
+    }
+    assertResponse(200, "index", "POST", "/v1/snapshot", "");
+    assertResponse(507, "delete keys", "PUT", "/v1/keys/d", "x");
+    for (int key = 0; key < keyCount / 2; key++) {
+      assertResponse(200, "index", "DELETE", "/v1/keys/large" + key, "");
+    }
+    assertResponse(200, "index", "POST", "/v1/snapshot", "");
+    assertResponse(200, "index", "PUT", "/v1/keys/d", "x");
+  }
+
+  @Test
   void answersPipelinedRequestsInOrder() throws Exception {
     String put = formatRequest("PUT /v1/keys/c", "one").replace("Connection: close\r\n", "");
     assertThat(sendBytes(put + formatRequest("GET /v1/keys/c", "")))
