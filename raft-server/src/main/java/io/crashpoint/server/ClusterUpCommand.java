@@ -32,7 +32,7 @@ import picocli.CommandLine.Option;
 final class ClusterUpCommand implements Callable<Integer> {
   private static final int DEFAULT_VOTER_COUNT = 3;
   private static final int TOTAL_HEAP_PERCENT = 60;
-  private static final Duration READY_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
 
   @Mixin private DataOption data = new DataOption();
 

@@ -50,8 +50,8 @@ public record LoadStatistics(
         writes.size(),
         history.stream().filter(operation -> !operation.hasResponse()).count(),
         writes.size() * 1000L / duration.toMillis(),
-        latencies[latencies.length / 2] / 1000 / 1000.0,
-        latencies[(int) (latencies.length * 0.99)] / 1000 / 1000.0,
+        Math.round(latencies[latencies.length / 2] / 1e3) / 1e3,
+        Math.round(latencies[(int) (latencies.length * 0.99)] / 1e3) / 1e3,
         outages);
   }
 }

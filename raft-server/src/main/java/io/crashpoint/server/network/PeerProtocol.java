@@ -14,6 +14,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -79,9 +80,8 @@ final class PeerProtocol {
   }
 
   /** Closes the channel after {@link #SILENCE_TIMEOUT_MILLIS} unless the future is cancelled. */
-  static java.util.concurrent.Future<?> scheduleClose(Channel channel) {
-    return channel
-        .eventLoop()
-        .schedule(() -> channel.close(), SILENCE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+  static Future<?> scheduleClose(Channel channel) {
+    Runnable closeAction = channel::close;
+    return channel.eventLoop().schedule(closeAction, SILENCE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 }
