@@ -62,11 +62,13 @@ public final class OrderedCollections {
     return ofEntries(map.entrySet().toArray(new Map.Entry<?, ?>[0]));
   }
 
+  @SuppressWarnings("NonApiType") // The descriptor must equal the JDK's.
   @Replaces(HashMap.class)
   public static <K, V> HashMap<K, V> newHashMap(int expectedSize) {
     return new LinkedHashMap<>();
   }
 
+  @SuppressWarnings("NonApiType") // The descriptor must equal the JDK's.
   @Replaces(HashSet.class)
   public static <T> HashSet<T> newHashSet(int expectedSize) {
     return new LinkedHashSet<>();

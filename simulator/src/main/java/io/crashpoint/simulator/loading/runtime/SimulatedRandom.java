@@ -40,7 +40,8 @@ public class SimulatedRandom extends Random {
   public static UUID randomUUID() {
     Random source = getSource();
     // Version 4, variant 2.
-    return new UUID(source.nextLong() & ~0xf000L | 0x4000L, source.nextLong() >>> 2 | 1L << 63);
+    return new UUID(
+        (source.nextLong() & ~0xf000L) | 0x4000L, (source.nextLong() >>> 2) | (1L << 63));
   }
 
   @Replaces(Collections.class)
