@@ -5,8 +5,8 @@
 @param String expected
 @param String actual
 <tr><th>${name}</th><td><span class="badge ${formatName(answer)}">${formatName(answer)}</span></td>
-  @if(answer == Answer.CORRECT || expected.equals(actual))
-    <td colspan="2">${actual.isEmpty() && answer == Answer.UNKNOWN ? "not compared by this rule" : actual}</td>
+  @if(expected.isEmpty() && actual.isEmpty())
+    <td colspan="2" class="note">not compared by this rule</td>
   @else
     <td>${expected}</td><td class="${formatName(answer)}-value">${actual}</td>
   @endif

@@ -17,6 +17,7 @@
     <dt>seen in</dt><dd>${formatCount(finding.finding().group().runCount(), "run")} of
       @for(String profile : finding.finding().group().profiles())<span class="profile">${profile}</span> @endfor</dd>
     <dt>disk model</dt><dd>${evidence.describeDiskModel()}</dd>
+    @if(report.findEarlier(finding).isPresent())<dt>rerun</dt><dd>${report.findEarlier(finding).get().detail()}</dd>@endif
     @if(!report.describeMute(finding).isEmpty())<dt>mute</dt><dd>${report.describeMute(finding)}</dd>@endif
   </dl>
   @template.diagram(SpaceTimeDiagram.createDiagram(evidence))

@@ -54,6 +54,7 @@ th { overflow-wrap: normal; }
 .badge:is(.incomplete, .inconclusive, .not-reproduced, .unsafe-protocol, .unavailability) { background: var(--amber-tint); color: var(--amber); }
 .badge.data-loss { background: var(--red); color: var(--card); }
 .badge.new { background: var(--blue); color: var(--card); }
+.answers td:nth-child(n + 3) { width: 38%; }
 .incorrect-value { color: var(--red); font-weight: 600; }
 summary { cursor: pointer; }
 .message { display: block; margin: 6px 0; font-size: 17px; font-weight: 600; }

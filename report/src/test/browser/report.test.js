@@ -55,7 +55,11 @@ test("a finding shows its crash, source lines, disk and voters", async () => {
   const boxes = await finding.locator("svg .label").evaluateAll((labels) => labels.map((label) => label.getBoundingClientRect().toJSON()));
   const isOverlapping = (first, second) => first.left < second.right && second.left < first.right && Math.abs(first.top - second.top) < 10;
   assert.deepEqual(boxes.filter((box, index) => boxes.slice(0, index).some((other) => isOverlapping(box, other))), []);
-  await page.screenshot({ path: path.join(outputRoot, "finding-excerpt.png"), fullPage: true, clip: { ...(await finding.boundingBox()) } });
+  // The source of docs/finding.png. It ends above the replay command, which holds local paths.
+  const box = await finding.boundingBox();
+  const faultBox = await finding.locator(".fault").boundingBox();
+  const clip = { ...box, height: faultBox.y + faultBox.height + 12 - box.y };
+  await page.screenshot({ path: path.join(outputRoot, "finding-excerpt.png"), fullPage: true, clip });
 
   await page.emulateMedia({ colorScheme: "dark" });
   await page.setViewportSize({ width: 420, height: 900 });

@@ -97,7 +97,10 @@ final class CampaignReview {
             .map(
                 finding ->
                     seenIds.contains(finding.id()) && finding.status() != FindingStatus.ONGOING
-                        ? finding.withStatus(FindingStatus.ONGOING, "another run shows it")
+                        ? finding.withStatus(
+                            FindingStatus.ONGOING,
+                            "another run breaks the same rule in the same way, although "
+                                + finding.detail())
                         : finding)
             .toList();
     return new CampaignReport(

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +52,7 @@ public record CampaignReport(
     if (earlierFindings != null) {
       for (FindingStatus status : FindingStatus.values()) {
         long count =
-            status == FindingStatus.NEW || status == FindingStatus.ONGOING
+            status == FindingStatus.NEW
                 ? findings.stream().filter(finding -> getStatus(finding) == status).count()
                 : earlierFindings.stream().filter(earlier -> earlier.status() == status).count();
         if (count > 0) {
@@ -69,10 +71,15 @@ public record CampaignReport(
   }
 
   public FindingStatus getStatus(ReportedFinding finding) {
-    return earlierFindings != null
-            && earlierFindings.stream().anyMatch(earlier -> earlier.id().equals(finding.getId()))
-        ? FindingStatus.ONGOING
-        : FindingStatus.NEW;
+    return findEarlier(finding).isPresent() ? FindingStatus.ONGOING : FindingStatus.NEW;
+  }
+
+  /** Returns the rerun of the earlier finding with the same id, if there is one. */
+  public Optional<EarlierFinding> findEarlier(ReportedFinding finding) {
+    return Stream.ofNullable(earlierFindings)
+        .flatMap(List::stream)
+        .filter(earlier -> earlier.id().equals(finding.getId()))
+        .findFirst();
   }
 
   /** Returns the earlier findings that are not among {@link #findings}. */

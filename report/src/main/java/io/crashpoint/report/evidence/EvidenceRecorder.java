@@ -104,7 +104,8 @@ final class EvidenceRecorder implements RunObserver {
       appendBounded(getMutations(node), pendingCall, MAX_PRECEDING_CALL_COUNT);
     }
     boolean violated = validator != null && validator.getFirstViolation() != null;
-    if (violated && !(event instanceof Event.Recovered)) {
+    // The stack of a recovery or a failure shows only how the library reports it.
+    if (violated && !(event instanceof Event.Recovered || event instanceof Event.Failed)) {
       violationFrames = sources.listLibraryFrames(new Throwable());
     }
     if (violated || !isIdleEvent(event)) {

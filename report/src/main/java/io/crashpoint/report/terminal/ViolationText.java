@@ -50,6 +50,9 @@ public final class ViolationText {
             + Formats.formatCount(group.runCount(), "run")
             + " of "
             + String.join(", ", group.profiles()));
+    report
+        .findEarlier(reported)
+        .ifPresent(earlier -> lines.add("earlier finding: " + earlier.detail()));
     if (!report.describeMute(reported).isEmpty()) {
       lines.add(report.describeMute(reported));
     }
