@@ -41,6 +41,8 @@ postgresql:
   data_dir: @data@/postgres
   bin_dir: @postgres_bin@
   custom_conf: @secrets@/postgresql.conf
+  # Patroni overrides this setting of custom_conf, with a file that trusts loopback.
+  parameters: {hba_file: @secrets@/pg_hba.conf}
   pgpass: @secrets@/pgpass
   remove_data_directory_on_rewind_failure: true
   remove_data_directory_on_diverged_timelines: true
