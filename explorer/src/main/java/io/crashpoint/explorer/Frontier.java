@@ -1,46 +1,62 @@
 package io.crashpoint.explorer;
 
 import io.crashpoint.simulator.schedule.Schedule;
+import io.crashpoint.trace.Digests;
 import java.util.ArrayDeque;
-import java.util.List;
-import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The guided runs of one profile that wait for their turn: coarser novelty first, and oldest first
- * within a level.
+ * The guided runs of one profile that wait for their turn. Probes find new signatures much faster
+ * than runs can follow them up, so runs are grouped in classes, and the class that has had the
+ * fewest runs goes next. Within a class the newest run goes first.
  */
 final class Frontier {
-  /** Bounds memory; a level that is full drops new runs, unless they are required. */
-  private static final int MAX_LEVEL_SIZE = 200_000;
+  private static final int MAX_CLASS_SIZE = 4;
 
-  /** A run that waits. */
-  record Entry(Schedule schedule, long signature) {}
+  /** A run that waits, and its class. */
+  record Entry(Schedule schedule, long classKey) {}
 
-  private final List<ArrayDeque<Entry>> levels =
-      Stream.generate(ArrayDeque<Entry>::new).limit(Discovery.LEVEL_COUNT + 1L).toList();
+  private static final class RunClass {
+    final ArrayDeque<Entry> entries = new ArrayDeque<>(MAX_CLASS_SIZE);
+    final long order;
+    long runCount;
 
-  /** Adds a run that precedes all optional ones. */
-  void addRequired(Entry entry) {
-    levels.get(0).add(entry);
-  }
-
-  void addOptional(int level, Entry entry) {
-    if (levels.get(level + 1).size() < MAX_LEVEL_SIZE) {
-      levels.get(level + 1).add(entry);
+    RunClass(long order) {
+      this.order = order;
     }
   }
 
-  boolean hasRequired() {
-    return !levels.get(0).isEmpty();
+  private final Map<Long, RunClass> classes = new HashMap<>();
+  private final PriorityQueue<RunClass> waiting =
+      new PriorityQueue<>(
+          Comparator.<RunClass>comparingLong(runClass -> runClass.runCount)
+              .thenComparingLong(runClass -> runClass.order));
+
+  void addEntry(Entry entry) {
+    RunClass runClass =
+        classes.computeIfAbsent(entry.classKey(), key -> new RunClass(Digests.combine(key, 0)));
+    if (runClass.entries.isEmpty()) {
+      waiting.add(runClass);
+    } else if (runClass.entries.size() == MAX_CLASS_SIZE) {
+      runClass.entries.removeLast();
+    }
+    runClass.entries.addFirst(entry);
   }
 
   @Nullable Entry pollEntry() {
-    for (ArrayDeque<Entry> level : levels) {
-      if (!level.isEmpty()) {
-        return level.remove();
-      }
+    RunClass runClass = waiting.poll();
+    if (runClass == null) {
+      return null;
     }
-    return null;
+    Entry entry = runClass.entries.removeFirst();
+    runClass.runCount++;
+    if (!runClass.entries.isEmpty()) {
+      waiting.add(runClass);
+    }
+    return entry;
   }
 }

@@ -2,18 +2,12 @@ package io.crashpoint.explorer;
 
 import io.crashpoint.simulator.config.CampaignConfig;
 import io.crashpoint.simulator.config.Option;
-import io.crashpoint.simulator.scenario.Fault;
-import io.crashpoint.simulator.scenario.FaultEffect;
-import io.crashpoint.simulator.scenario.RandomStream;
-import io.crashpoint.simulator.scenario.ValueType;
-import io.crashpoint.simulator.schedule.Branch;
 import io.crashpoint.simulator.schedule.Schedule;
-import io.crashpoint.trace.Digests;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,20 +24,19 @@ public final class Planner {
   private final Knowledge knowledge = new Knowledge();
   private final Tally tally;
   private final ArrayDeque<Round> openRounds = new ArrayDeque<>();
-  private final List<Frontier> frontiers;
+  private final List<ProfileQueue> queues;
   private final long[] profileCredits;
-  private final long[] freshCounts;
-  private final RandomStream random;
   private int roundCount;
   private long plannedCount;
 
   public Planner(Campaign campaign) {
     config = campaign.config();
     tally = new Tally(config);
-    frontiers = config.profiles().stream().map(profile -> new Frontier()).toList();
-    profileCredits = new long[frontiers.size()];
-    freshCounts = new long[frontiers.size()];
-    random = new RandomStream(config.getLong(Option.SEED), "planner", 0);
+    queues =
+        IntStream.range(0, config.profiles().size())
+            .mapToObj(index -> new ProfileQueue(campaign.config(), index))
+            .toList();
+    profileCredits = new long[queues.size()];
     for (int index = 0; index < config.getInt(Option.ROUND_LAG); index++) {
       planRound(new long[0]);
     }
@@ -106,10 +99,7 @@ public final class Planner {
     Round planned = planRound(newKeys.build().toArray());
     tally.setProgress(
         plannedCount,
-        isFinished()
-            && (!config.isSweep()
-                || (frontiers.stream().noneMatch(Frontier::hasRequired)
-                    && Arrays.stream(freshCounts).allMatch(count -> count > 0))));
+        isFinished() && (!config.isSweep() || queues.stream().allMatch(ProfileQueue::isCovered)));
     return planned;
   }
 
@@ -122,49 +112,21 @@ public final class Planner {
   }
 
   /**
-   * Queues the runs that {@code discovery} earns, and returns whether it is a new recovered state.
+   * Queues the run that {@code discovery} earns, and returns whether it is a new recovered state.
    */
   private boolean addDiscovery(Schedule parent, Discovery discovery, LongConsumer newKeys) {
-    Frontier frontier = frontiers.get(parent.profileIndex());
+    ProfileQueue queue = queues.get(parent.profileIndex());
     if (discovery.signatures().length == 0) {
-      Branch branch = config.isSweep() ? null : createBranch(discovery);
-      frontier.addRequired(new Frontier.Entry(parent.withFault(discovery.fault(), branch), 1));
+      queue.addRequired(parent, discovery);
       return false;
     }
-    // Each new level earns a run with other follow-up steps, so the most novel states get the most.
-    boolean added = false;
-    for (int level = 0; level < discovery.signatures().length; level++) {
-      if (learnKey(discovery.signatures()[level], newKeys)) {
-        frontier.addOptional(
-            level, new Frontier.Entry(createChild(parent, discovery), discovery.signatures()[0]));
-        added = true;
-      }
+    if (!learnKey(discovery.signatures()[1], newKeys)) {
+      return false;
     }
-    return added && discovery.fault().effect().kind().getIoFault() == null;
-  }
-
-  /**
-   * Varies how long the node stays down, whether all nodes crash with it, and whether the parent's
-   * later steps are kept.
-   */
-  private Schedule createChild(Schedule parent, Discovery discovery) {
-    FaultEffect effect = discovery.fault().effect();
-    long downtimeMicros =
-        random.drawPercent(25)
-            ? random.drawBetween(1, 600) * ValueType.MILLISECOND
-            : effect.downtimeMicros();
-    long peers =
-        effect.kind().getIoFault() == null && random.drawPercent(10) ? ValueType.Nodes.ALL : 0;
-    Fault fault =
-        new Fault(
-            discovery.fault().address(),
-            new FaultEffect(effect.kind(), effect.loss(), downtimeMicros, peers));
-    return parent.withFault(fault, random.drawPercent(20) ? null : createBranch(discovery));
-  }
-
-  private Branch createBranch(Discovery discovery) {
-    return new Branch(
-        discovery.stepIndex() + 1, discovery.fault().address().node(), random.nextInt(1 << 14));
+    if (parent.faults().size() < config.getInt(Option.MAX_FAULTS)) {
+      queue.addGuided(parent, discovery);
+    }
+    return discovery.fault().effect().kind().getIoFault() == null;
   }
 
   private Round planRound(long[] newKeys) {
@@ -179,7 +141,7 @@ public final class Planner {
       if (entry == null) {
         break;
       }
-      tasks.add(new RunTask(plannedCount++, roundCount, entry.schedule(), entry.signature()));
+      tasks.add(new RunTask(plannedCount++, roundCount, entry.schedule(), entry.classKey()));
     }
     Round round = new Round(roundCount++, List.copyOf(tasks), newKeys);
     openRounds.add(round);
@@ -188,28 +150,10 @@ public final class Planner {
 
   private Frontier.@Nullable Entry chooseRun() {
     int first = chooseProfile();
-    for (int offset = 0; offset < frontiers.size(); offset++) {
-      int profileIndex = (first + offset) % frontiers.size();
-      Frontier frontier = frontiers.get(profileIndex);
-      // A sweep and a fixed scenario seed have one fresh run; another would repeat it.
-      boolean freshAllowed =
-          freshCounts[profileIndex] == 0
-              || !(config.isSweep() || config.profiles().get(profileIndex).scenarioSeed() != null);
-      boolean guided =
-          frontier.hasRequired()
-              || !freshAllowed
-              || random.drawPercent(config.getLong(Option.GUIDED_PERCENT));
-      Frontier.Entry entry = guided ? frontier.pollEntry() : null;
+    for (int offset = 0; offset < queues.size(); offset++) {
+      Frontier.Entry entry = queues.get((first + offset) % queues.size()).pollEntry();
       if (entry != null) {
         return entry;
-      }
-      if (freshAllowed) {
-        long seed =
-            RandomStream.deriveSeed(
-                Digests.combine(config.getLong(Option.SEED), profileIndex),
-                "fresh",
-                freshCounts[profileIndex]++);
-        return new Frontier.Entry(Schedule.createFresh(profileIndex, seed >>> 15), 0);
       }
     }
     return null;

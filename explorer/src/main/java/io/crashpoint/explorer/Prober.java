@@ -32,9 +32,10 @@ final class Prober {
    *
    * @param findingId the id of the violation that it shows, or empty
    * @param shape the recovered state relative to the node's promises
-   * @param leftovers the repairs that recovery made and the files that it left
+   * @param repairs the kinds of mutating call that recovery made
+   * @param leftovers the files that it left
    */
-  record Probe(String findingId, long shape, long leftovers) {}
+  record Probe(String findingId, long shape, long repairs, long leftovers) {}
 
   private record CachedRecovery(
       int node, FaultKind kind, long fingerprint, IsolatedNode.Recovery recovery) {}
@@ -59,8 +60,7 @@ final class Prober {
             : DiskModel.PROCESS;
     IsolatedNode.Recovery recovery =
         recoverImage(candidate, effect.kind(), candidate.disk().createImage(model, effect.loss()));
-    long leftovers =
-        Digests.combine(recovery.repairHash(), hashFiles(recovery.files(), candidate.roles()));
+    long leftovers = hashFiles(recovery.files(), candidate.roles());
     if (recovery.state() == null) {
       Event.Failed failure = Objects.requireNonNull(recovery.failure());
       String findingId =
@@ -69,13 +69,14 @@ final class Prober {
               : FindingId.compute(
                   candidate.validator().createRecoveryFailure(candidate.obligation(), failure),
                   recovery.failureSite());
-      return new Probe(findingId, failure.kind().ordinal(), leftovers);
+      return new Probe(findingId, failure.kind().ordinal(), recovery.repairHash(), leftovers);
     }
     RecoveryCheck check =
         candidate.validator().checkRecovery(candidate.obligation(), recovery.state());
     return new Probe(
         check.violation() == null ? "" : FindingId.compute(check.violation(), ""),
         check.shape(),
+        recovery.repairHash(),
         leftovers);
   }
 

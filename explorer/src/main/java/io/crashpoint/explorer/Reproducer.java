@@ -1,5 +1,6 @@
 package io.crashpoint.explorer;
 
+import io.crashpoint.model.Violation;
 import io.crashpoint.simulator.engine.CrashPoint;
 import io.crashpoint.simulator.engine.RunOutcome;
 import io.crashpoint.simulator.engine.RunStatistics;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reproducer {
   /** Events, plus one for every 500 snapshot bytes, that shrinking one finding may execute. */
-  private static final long WORK_BUDGET = 4_000_000;
+  private static final long WORK_BUDGET = 2_000_000;
 
   private static final int MAX_PROBED_POINT_COUNT = 16;
   private static final int MAX_RERUN_POINT_COUNT = 2;
@@ -40,19 +41,30 @@ final class Reproducer {
 
   private final RunExecutor executor;
   private final String findingId;
+  private final Violation original;
   private long work;
 
-  Reproducer(RunExecutor executor, String findingId) {
+  Reproducer(RunExecutor executor, FindingGroup group) {
     this.executor = executor;
-    this.findingId = findingId;
+    findingId = group.id();
+    original = group.violation();
   }
 
   Trial runSchedule(Schedule schedule) {
     return runSchedule(schedule, null, new ArrayList<>());
   }
 
+  /**
+   * Returns whether {@code trial} shows the finding with the same answers, and in a sweep on the
+   * same node.
+   */
   boolean isReproduced(Trial trial) {
-    return FindingId.compute(trial.outcome()).equals(findingId);
+    Violation violation = trial.outcome().violation();
+    return violation != null
+        && FindingId.compute(trial.outcome()).equals(findingId)
+        && violation.data() == original.data()
+        && violation.voters() == original.voters()
+        && (violation.node() == original.node() || !executor.isSweep());
   }
 
   /**

@@ -30,6 +30,10 @@ public final class RunExecutor {
     factory = new ScenarioFactory(config, target.getTarget(), campaign.buildId());
   }
 
+  boolean isSweep() {
+    return config.isSweep();
+  }
+
   public LoadedTarget getTarget() {
     return target;
   }

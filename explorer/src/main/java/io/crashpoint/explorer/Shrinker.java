@@ -45,7 +45,7 @@ public final class Shrinker {
   public static Finding shrinkGroup(RunExecutor executor, FindingGroup group) {
     ScenarioFactory factory = executor.getScenarioFactory();
     Schedule schedule = factory.getSchedule(SeedToken.parse(group.example().seed()));
-    Reproducer reproducer = new Reproducer(executor, group.id());
+    Reproducer reproducer = new Reproducer(executor, group);
     Reproducer.Trial original =
         reproducer.runSchedule(
             schedule.withReduction(Reduction.createIdentity(factory.createScenario(schedule))));

@@ -69,7 +69,7 @@ public enum Option {
   MIN_ROUND_SIZE(
       "search.min_round_size",
       createInteger(1, 100_000),
-      "8",
+      "4",
       "Runs in the first rounds. Lag times this many runs can execute at once from the start."),
   MAX_ROUND_SIZE(
       "search.max_round_size",

@@ -178,6 +178,11 @@ public enum Setting {
       createInteger(0, 1_000),
       "0 | 0 1 2 3 | 0 1",
       "Elections, most of which leave an uncommitted suffix behind."),
+  RANDOM_STEPS(
+      "faults.random_steps",
+      createInteger(0, 10_000),
+      "0 | 0 0 10 24 | 0",
+      "Steps drawn independently of each other, which reach what the episodes do not foresee."),
   INSTALLS(
       "faults.installs",
       createInteger(0, 1_000),

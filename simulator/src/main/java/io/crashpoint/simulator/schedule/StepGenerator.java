@@ -54,6 +54,9 @@ final class StepGenerator {
     episodes.addAll(
         Collections.nCopies(settings.getInt(Setting.VOTER_CHANGES), () -> addVoterChange(0)));
     episodes.addAll(Collections.nCopies(fullSize ? 0 : random.nextInt(3), this::addSnapshot));
+    if (settings.getLong(Setting.RANDOM_STEPS) > 0) {
+      episodes.add(this::addRandomSteps);
+    }
     if (random.drawPercent(settings.getLong(Setting.LOST_DISK_PERCENT))) {
       episodes.add(() -> steps.addStep(Action.LOSE_DISK, drawVoter()));
     }
@@ -181,18 +184,60 @@ final class StepGenerator {
 
   private void addDeposedLeader() {
     long follower = Long.bitCount(voters) >= 5 && random.nextBoolean() ? drawVoter() : 0;
+    if (!fullSize && random.drawPercent(30)) {
+      steps.addStep(
+          Action.SNAPSHOT, random.drawNodes(voters, 1 + random.nextInt(Long.bitCount(voters))));
+      steps.addWrites(4, true);
+    }
+    // Storage work of the old term is still in flight when the new leader's entries arrive.
     steps.addStepSometimes(
-        20, Action.STALL_DISK, LEADER | follower, steps.drawDuration(), random.nextInt(4));
+        35, Action.STALL_DISK, LEADER | follower, steps.drawElectionSpan(), random.nextInt(4));
     steps.addStep(Action.ISOLATE, LEADER | follower);
     steps.addStep(Action.BURST, random.drawBetween(1, random.nextBoolean() ? 4 : 30), LEADER);
     if (settings.getLong(Setting.VOTER_CHANGES) > 0 && random.drawPercent(40)) {
       steps.addStep(Action.CHANGE_VOTERS, drawNewVoters(0), ChangeStage.FIRST_APPENDED.ordinal());
       steps.addStepSometimes(fullSize ? 0 : 50, Action.SNAPSHOT, LEADER);
     }
+    if (random.drawPercent(25)) {
+      steps.addStep(Action.WAIT, 5 * settings.getLong(Setting.DISK_LATENCY));
+      steps.addCrash(LEADER, steps.drawDuration());
+    }
     steps.addStep(Action.ELECT, ALL);
     steps.addStepSometimes(70, Action.WRITE, random.drawBetween(1, 12));
+    steps.addStepSometimes(25, Action.ELECT, ALL);
     steps.addStepSometimes(
         20, Action.STALL_DISK, drawVoter(), steps.drawDuration(), random.nextInt(4));
+    steps.addStep(Action.HEAL, ALL);
+  }
+
+  private void addRandomSteps() {
+    for (int index = 0; index < settings.getInt(Setting.RANDOM_STEPS); index++) {
+      long node = random.drawPercent(30) ? LEADER : drawVoter();
+      switch (random.nextInt(16)) {
+        case 0, 1 -> steps.addStep(Action.ISOLATE, node);
+        case 2, 3, 4 -> steps.addStep(Action.HEAL, random.drawPercent(60) ? ALL : node);
+        case 5, 6 -> steps.addWrites(8, random.nextBoolean());
+        case 7 -> steps.addStep(Action.BURST, random.drawBetween(1, 10), LEADER);
+        case 8, 9 -> steps.addStep(Action.SNAPSHOT, node, random.nextInt(2));
+        case 10 -> steps.addStep(Action.ELECT, random.nextBoolean() ? ALL : node);
+        case 11 -> steps.addCrash(node, steps.drawDuration());
+        case 12 ->
+            steps.addStep(
+                Action.STALL_DISK,
+                node,
+                random.nextBoolean() ? steps.drawElectionSpan() : steps.drawDuration(),
+                random.nextInt(4));
+        case 13 -> steps.addStep(Action.WAIT, steps.drawDuration());
+        case 14 -> steps.addStep(Action.REDELIVER, node, random.nextInt(16));
+        default -> {
+          if (settings.getLong(Setting.VOTER_CHANGES) > 0) {
+            voters = drawNewVoters(0);
+            steps.addStep(
+                Action.CHANGE_VOTERS, voters, random.nextInt(ChangeStage.COMMITTED.ordinal()));
+          }
+        }
+      }
+    }
     steps.addStep(Action.HEAL, ALL);
   }
 

@@ -75,6 +75,12 @@ final class StepList {
         peers);
   }
 
+  /** Returns a duration that outlasts an election and the new leader's first messages. */
+  long drawElectionSpan() {
+    long electionMillis = settings.getLong(Setting.ELECTION_TIMEOUT) / ValueType.MILLISECOND;
+    return random.drawBetween(2 * electionMillis, 5 * electionMillis) * ValueType.MILLISECOND;
+  }
+
   /** Returns a duration on the scale of a message, a heartbeat or an election. */
   long drawDuration() {
     long electionMillis = settings.getLong(Setting.ELECTION_TIMEOUT) / ValueType.MILLISECOND;
