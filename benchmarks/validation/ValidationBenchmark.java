@@ -12,6 +12,7 @@ import io.crashpoint.simulator.loading.LoadedTarget;
 import io.crashpoint.simulator.loading.TargetBundle;
 import io.crashpoint.simulator.scenario.Scenario;
 import io.crashpoint.simulator.schedule.ScenarioFactory;
+import io.crashpoint.simulator.schedule.Schedule;
 import io.crashpoint.simulator.schedule.SeedToken;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
@@ -136,7 +137,31 @@ public final class ValidationBenchmark {
   }
 
   private Trace replayRun(String seed) {
-    Scenario scenario = factory.createScenario(factory.getSchedule(SeedToken.parse(seed)));
+return recordTrace(seed, factory.createScenario(factory.getSchedule(SeedToken.parse(seed))));
+}
+
+/** Each round has writes, a crash of the leader, an election and a snapshot install. */
+private Trace generateTrace(int roundCount) throws IOException {
+String round = """
+    - elect: A
+    - isolate: C
+    - write: 60
+    - snapshot: [A, B]
+    - heal: C
+    - catch_up: C
+    - crash: A
+    - elect: B
+    - restart: A
+    - write: 60
+    """;
+Path file = Files.createTempFile("crashpoint-benchmark", ".yaml");
+Files.writeString(file, "version: 1\ncluster: {voters: 5}\nsnapshot: {bytes: 12KB}\nsteps:\n" + round.repeat(roundCount));
+var generator = new ScenarioFactory(ConfigReader.read(file), target.getTarget(), "");
+Files.delete(file);
+return recordTrace(roundCount + " rounds", generator.createScenario(Schedule.createFresh(0, 1)));
+}
+
+private Trace recordTrace(String seed, Scenario scenario) {
     List<TraceRecord> records = new ArrayList<>();
     RunObserver recorder =
         new RunObserver() {
@@ -193,7 +218,9 @@ public final class ValidationBenchmark {
   private void measureSpeed() throws Exception {
     var random = new SplittableRandom(1);
     List<Trace> traces = new ArrayList<>();
-    replayRuns(run -> run.get("full_size").asBoolean(), 5).forEach(traces::add);
+    replayRuns(run -> run.get("full_size").asBoolean(), 3).forEach(traces::add);
+traces.add(generateTrace(10));
+traces.add(generateTrace(100));
     for (Trace trace : traces) {
       TraceManifest manifest = trace.manifest();
       double ordered = measureMillis(() -> {
@@ -206,7 +233,7 @@ public final class ValidationBenchmark {
         trace.records().forEach(record -> record.sendTo(sink));
         return sink.getDigest();
       });
-      System.out.printf("%d events, median ms: digest %.2f, ordered %.2f", trace.records().size(), digest, ordered);
+      System.out.printf("%s: %d events, median ms: digest %.2f, ordered %.2f", trace.seed(), trace.records().size(), digest, ordered);
       for (GapPattern pattern : GapPattern.values()) {
         List<TraceRecord> kept = pattern.removeEvents(trace.sortByNode(), random);
         System.out.printf(", %s %.2f", pattern, measureMillis(() -> trace.validate(kept)));

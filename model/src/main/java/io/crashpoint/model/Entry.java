@@ -54,13 +54,13 @@ final class Entry {
 
   /** Returns the longest prefix that this history shares with {@code other}, or null if unknown. */
   @Nullable Entry findCommonPrefix(Entry other) {
-    if (isSaved() && other.isSaved()) {
-      return index <= other.index ? this : other;
+    if (index == 0 || other.index == 0) {
+      return index == 0 ? this : other;
     }
     Entry first = this;
     Entry second = other;
     while (first != null && second != null) {
-      if (first.term == second.term) {
+      if (first.term == second.term || (first.isSaved() && second.isSaved())) {
         return first.index <= second.index ? first : second;
       } else if (first.term.number > second.term.number) {
         first = first.term.base;

@@ -75,10 +75,11 @@ final class LostTailRules {
     Entry entry =
         AcknowledgementRules.findAcknowledged(
             model, history.getTerm(acknowledgement.term()), acknowledgement);
+    if (entry == null || entry.isPrefixOf(recovery.tip())) {
+      return;
+    }
     Entry owed =
-        entry == null
-            ? history.root
-            : history.getCommonPrefix(entry, history.getCommittedThrough(acknowledgement.term()));
+        history.getCommonPrefix(entry, history.getCommittedThrough(acknowledgement.term()));
     if (owed.isMissingFrom(recovery.tip())) {
       RecoveryObligation obligation = recovery.obligation();
       model.reject(

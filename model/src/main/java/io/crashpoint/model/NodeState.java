@@ -228,6 +228,7 @@ final class NodeState {
     verifiedConfiguration = null;
     restart = null;
     leadershipObserved = false;
+    configurationJustAppended = true;
     if (phase != Phase.SERVING) {
       phase = Phase.UNKNOWN;
     }

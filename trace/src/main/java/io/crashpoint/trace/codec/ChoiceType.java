@@ -31,9 +31,10 @@ record ChoiceType(List<?> values, List<JsonNode> forms) implements ValueType {
 
   @Override
   public Object readJson(JsonNode json) {
-    int index =
-        forms.indexOf(
-            json.isTextual() ? TextNode.valueOf(json.textValue().toLowerCase(Locale.ROOT)) : json);
+    int index = forms.indexOf(json);
+    if (index < 0 && json.isTextual()) {
+      index = forms.indexOf(TextNode.valueOf(json.textValue().toLowerCase(Locale.ROOT)));
+    }
     if (index < 0) {
       ValueType.requireJson(false, "one of " + forms, json);
     }

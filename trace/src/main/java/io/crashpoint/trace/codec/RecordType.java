@@ -48,11 +48,12 @@ final class RecordType implements ValueType {
     @Nullable Object[] values = new Object[fields.size()];
     for (int index = 0; index < values.length; index++) {
       RecordField field = fields.get(index);
-      values[index] =
-          field.optional() && !json.hasNonNull(field.name())
-              ? field.absentValue()
-              : takeField(json, field.name(), field.type());
-      ((ObjectNode) json).remove(field.name());
+      if (field.optional() && !json.hasNonNull(field.name())) {
+        ((ObjectNode) json).remove(field.name());
+        values[index] = field.absentValue();
+      } else {
+        values[index] = takeField(json, field.name(), field.type());
+      }
     }
     if (!json.isEmpty()) {
       throw new IllegalArgumentException("unknown key '" + json.fieldNames().next() + "'");

@@ -25,6 +25,10 @@ public final class TraceDirectoryReader {
 
   private record Cursor(TraceFileReader reader, TraceRecord record) {}
 
+  /** A trace of at most this many events, about 30 MB in memory, is parsed only once. */
+  private static final int MAX_CACHED_RECORD_COUNT = 250_000;
+
+  private @Nullable List<TraceRecord> cachedRecords;
   private final TraceManifest manifest;
   private final List<TraceFile> files = new ArrayList<>();
 
@@ -55,6 +59,11 @@ public final class TraceDirectoryReader {
 
   /** Sends every event to {@code sink}, one file after another. */
   public void readByNode(EventSink sink) throws IOException {
+    if (cachedRecords != null) {
+      cachedRecords.forEach(record -> record.sendTo(sink));
+      return;
+    }
+    List<TraceRecord> records = new ArrayList<>();
     var positions = new TraceRecord[NodeSet.MAX_NODE_COUNT];
     for (TraceFile file : files) {
       try (var reader = new TraceFileReader(file.path())) {
@@ -63,9 +72,13 @@ public final class TraceDirectoryReader {
             record = reader.readRecord()) {
           advancePosition(positions, record, reader);
           record.sendTo(sink);
+          if (records.size() <= MAX_CACHED_RECORD_COUNT) {
+            records.add(record);
+          }
         }
       }
     }
+    cachedRecords = records.size() <= MAX_CACHED_RECORD_COUNT ? records : null;
   }
 
   /**
