@@ -73,7 +73,7 @@ final class ContextFilter {
     }
     long unsynced =
         Digests.combine(
-            site + history, point.disk().getUnsyncedShape(point.roles()::getRoleHash) + 1);
+            site + history, point.disk().getUnsyncedShape(point.roles().getHashFunction()) + 1);
     long promises =
         CrashContext.describeNode(point.validator().getNodeView(address.node()), address.node());
     long fine =

@@ -35,7 +35,18 @@ public interface Target {
    * name.
    */
   default String getFileRole(String path) {
-    return path.replaceAll("[0-9]+", "N");
+    // Replaces each run of digits; a regular expression took 2% of a campaign's time.
+    StringBuilder role = new StringBuilder(path.length());
+    boolean previousIsDigit = false;
+    for (int index = 0; index < path.length(); index++) {
+      char character = path.charAt(index);
+      boolean isDigit = character >= '0' && character <= '9';
+      if (!isDigit || !previousIsDigit) {
+        role.append(isDigit ? 'N' : character);
+      }
+      previousIsDigit = isDigit;
+    }
+    return role.toString();
   }
 
   /**

@@ -7,6 +7,7 @@ import io.crashpoint.target.Target;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /** Maps one node's paths to the roles that the target declares. */
 public final class FileRoles {
@@ -22,12 +23,21 @@ public final class FileRoles {
   private final Map<String, Role> rolesByPath = new HashMap<>();
   private final Map<String, Role> rolesByName = new HashMap<>();
 
+  private final ToLongFunction<String> hashFunction = this::getRoleHash;
+
   public FileRoles(Target target) {
     this.target = target;
   }
 
   public long getRoleHash(String path) {
     return getRole(path).hash();
+  }
+
+  /**
+   * Returns {@link #getRoleHash} as the same instance each time, which lets a disk cache results.
+   */
+  public ToLongFunction<String> getHashFunction() {
+    return hashFunction;
   }
 
   Role getRole(String path) {

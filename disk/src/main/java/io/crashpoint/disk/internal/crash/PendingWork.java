@@ -8,6 +8,7 @@ import io.crashpoint.disk.internal.state.Namespace;
 import io.crashpoint.disk.internal.state.Operation;
 import io.crashpoint.disk.internal.state.VolumeState;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** What a crash can lose from one state under one model, in the order that losses index it. */
@@ -24,7 +25,7 @@ final class PendingWork {
   /** The named files with synced bytes that the model may damage, sorted by path. */
   final List<InodeState> damageableFiles = new ArrayList<>();
 
-  record DirtyFile(int inode, Change lastChange) {}
+  record DirtyFile(int inode, String path, Change lastChange) {}
 
   PendingWork(VolumeState state, DiskModel model) {
     this.state = state;
@@ -37,14 +38,22 @@ final class PendingWork {
         previousTransaction = operations.get(index).transaction();
       }
     }
-    for (Namespace.Link link : state.listLinks()) {
-      InodeState inode = state.getInode(link.inode());
+    for (InodeState inode : state.getInodes()) {
       Change change = inode.lastChange();
       if (change != null && change.writeCount > 0) {
-        dirtyFiles.add(new DirtyFile(inode.id(), change));
+        String path = state.getJournal().getCurrentNamespace().findPath(inode.id());
+        if (path != null) {
+          dirtyFiles.add(new DirtyFile(inode.id(), path, change));
+        }
       }
-      if (model == DiskModel.CORRUPT && inode.getDamageableSize() > 0) {
-        damageableFiles.add(inode);
+    }
+    dirtyFiles.sort(Comparator.comparing(DirtyFile::path));
+    if (model == DiskModel.CORRUPT) {
+      for (Namespace.Link link : state.listLinks()) {
+        InodeState inode = state.getInode(link.inode());
+        if (inode.getDamageableSize() > 0) {
+          damageableFiles.add(inode);
+        }
       }
     }
   }

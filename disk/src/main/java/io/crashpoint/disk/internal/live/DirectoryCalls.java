@@ -43,7 +43,7 @@ public final class DirectoryCalls {
         throw new NoSuchFileException(text);
       } else if (!inode.isDirectory()) {
         throw new FileSystemException(text, null, NOT_A_DIRECTORY);
-      } else if (name.getBytes(StandardCharsets.UTF_8).length > MAXIMUM_NAME_BYTES) {
+      } else if (isTooLong(name)) {
         throw new FileSystemException(text, null, "File name too long");
       }
       directory = inode;
@@ -56,6 +56,12 @@ public final class DirectoryCalls {
           };
     }
     return new Location(text, directory, lastName, inode);
+  }
+
+  /** A UTF-16 unit takes at most 3 bytes in UTF-8, so a short name needs no encoding. */
+  private static boolean isTooLong(String name) {
+    return 3 * name.length() > MAXIMUM_NAME_BYTES
+        && name.getBytes(StandardCharsets.UTF_8).length > MAXIMUM_NAME_BYTES;
   }
 
   public Inode statInode(Location location) throws IOException {
@@ -107,7 +113,7 @@ public final class DirectoryCalls {
     checkRemovable(location, inode);
     StorageCall call = gate.admitCall(CallKind.DELETE, inode.path);
     location.directory().children.remove(location.name());
-    inode.parent = null;
+    volume.removeName(inode);
     long transaction = volume.getNextTransaction();
     volume.addOperation(
         Operation.createNameChange(
@@ -146,7 +152,7 @@ public final class DirectoryCalls {
     source.directory().children.remove(source.name());
     target.directory().addChild(target.name(), inode);
     if (replaced != null) {
-      replaced.parent = null;
+      volume.removeName(replaced);
     }
     volume.updateInode(inode, inode.state.recordRename());
     journalRename(call, source, target, ancestors);

@@ -6,9 +6,9 @@ import io.crashpoint.disk.internal.state.InodeState;
 import io.crashpoint.disk.internal.state.Namespace;
 import io.crashpoint.disk.internal.state.Observation;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * Records what was observed of one file or directory of the initial image. It follows the inode
@@ -19,7 +19,7 @@ final class ReadRecorder {
   private final String path;
   private final boolean isDirectory;
   private final long listingHash;
-  private final Set<String> missingNames = new TreeSet<>();
+  private final Set<String> missingNames = new HashSet<>();
   private final List<Range> ranges = new ArrayList<>();
   private final Content content;
   private boolean isFound;
@@ -37,8 +37,11 @@ final class ReadRecorder {
     isFound = true;
   }
 
+  /** After a listing, which shows every absence, nothing more is recorded. */
   void recordAbsence(String name) {
-    missingNames.add(name);
+    if (!isListed) {
+      missingNames.add(name);
+    }
   }
 
   void recordListing() {

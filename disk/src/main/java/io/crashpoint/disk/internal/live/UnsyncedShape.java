@@ -33,11 +33,11 @@ public final class UnsyncedShape {
       cachedJournal = journal;
       cachedRoles = roleOfPath;
     }
-    for (Inode inode : volume.inodes) {
+    for (Inode inode : volume.dirtyInodes) {
       InodeState state = inode.state;
       Change change = state.lastChange();
       boolean hasFailedSync = state.visible() != state.current();
-      if ((change != null || hasFailedSync) && inode.hasName()) {
+      if (inode.hasName()) {
         long role = roleOfPath.applyAsLong(inode.path);
         addFeature(role, FAILED_SYNC, hasFailedSync ? 1 : 0);
         if (change != null) {

@@ -24,6 +24,10 @@ public final class Volume {
   /** Every inode that has a name, could regain one in a crash, or is open; sorted by id. */
   final List<Inode> inodes = new ArrayList<>();
 
+  /** The inodes that have unsynced changes or have had a failed sync. */
+  final List<Inode> dirtyInodes = new ArrayList<>();
+
+  private final List<Inode> unnamedInodes = new ArrayList<>();
   private final CallGate gate;
   private final PageAllocator allocator;
   private final long lineageHash;
@@ -52,6 +56,11 @@ public final class Volume {
           .addChild(link.slot().name(), inode);
       attachRecorder(inode);
     }
+    for (Inode inode : inodes) {
+      if (!inode.hasName()) {
+        unnamedInodes.add(inode);
+      }
+    }
   }
 
   private void attachRecorder(Inode inode) {
@@ -62,6 +71,9 @@ public final class Volume {
     long identity = Hashes.combineHashes(lineageHash, state.id(), version);
     Inode inode = new Inode(state, new PageWriter(allocator, identity));
     inodes.add(inode);
+    if (state.isDirty()) {
+      dirtyInodes.add(inode);
+    }
     return inode;
   }
 
@@ -86,8 +98,18 @@ public final class Volume {
   }
 
   void updateInode(Inode inode, InodeState state) {
+    if (state.isDirty() && !inode.state.isDirty()) {
+      dirtyInodes.add(inode);
+    } else if (!state.isDirty()) {
+      dirtyInodes.remove(inode);
+    }
     inode.state = state;
     version++;
+  }
+
+  void removeName(Inode inode) {
+    inode.parent = null;
+    unnamedInodes.add(inode);
   }
 
   void addOperation(Operation operation) {
@@ -105,10 +127,12 @@ public final class Volume {
 
   /** Drops the inodes that no handle and no crash can reach, which frees their pages. */
   void removeUnusedInodes() {
-    for (Iterator<Inode> iterator = inodes.iterator(); iterator.hasNext(); ) {
+    for (Iterator<Inode> iterator = unnamedInodes.iterator(); iterator.hasNext(); ) {
       Inode inode = iterator.next();
-      if (!inode.hasName() && inode.openCount == 0 && !journal.referencesInode(inode.id)) {
+      if (inode.openCount == 0 && !journal.referencesInode(inode.id)) {
         iterator.remove();
+        inodes.remove(inode);
+        dirtyInodes.remove(inode);
         if (inode.recorder != null) {
           inode.recorder.addObservations(removedInodeObservations, initialNames);
         }

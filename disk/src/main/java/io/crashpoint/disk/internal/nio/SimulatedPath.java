@@ -28,15 +28,23 @@ final class SimulatedPath implements Path {
   private final String text;
 
   private SimulatedPath(SimulatedFileSystem fileSystem, boolean isAbsolute, List<String> names) {
+    this(fileSystem, isAbsolute, names, (isAbsolute ? "/" : "") + String.join("/", names));
+  }
+
+  private SimulatedPath(
+      SimulatedFileSystem fileSystem, boolean isAbsolute, List<String> names, String text) {
     this.fileSystem = fileSystem;
     this.isAbsolute = isAbsolute;
     this.names = names;
-    text = (isAbsolute ? "/" : "") + String.join("/", names);
+    this.text = text;
   }
 
   static SimulatedPath parsePath(SimulatedFileSystem fileSystem, String text) {
     if (text.indexOf(0) >= 0) {
       throw new InvalidPathException(text, "Nul character not allowed");
+    }
+    if (!text.isEmpty() && text.indexOf('/') < 0) {
+      return new SimulatedPath(fileSystem, false, List.of(text), text);
     }
     List<String> names = new ArrayList<>(Arrays.asList(text.split("/", -1)));
     names.removeIf(String::isEmpty);
@@ -146,9 +154,11 @@ final class SimulatedPath implements Path {
     if (child.isAbsolute) {
       return child;
     }
-    List<String> result = new ArrayList<>(names);
+    List<String> result = new ArrayList<>(names.size() + child.names.size());
+    result.addAll(names);
     result.addAll(child.names);
-    return new SimulatedPath(fileSystem, isAbsolute, result);
+    String separator = names.isEmpty() || child.isEmpty() ? "" : "/";
+    return new SimulatedPath(fileSystem, isAbsolute, result, text + separator + child.text);
   }
 
   @Override

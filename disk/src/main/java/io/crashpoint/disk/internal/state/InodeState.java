@@ -30,6 +30,11 @@ public record InodeState(
     return new InodeState(id, isDirectory, Content.EMPTY, Content.EMPTY, Content.EMPTY, null, 0, 0);
   }
 
+  /** Returns whether reads see anything that is not durable. */
+  public boolean isDirty() {
+    return lastChange != null || visible != current;
+  }
+
   public List<Change> listChanges() {
     return lastChange == null ? List.of() : lastChange.listHistory();
   }

@@ -148,7 +148,9 @@ public final class Journal {
     if (persisted.isEmpty()) {
       return this;
     }
-    addDependencies(persisted);
+    if (persisted.cardinality() < operations.size()) {
+      addDependencies(persisted);
+    }
     List<Operation> remaining = new ArrayList<>();
     for (int index = 0; index < operations.size(); index++) {
       if (!persisted.get(index)) {

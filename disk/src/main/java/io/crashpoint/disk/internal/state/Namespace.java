@@ -2,30 +2,56 @@ package io.crashpoint.disk.internal.state;
 
 import io.crashpoint.disk.internal.content.Hashes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable set of directory entries. */
+/**
+ * An immutable set of directory entries, in an array sorted by slot. A change copies the array and
+ * shares its elements, which is cheap even for a directory of a thousand files.
+ */
 public final class Namespace {
   public static final int ROOT_INODE = 0;
   public static final String ROOT_PATH = ".";
-
-  static final Namespace EMPTY = new Namespace(new HashMap<>());
+  static final Namespace EMPTY = new Namespace(new Entry[0]);
 
   /** A name that is reachable from the root. */
   public record Link(String path, long pathHash, Slot slot, int inode) {}
 
-  private record Index(List<Link> links, Map<String, Link> byPath, Map<Integer, Long> listings) {}
+  private record Index(List<Link> links, Map<Integer, Long> listings) {}
 
-  private final Map<Slot, Integer> entries;
+  private static final class Entry {
+    final Slot slot;
+    final int inode;
+
+    /** The link as of the last index, reused while the directory keeps its path. */
+    private @Nullable Link link;
+
+    private @Nullable String directoryPath;
+
+    Entry(Slot slot, int inode) {
+      this.slot = slot;
+      this.inode = inode;
+    }
+
+    Link getLink(String currentDirectoryPath) {
+      if (link == null || !currentDirectoryPath.equals(directoryPath)) {
+        String path = joinPath(currentDirectoryPath, slot.name());
+        link = new Link(path, Hashes.hashText(path), slot, inode);
+        directoryPath = currentDirectoryPath;
+      }
+      return link;
+    }
+  }
+
+  private final Entry[] entries;
   private volatile @Nullable Index index;
 
-  private Namespace(Map<Slot, Integer> entries) {
+  private Namespace(Entry[] entries) {
     this.entries = entries;
   }
 
@@ -35,28 +61,84 @@ public final class Namespace {
 
   /** Returns the namespace after those of {@code operations} whose indexes are selected. */
   Namespace applyOperations(List<Operation> operations, IntPredicate isSelected) {
-    Map<Slot, Integer> result = null;
+    Namespace result = this;
     for (int index = 0; index < operations.size(); index++) {
       Operation operation = operations.get(index);
-      if (isSelected.test(index) && !operation.isTruncation()) {
-        result = result == null ? new HashMap<>(entries) : result;
-        result.remove(operation.removed());
+      if (isSelected.test(index)) {
+        if (operation.removed() != null) {
+          result = result.removeEntry(operation.removed());
+        }
         if (operation.added() != null) {
-          result.put(operation.added(), operation.inode());
+          result = result.replaceEntry(operation.added(), operation.inode());
         }
       }
     }
-    return result == null ? this : new Namespace(result);
+    return result;
   }
 
   public Namespace replaceEntry(Slot slot, int inode) {
-    Map<Slot, Integer> result = new HashMap<>(entries);
-    result.put(slot, inode);
+    int position = findPosition(slot.inode(), slot.name());
+    int tailStart = hasSlotAt(position, slot) ? position + 1 : position;
+    Entry[] result = Arrays.copyOf(entries, position + 1 + entries.length - tailStart);
+    result[position] = new Entry(slot, inode);
+    System.arraycopy(entries, tailStart, result, position + 1, entries.length - tailStart);
     return new Namespace(result);
   }
 
+  private Namespace removeEntry(Slot slot) {
+    int position = findPosition(slot.inode(), slot.name());
+    if (!hasSlotAt(position, slot)) {
+      return this;
+    }
+    Entry[] result = Arrays.copyOf(entries, entries.length - 1);
+    System.arraycopy(entries, position + 1, result, position, result.length - position);
+    return new Namespace(result);
+  }
+
+  private boolean hasSlotAt(int position, Slot slot) {
+    return position < entries.length && entries[position].slot.equals(slot);
+  }
+
+  /** Returns the position of the first entry that is not before the given slot. */
+  private int findPosition(int directory, String name) {
+    int low = 0;
+    int high = entries.length;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      Slot slot = entries[middle].slot;
+      if (slot.inode() == directory ? slot.name().compareTo(name) < 0 : slot.inode() < directory) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private @Nullable Entry findEntry(int inode) {
+    for (Entry entry : entries) {
+      if (entry.inode == inode) {
+        return entry;
+      }
+    }
+    return null;
+  }
+
   boolean containsInode(int inode) {
-    return entries.containsValue(inode);
+    return findEntry(inode) != null;
+  }
+
+  /** Returns the path of {@code inode}, which has at most one name; null if it is unreachable. */
+  public @Nullable String findPath(int inode) {
+    if (inode == ROOT_INODE) {
+      return ROOT_PATH;
+    }
+    Entry entry = findEntry(inode);
+    if (entry == null) {
+      return null;
+    }
+    String directoryPath = findPath(entry.slot.inode());
+    return directoryPath == null ? null : entry.getLink(directoryPath).path;
   }
 
   /** Returns the reachable names sorted by path, so a directory precedes its entries. */
@@ -66,11 +148,14 @@ public final class Namespace {
 
   /** Returns the inode at {@code path}, or -1. */
   public int findInode(String path) {
-    Link link = getIndex().byPath.get(path);
-    if (link == null) {
-      return path.equals(ROOT_PATH) ? ROOT_INODE : -1;
+    if (path.equals(ROOT_PATH)) {
+      return ROOT_INODE;
     }
-    return link.inode;
+    int separator = path.lastIndexOf('/');
+    int directory = separator < 0 ? ROOT_INODE : findInode(path.substring(0, separator));
+    Slot slot = new Slot(directory, path.substring(separator + 1));
+    int position = findPosition(directory, slot.name());
+    return hasSlotAt(position, slot) ? entries[position].inode : -1;
   }
 
   /** Returns a hash of the names in {@code directory}. */
@@ -80,8 +165,8 @@ public final class Namespace {
 
   long hashEntries() {
     long hash = 0;
-    for (Map.Entry<Slot, Integer> entry : entries.entrySet()) {
-      hash += Hashes.combineHashes(Operation.hashSlot(entry.getKey()), entry.getValue());
+    for (Entry entry : entries) {
+      hash += Hashes.combineHashes(Operation.hashSlot(entry.slot), entry.inode);
     }
     return hash;
   }
@@ -89,28 +174,29 @@ public final class Namespace {
   private Index getIndex() {
     Index result = index;
     if (result == null) {
-      Map<Integer, List<Slot>> children = new HashMap<>();
-      for (Slot slot : entries.keySet()) {
-        children.computeIfAbsent(slot.inode(), directory -> new ArrayList<>()).add(slot);
-      }
-      result = new Index(new ArrayList<>(), new HashMap<>(), new HashMap<>());
-      indexDirectory(ROOT_INODE, ROOT_PATH, children, result);
+      result = new Index(new ArrayList<>(entries.length), new HashMap<>());
+      indexDirectory(ROOT_INODE, ROOT_PATH, result);
       result.links.sort(Comparator.comparing(Link::path));
       index = result;
     }
     return result;
   }
 
-  private void indexDirectory(
-      int directory, String path, Map<Integer, List<Slot>> children, Index result) {
-    for (Slot slot : children.getOrDefault(directory, List.of())) {
-      String childPath = joinPath(path, slot.name());
-      int inode = Objects.requireNonNull(entries.get(slot));
-      Link link = new Link(childPath, Hashes.hashText(childPath), slot, inode);
+  private void indexDirectory(int directory, String path, Index result) {
+    int lastDirectory = entries.length == 0 ? -1 : entries[entries.length - 1].slot.inode();
+    long listingHash = 0;
+    for (int position = findPosition(directory, "");
+        position < entries.length && entries[position].slot.inode() == directory;
+        position++) {
+      Link link = entries[position].getLink(path);
       result.links.add(link);
-      result.byPath.put(childPath, link);
-      result.listings.merge(directory, link.pathHash, Long::sum);
-      indexDirectory(inode, childPath, children, result);
+      listingHash += link.pathHash;
+      if (link.inode <= lastDirectory) {
+        indexDirectory(link.inode, link.path, result);
+      }
+    }
+    if (listingHash != 0) {
+      result.listings.put(directory, listingHash);
     }
   }
 }
