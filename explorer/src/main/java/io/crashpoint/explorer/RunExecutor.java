@@ -1,5 +1,6 @@
 package io.crashpoint.explorer;
 
+import io.crashpoint.disk.PagePool;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.simulator.config.CampaignConfig;
 import io.crashpoint.simulator.engine.RunObserver;
@@ -11,12 +12,24 @@ import io.crashpoint.simulator.schedule.ScenarioFactory;
 import io.crashpoint.simulator.schedule.Schedule;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.LongPredicate;
 
 /** Executes the runs of one campaign. Many threads may share it. */
 public final class RunExecutor {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
+  /**
+   * Holds the snapshots of a full-size run; all pools together take at most a quarter of the heap.
+   */
+  private static final long PAGE_POOL_BYTES =
+      Math.min(
+          384 << 20,
+          Runtime.getRuntime().maxMemory() / 4 / Runtime.getRuntime().availableProcessors());
+
+  private final Deque<PagePool> idlePagePools = new ConcurrentLinkedDeque<>();
   private final CampaignConfig config;
   private final LoadedTarget target;
   private final ScenarioFactory factory;
@@ -47,15 +60,20 @@ public final class RunExecutor {
    * gives an error result.
    */
   public RunResult executeRun(RunTask task, Knowledge knowledge) {
+    PagePool pagePool =
+        Objects.requireNonNullElseGet(idlePagePools.poll(), () -> new PagePool(PAGE_POOL_BYTES));
     try {
-      return executeAndSurvey(task, key -> knowledge.isKnown(key, task.round()));
+      return executeAndSurvey(task, key -> knowledge.isKnown(key, task.round()), pagePool);
     } catch (RuntimeException | OutOfMemoryError exception) {
       return RunResult.createError(
           task.runId(), factory.formatSeed(task.schedule()), exception.toString());
+    } finally {
+      pagePool.releaseAll();
+      idlePagePools.push(pagePool);
     }
   }
 
-  private RunResult executeAndSurvey(RunTask task, LongPredicate isKnown) {
+  private RunResult executeAndSurvey(RunTask task, LongPredicate isKnown, PagePool pagePool) {
     long startNanos = THREADS.getCurrentThreadCpuTime();
     Schedule schedule = task.schedule();
     Scenario scenario = factory.createScenario(schedule);
@@ -65,7 +83,7 @@ public final class RunExecutor {
           case EXHAUSTIVE -> new ExhaustiveSurvey(config, schedule, scenario);
           case RANDOM -> new Survey();
         };
-    RunOutcome outcome = Simulation.runScenario(target, scenario, survey);
+    RunOutcome outcome = Simulation.runScenario(target, scenario, survey, pagePool);
     Survey.Report report = survey.finishSurvey();
     Verdict verdict = outcome.verdict();
     String message = outcome.message();

@@ -87,7 +87,7 @@ final class Incarnation implements NodeEnvironment, NodeObserver {
     long skewPercent = context.getSetting(Setting.CLOCK_SKEW_PERCENT);
     clockOffsetMillis = clock.drawBetween(1_000_000, 1_000_000_000);
     clockRatePercent = 100 + clock.drawBetween(-skewPercent, skewPercent);
-    disk = new SimulatedDisk(image, this::interceptCall);
+    disk = new SimulatedDisk(image, this::interceptCall, context.pagePool());
     stateMachine =
         new KeyValueStateMachine(context.getSetting(Setting.SNAPSHOT_BYTES), this::recordEvent);
     Settings values = context.scenario().settings();

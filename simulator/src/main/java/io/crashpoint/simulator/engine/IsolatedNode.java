@@ -5,6 +5,7 @@ import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.FileSummary;
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.PagePool;
 import io.crashpoint.disk.ReadSet;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.simulator.loading.LoadedTarget;
@@ -79,7 +80,7 @@ public final class IsolatedNode implements IncarnationHost {
    */
   public static Recovery probeRecovery(
       LoadedTarget target, Scenario scenario, int node, DiskImage image, FileRoles roles) {
-    RunContext context = RunContext.create(target, scenario);
+    RunContext context = RunContext.create(target, scenario, new PagePool(0));
     IsolatedNode probe = new IsolatedNode(context, node, image, roles);
     probe.incarnation.startNode();
     if (!context

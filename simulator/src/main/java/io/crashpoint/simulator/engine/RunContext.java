@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.engine;
 
+import io.crashpoint.disk.PagePool;
 import io.crashpoint.simulator.loading.LoadedTarget;
 import io.crashpoint.simulator.loading.Sandbox;
 import io.crashpoint.simulator.scenario.RandomStream;
@@ -7,12 +8,13 @@ import io.crashpoint.simulator.scenario.Scenario;
 import io.crashpoint.simulator.scenario.Setting;
 
 /** What all incarnations of one run, or of one probe, share. */
-record RunContext(LoadedTarget target, Scenario scenario, EventQueue queue, Sandbox sandbox) {
+record RunContext(
+    LoadedTarget target, Scenario scenario, EventQueue queue, Sandbox sandbox, PagePool pagePool) {
   /** Starts virtual time and the sandbox's counters from zero. */
-  static RunContext create(LoadedTarget target, Scenario scenario) {
+  static RunContext create(LoadedTarget target, Scenario scenario, PagePool pagePool) {
     Sandbox sandbox = Sandbox.getCurrent();
     sandbox.resetRun();
-    return new RunContext(target, scenario, new EventQueue(), sandbox);
+    return new RunContext(target, scenario, new EventQueue(), sandbox, pagePool);
   }
 
   long getSetting(Setting setting) {

@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.engine;
 
+import io.crashpoint.disk.PagePool;
 import io.crashpoint.model.TraceValidator;
 import io.crashpoint.model.ValidationResult;
 import io.crashpoint.model.Verdict;
@@ -30,10 +31,23 @@ public final class Simulation {
   /** With {@code keepGoing}, the run continues after a violation, to show its consequences. */
   public static RunOutcome runScenario(
       LoadedTarget target, Scenario scenario, RunObserver observer, boolean keepGoing) {
-    RunContext context = RunContext.create(target, scenario);
+    return runScenario(RunContext.create(target, scenario, new PagePool(0)), observer, keepGoing);
+  }
+
+  /** Takes the disks' pages from {@code pagePool}, whose release invalidates captured states. */
+  public static RunOutcome runScenario(
+      LoadedTarget target, Scenario scenario, RunObserver observer, PagePool pagePool) {
+    return runScenario(RunContext.create(target, scenario, pagePool), observer, false);
+  }
+
+  private static RunOutcome runScenario(
+      RunContext context, RunObserver observer, boolean keepGoing) {
+    Scenario scenario = context.scenario();
     TraceValidator validator =
         new TraceValidator(
-            target.getTarget().getProtocolProfile(), getInitialConfiguration(scenario), true);
+            context.target().getTarget().getProtocolProfile(),
+            getInitialConfiguration(scenario),
+            true);
     Recorder recorder = new Recorder(context, validator, observer, keepGoing);
     Cluster cluster = new Cluster(context, recorder);
     try {
