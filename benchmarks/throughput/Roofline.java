@@ -1,0 +1,118 @@
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.File;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
+import java.util.zip.CRC32C;
+
+/**
+ * Measures this machine's copy, checksum and event rates, and compares a campaign of workload.yaml
+ * with the floor that follows from them. Argument: the campaign's summary.json.
+ *
+ * <p>The counts are constants of the workload, so any further copy or event worsens the ratio.
+ */
+public final class Roofline {
+  private static final int SNAPSHOT_BYTES = 20_000_000;
+  private static final int EVENT_COUNT = 50_000;
+
+  /** Each is one copy to a disk and one checksum. Generating the bytes counts as free. */
+  private static final int WRITTEN_COUNT = 5;
+
+  /** Each is one copy between disks and one checksum. The network counts as free. */
+  private static final int SENT_COUNT = 1;
+
+  /** An install and a recovery. Each is the library's checksum and the checker's comparison. */
+  private static final int RESTORED_COUNT = 2;
+
+  /** Probes restore a snapshot too. If the campaign ran fewer, the floor counts only those. */
+  private static final double PROBE_COUNT = 1;
+
+  /** The buffers together exceed the last-level cache, as a run's snapshots do. */
+  private static final int BUFFER_COUNT = 8;
+
+  private static final int QUEUED_EVENT_COUNT = 16;
+  private static final int REPEAT_COUNT = 96;
+
+  private record QueuedEvent(long time, long order, Runnable action) implements Comparable<QueuedEvent> {
+    @Override
+    public int compareTo(QueuedEvent other) {
+      return time != other.time ? Long.compare(time, other.time) : Long.compare(order, other.order);
+    }
+  }
+
+  private static long sink;
+
+  public static void main(String[] arguments) throws IOException {
+    JsonNode summary = new ObjectMapper().readTree(new File(arguments[0]));
+    double runCount = summary.at("/runs/full_size").asDouble();
+    if (!summary.get("verdict").asText().equals("pass") || runCount != summary.at("/runs/planned").asDouble()) {
+      throw new IllegalStateException("expected every planned run to pass and be full-size: " + summary.get("runs"));
+    }
+    byte[][] buffers = new byte[BUFFER_COUNT][SNAPSHOT_BYTES];
+    Arrays.stream(buffers).forEach(new SplittableRandom(1)::nextBytes);
+    double copyMillis = measureMedianMillis(index -> System.arraycopy(buffers[2 * index % BUFFER_COUNT], 0, buffers[(2 * index + 1) % BUFFER_COUNT], 0, SNAPSHOT_BYTES));
+    double checksumMillis = measureMedianMillis(index -> computeChecksum(buffers[index % BUFFER_COUNT]));
+    double eventMillis = measureMedianMillis(Roofline::runEvents);
+
+    double probeCount = summary.at("/crash_points/recoveries").asDouble() / runCount;
+    double floorMillis =
+        eventMillis
+            + (WRITTEN_COUNT + SENT_COUNT) * (copyMillis + checksumMillis)
+            + (RESTORED_COUNT + Math.min(PROBE_COUNT, probeCount)) * 2 * checksumMillis;
+    double scheduleMillis = 1e3 * summary.get("cpu_seconds").asDouble() / runCount;
+    System.out.println("campaign_digest=" + summary.get("campaign_digest").asText());
+    printFigure("copy_gb_per_second", SNAPSHOT_BYTES / copyMillis / 1e6);
+    printFigure("checksum_gb_per_second", SNAPSHOT_BYTES / checksumMillis / 1e6);
+    printFigure("million_events_per_second", EVENT_COUNT / eventMillis / 1e3);
+    printFigure("probes_per_schedule", probeCount);
+    printFigure("floor_ms_per_schedule", floorMillis);
+    printFigure("thread_ms_per_schedule", 1e3 * summary.get("run_cpu_seconds").asDouble() / runCount);
+    printFigure("cpu_ms_per_schedule", scheduleMillis);
+    printFigure("schedules_per_core_hour", 3.6e6 / scheduleMillis);
+    printFigure("roofline_ratio", scheduleMillis / floorMillis);
+  }
+
+  private static double measureMedianMillis(IntConsumer operation) {
+    long[] nanos = new long[REPEAT_COUNT];
+    for (int index = 0; index < REPEAT_COUNT; index++) {
+      long startNanos = System.nanoTime();
+      operation.accept(index);
+      nanos[index] = System.nanoTime() - startNanos;
+    }
+    Arrays.sort(nanos);
+    return nanos[REPEAT_COUNT / 2] / 1e6;
+  }
+
+  /** Works in blocks, so that the JIT compiler replaces the checksum by its intrinsic. */
+  private static void computeChecksum(byte[] buffer) {
+    CRC32C checksum = new CRC32C();
+    int blockBytes = SNAPSHOT_BYTES / 500;
+    for (int offset = 0; offset < buffer.length; offset += blockBytes) {
+      checksum.update(buffer, offset, blockBytes);
+    }
+    sink += checksum.getValue();
+  }
+
+  private static void runEvents(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    PriorityQueue<QueuedEvent> queue = new PriorityQueue<>();
+    long now = 0;
+    for (int order = 0; order < EVENT_COUNT; order++) {
+      long value = order;
+      queue.add(new QueuedEvent(now + random.nextInt(1024), order, () -> sink += value));
+      if (queue.size() > QUEUED_EVENT_COUNT) {
+        QueuedEvent next = queue.remove();
+        now = next.time();
+        next.action().run();
+      }
+    }
+  }
+
+  private static void printFigure(String name, double value) {
+    System.out.printf(Locale.ROOT, "%s=%.2f%n", name, value);
+  }
+}
