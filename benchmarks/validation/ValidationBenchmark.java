@@ -71,7 +71,8 @@ public final class ValidationBenchmark {
               case DROP_1_PERCENT -> random.nextInt(100) < 1;
               case DROP_10_PERCENT -> random.nextInt(100) < 10;
               case DROP_30_PERCENT -> random.nextInt(100) < 30;
-              case LOST_NOTICES -> event instanceof Event.LogDurable || event instanceof Event.VoteDurable;
+              case LOST_NOTICES ->
+                  event instanceof Event.LogDurable || event instanceof Event.VoteDurable;
               case SILENT_NODE -> records.get(index).node() == silentNode;
               default -> false;
             };
@@ -90,12 +91,20 @@ public final class ValidationBenchmark {
       return kept;
     }
 
-    /** Drops events around {@code index} that belong to the same incarnation, but never its start. */
-    private static void dropRange(List<TraceRecord> records, boolean[] dropped, int index, int before, int after) {
+    /**
+     * Drops events around {@code index} that belong to the same incarnation, but never its start.
+     */
+    private static void dropRange(
+        List<TraceRecord> records, boolean[] dropped, int index, int before, int after) {
       TraceRecord center = records.get(index);
-      for (int other = Math.max(0, index - before); other <= Math.min(index + after, dropped.length - 1); other++) {
+      for (int other = Math.max(0, index - before);
+          other <= Math.min(index + after, dropped.length - 1);
+          other++) {
         TraceRecord record = records.get(other);
-        dropped[other] |= record.node() == center.node() && record.incarnation() == center.incarnation() && record.sequence() > 0;
+        dropped[other] |=
+            record.node() == center.node()
+                && record.incarnation() == center.incarnation()
+                && record.sequence() > 0;
       }
     }
 
@@ -105,7 +114,8 @@ public final class ValidationBenchmark {
           || event instanceof Event.InstallFinished
           || event instanceof Event.LogTruncated
           || event instanceof Event.ConfigurationChanged
-          || (event instanceof Event.MessageSent sent && sent.message().kind() == Message.Kind.VOTE_RESPONSE);
+          || (event instanceof Event.MessageSent sent
+              && sent.message().kind() == Message.Kind.VOTE_RESPONSE);
     }
   }
 
@@ -113,18 +123,26 @@ public final class ValidationBenchmark {
   private final LoadedTarget target;
   private final ScenarioFactory factory;
 
-  private ValidationBenchmark(Path campaign, String targetName, List<Path> libraries) throws IOException {
+  private ValidationBenchmark(Path campaign, String targetName, List<Path> libraries)
+      throws IOException {
     var mapper = new ObjectMapper();
     for (String line : Files.readAllLines(campaign.resolve("runs.ndjson"))) {
       runs.add(mapper.readTree(line));
     }
-    TargetBundle bundle = TargetBundle.locate(Path.of(System.getProperty("crashpoint.home")), targetName, libraries);
+    TargetBundle bundle =
+        TargetBundle.locate(Path.of(System.getProperty("crashpoint.home")), targetName, libraries);
     target = LoadedTarget.load(bundle);
-    factory = new ScenarioFactory(ConfigReader.createDefault(), target.getTarget(), bundle.computeBuildId());
+    factory =
+        new ScenarioFactory(
+            ConfigReader.createDefault(), target.getTarget(), bundle.computeBuildId());
   }
 
   public static void main(String[] arguments) throws Exception {
-    var benchmark = new ValidationBenchmark(Path.of(arguments[1]), arguments[2], Arrays.stream(arguments).skip(3).map(Path::of).toList());
+    var benchmark =
+        new ValidationBenchmark(
+            Path.of(arguments[1]),
+            arguments[2],
+            Arrays.stream(arguments).skip(3).map(Path::of).toList());
     switch (arguments[0]) {
       case "gaps" -> benchmark.measureGoodTraces();
       case "detection" -> benchmark.measureDetection();
@@ -133,58 +151,75 @@ public final class ValidationBenchmark {
   }
 
   private Iterable<Trace> replayRuns(Predicate<JsonNode> filter, int limit) {
-    return () -> runs.stream().filter(filter).limit(limit).map(run -> replayRun(run.get("seed").asText())).iterator();
+    return () ->
+        runs.stream()
+            .filter(filter)
+            .limit(limit)
+            .map(run -> replayRun(run.get("seed").asText()))
+            .iterator();
   }
 
   private Trace replayRun(String seed) {
-return recordTrace(seed, factory.createScenario(factory.getSchedule(SeedToken.parse(seed))));
-}
+    return recordTrace(seed, factory.createScenario(factory.getSchedule(SeedToken.parse(seed))));
+  }
 
-/** Each round has writes, a crash of the leader, an election and a snapshot install. */
-private Trace generateTrace(int roundCount) throws IOException {
-String round = """
-    - elect: A
-    - isolate: C
-    - write: 60
-    - snapshot: [A, B]
-    - heal: C
-    - catch_up: C
-    - crash: A
-    - elect: B
-    - restart: A
-    - write: 60
-    """;
-Path file = Files.createTempFile("crashpoint-benchmark", ".yaml");
-Files.writeString(file, "version: 1\ncluster: {voters: 5}\nsnapshot: {bytes: 12KB}\nsteps:\n" + round.repeat(roundCount));
-var generator = new ScenarioFactory(ConfigReader.read(file), target.getTarget(), "");
-Files.delete(file);
-return recordTrace(roundCount + " rounds", generator.createScenario(Schedule.createFresh(0, 1)));
-}
+  /** Each round has writes, a crash of the leader, an election and a snapshot install. */
+  private Trace generateTrace(int roundCount) throws IOException {
+    String round =
+        """
+        - elect: A
+        - isolate: C
+        - write: 60
+        - snapshot: [A, B]
+        - heal: C
+        - catch_up: C
+        - crash: A
+        - elect: B
+        - restart: A
+        - write: 60
+        """;
+    Path file = Files.createTempFile("crashpoint-benchmark", ".yaml");
+    Files.writeString(
+        file,
+        "version: 1\ncluster: {voters: 5}\nsnapshot: {bytes: 12KB}\nsteps:\n"
+            + round.repeat(roundCount));
+    var generator = new ScenarioFactory(ConfigReader.read(file), target.getTarget(), "");
+    Files.delete(file);
+    return recordTrace(
+        roundCount + " rounds", generator.createScenario(Schedule.createFresh(0, 1)));
+  }
 
-private Trace recordTrace(String seed, Scenario scenario) {
+  private Trace recordTrace(String seed, Scenario scenario) {
     List<TraceRecord> records = new ArrayList<>();
     RunObserver recorder =
         new RunObserver() {
           @Override
-          public void onEvent(long timeMicros, int node, int incarnation, long sequence, Event event) {
+          public void onEvent(
+              long timeMicros, int node, int incarnation, long sequence, Event event) {
             records.add(new TraceRecord(node, incarnation, sequence, records.size(), event));
           }
         };
     Violation violation = Simulation.runScenario(target, scenario, recorder).violation();
-    var manifest = new TraceManifest(target.getTarget().getProtocolProfile(), Simulation.getInitialConfiguration(scenario));
+    var manifest =
+        new TraceManifest(
+            target.getTarget().getProtocolProfile(), Simulation.getInitialConfiguration(scenario));
     return new Trace(seed, manifest, records, violation);
   }
 
   private void measureGoodTraces() throws IOException {
     var random = new SplittableRandom(1);
     Map<GapPattern, Map<Verdict, Integer>> counts = new TreeMap<>();
-    for (Trace trace : replayRuns(run -> run.get("verdict").asText().equals("pass"), Integer.MAX_VALUE)) {
+    for (Trace trace :
+        replayRuns(run -> run.get("verdict").asText().equals("pass"), Integer.MAX_VALUE)) {
       List<TraceRecord> records = trace.sortByNode();
       for (GapPattern pattern : GapPattern.values()) {
         ValidationResult result = trace.validate(pattern.removeEvents(records, random));
-        counts.computeIfAbsent(pattern, key -> new TreeMap<>()).merge(result.verdict(), 1, Integer::sum);
+        counts
+            .computeIfAbsent(pattern, key -> new TreeMap<>())
+            .merge(result.verdict(), 1, Integer::sum);
         if (result.verdict() == Verdict.VIOLATION) {
-          System.out.println("false alarm: " + trace.seed() + " " + pattern + " " + result.violations().get(0));
+          System.out.println(
+              "false alarm: " + trace.seed() + " " + pattern + " " + result.violations().get(0));
         }
       }
     }
@@ -195,14 +230,18 @@ private Trace recordTrace(String seed, Scenario scenario) {
   private void measureDetection() throws IOException {
     var random = new SplittableRandom(1);
     Map<String, long[]> counts = new TreeMap<>();
-    List<GapPattern> patterns = List.of(GapPattern.NONE, GapPattern.DROP_1_PERCENT, GapPattern.LOST_TAILS);
+    List<GapPattern> patterns =
+        List.of(GapPattern.NONE, GapPattern.DROP_1_PERCENT, GapPattern.LOST_TAILS);
     for (Trace trace : replayRuns(run -> run.get("verdict").asText().equals("violation"), 50)) {
       if (trace.violation() == null) {
         continue;
       }
       List<TraceRecord> records = trace.sortByNode();
       TraceRecord witness = trace.records().get(trace.records().size() - 1);
-      long[] row = counts.computeIfAbsent(trace.violation().rule().getId() + "/" + trace.violation().cause(), key -> new long[2 * patterns.size()]);
+      long[] row =
+          counts.computeIfAbsent(
+              trace.violation().rule().getId() + "/" + trace.violation().cause(),
+              key -> new long[2 * patterns.size()]);
       for (int attempt = 0; attempt < 10 * patterns.size(); attempt++) {
         int column = attempt % patterns.size();
         List<TraceRecord> kept = patterns.get(column).removeEvents(records, random);
@@ -212,28 +251,41 @@ private Trace recordTrace(String seed, Scenario scenario) {
         }
       }
     }
-    counts.forEach((cause, row) -> System.out.printf("%s complete %d %d drops %d %d tails %d %d%n", cause, row[0], row[1], row[2], row[3], row[4], row[5]));
+    counts.forEach(
+        (cause, row) ->
+            System.out.printf(
+                "%s complete %d %d drops %d %d tails %d %d%n",
+                cause, row[0], row[1], row[2], row[3], row[4], row[5]));
   }
 
   private void measureSpeed() throws Exception {
     var random = new SplittableRandom(1);
     List<Trace> traces = new ArrayList<>();
-    replayRuns(run -> run.get("full_size").asBoolean(), 3).forEach(traces::add);
-traces.add(generateTrace(10));
-traces.add(generateTrace(100));
+    replayRuns(run -> run.get("full_size").asBoolean(), 2).forEach(traces::add);
+    traces.add(generateTrace(10));
+    traces.add(generateTrace(100));
+    // The first trace is measured twice; its first line includes JIT compilation.
+    traces.add(0, traces.get(0));
     for (Trace trace : traces) {
       TraceManifest manifest = trace.manifest();
-      double ordered = measureMillis(() -> {
-        var validator = new TraceValidator(manifest.profile(), manifest.initialConfiguration(), true);
-        trace.records().forEach(record -> record.sendTo(validator));
-        return validator.finish();
-      });
-      double digest = measureMillis(() -> {
-        var sink = new TraceDigest();
-        trace.records().forEach(record -> record.sendTo(sink));
-        return sink.getDigest();
-      });
-      System.out.printf("%s: %d events, median ms: digest %.2f, ordered %.2f", trace.seed(), trace.records().size(), digest, ordered);
+      double ordered =
+          measureMillis(
+              () -> {
+                var validator =
+                    new TraceValidator(manifest.profile(), manifest.initialConfiguration(), true);
+                trace.records().forEach(record -> record.sendTo(validator));
+                return validator.finish();
+              });
+      double digest =
+          measureMillis(
+              () -> {
+                var sink = new TraceDigest();
+                trace.records().forEach(record -> record.sendTo(sink));
+                return sink.getDigest();
+              });
+      System.out.printf(
+          "%s: %d events, median ms: digest %.2f, ordered %.2f",
+          trace.seed(), trace.records().size(), digest, ordered);
       for (GapPattern pattern : GapPattern.values()) {
         List<TraceRecord> kept = pattern.removeEvents(trace.sortByNode(), random);
         System.out.printf(", %s %.2f", pattern, measureMillis(() -> trace.validate(kept)));
@@ -243,8 +295,8 @@ traces.add(generateTrace(100));
   }
 
   private static double measureMillis(Callable<?> task) throws Exception {
-    long[] durations = new long[101];
-    for (int index = -50; index < durations.length; index++) {
+    long[] durations = new long[11];
+    for (int index = -5; index < durations.length; index++) {
       long start = System.nanoTime();
       task.call();
       durations[Math.max(0, index)] = System.nanoTime() - start;
