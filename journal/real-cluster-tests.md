@@ -53,4 +53,11 @@ recorder's last 50 ms.
 The figures are in `docs/raft-server.md`. One client waits 8.9 ms for a write, and 256 wait 15 ms, so
 closed-loop throughput there is bound by round trips; no run saturated the service, and it was not
 tuned. Two of the three runs with 256 clients had 99 and 42 writes without a response although no
-fault was injected. The client gives up after 1 s; the cause was not isolated.
+fault was injected. The client gives up after 1 s. In a repeat on one machine, all 24 such writes
+began in the first two seconds, while 256 clients connect and their code is still interpreted.
+
+## Races on real threads
+
+None was found. Beside the runs above, six nodes shared 4 cores for 130 s with 150 ms election
+timeouts and a snapshot every 300 entries. They went through 23 kills, random pauses, 39 voter
+changes, 27 elections and 76 installs; no node failed, and the history and the trace passed.

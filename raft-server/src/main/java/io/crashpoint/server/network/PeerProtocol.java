@@ -80,6 +80,7 @@ final class PeerProtocol {
   }
 
   /** Closes the channel after {@link #SILENCE_TIMEOUT_MILLIS} unless the future is cancelled. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows the close.
   static Future<?> scheduleClose(Channel channel) {
     Runnable closeAction = channel::close;
     return channel.eventLoop().schedule(closeAction, SILENCE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
