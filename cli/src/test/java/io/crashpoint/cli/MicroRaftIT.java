@@ -12,13 +12,16 @@ import io.crashpoint.simulator.config.CampaignConfig;
 import io.crashpoint.simulator.config.ConfigReader;
 import io.crashpoint.simulator.config.Option;
 import io.crashpoint.simulator.config.Strategy;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -114,5 +117,42 @@ class MicroRaftIT {
             .execute("verify-target", "--target", target, "--runs", "4");
     assertThat(output.toString().lines()).hasSize(11).allMatch(line -> line.startsWith("passed"));
     assertThat(status).isEqualTo(ExitStatus.PASS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "store: rocks, expected model or sqlite",
+    "batch_entries: 0, expected an integer from 1",
+    "join_as_learner: maybe, expected true or false"
+  })
+  void rejectsAnInvalidSetting(String setting, String expected, @TempDir Path directory)
+      throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("scenario.yaml"),
+            "version: 1\ntarget: microraft\nlibrary: {"
+                + setting
+                + "}\nsteps: [{change_voters: [A, B, D]}]");
+    assertError(ExitStatus.BAD_INPUT, expected, "replay", file.toString());
+  }
+
+  @Test
+  void reportsAMissingJarAsAnError() {
+    Path coreJar = Main.getHome().resolve("targets/microraft-0.7/library/microraft.jar");
+    Path file = FINDINGS.resolve("microraft-m2-first-start-cannot-restart.yaml");
+    assertError(
+        ExitStatus.UNDECIDED,
+        "RaftSqliteStore",
+        "replay",
+        file.toString(),
+        "--library",
+        coreJar.toString());
+  }
+
+  private static void assertError(int expectedStatus, String expectedText, String... arguments) {
+    StringWriter errors = new StringWriter();
+    assertThat(Main.createCommandLine().setErr(new PrintWriter(errors)).execute(arguments))
+        .isEqualTo(expectedStatus);
+    assertThat(errors.toString()).contains(expectedText);
   }
 }

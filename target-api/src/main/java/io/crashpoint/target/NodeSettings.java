@@ -23,13 +23,14 @@ public record NodeSettings(
         library.get(name), () -> "library setting '" + name + "' is not declared");
   }
 
-  /** Returns the library setting {@code name} as an integer. */
-  public int getLibraryInteger(String name) {
-    try {
-      return Integer.parseInt(getLibrarySetting(name));
-    } catch (NumberFormatException exception) {
-      throw new InvalidSettingException(name, getLibrarySetting(name), "an integer");
+  /** Returns the library setting {@code name} as an integer of at least {@code minimum}. */
+  public int getLibraryInteger(String name, int minimum) {
+    String value = getLibrarySetting(name);
+    if (!value.matches("[0-9]{1,9}") || Integer.parseInt(value) < minimum) {
+      throw new InvalidSettingException(
+          name, value, "an integer from " + minimum + " to 999999999");
     }
+    return Integer.parseInt(value);
   }
 
   /** Returns the library setting {@code name} as a boolean. */

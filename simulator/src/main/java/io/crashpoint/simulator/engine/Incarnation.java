@@ -247,6 +247,12 @@ final class Incarnation implements NodeEnvironment, NodeObserver {
     if (exception instanceof InvalidSettingException badInput) {
       throw badInput;
     }
+    if (exception instanceof LinkageError) {
+      throw new IllegalStateException(
+          "the target's jars are incomplete or do not match (--library replaces every library jar): "
+              + exception,
+          exception);
+    }
     if (exception instanceof StackOverflowError || context.sandbox().isBudgetExceeded()) {
       reportHang();
     } else if (alive) {

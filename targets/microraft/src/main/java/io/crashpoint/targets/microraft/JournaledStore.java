@@ -16,7 +16,6 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -59,8 +58,12 @@ final class JournaledStore implements RaftStore {
   }
 
   private static RaftStore createSqliteStore() {
-    // Initializes the driver: DriverManager searches only the application's class path for it.
-    Objects.requireNonNull(new org.sqlite.JDBC());
+    try {
+      // DriverManager searches only the application's class path for drivers.
+      Class.forName(org.sqlite.JDBC.class.getName());
+    } catch (ClassNotFoundException exception) {
+      throw new LinkageError("the SQLite driver is missing", exception);
+    }
     return RaftSqliteStore.create(new File(":memory:"), StoreCodec.FACTORY, new StoreCodec());
   }
 

@@ -77,16 +77,17 @@ final class MicroRaftNode implements TargetNode {
         .setLeaderHeartbeatPeriodSecs(1)
         .setLeaderHeartbeatTimeoutSecs(
             Math.max(1, settings.electionTimeoutMillis() / heartbeatMillis))
-        .setLeaderElectionTimeoutMillis(settings.electionTimeoutMillis() * 500 / heartbeatMillis)
+        .setLeaderElectionTimeoutMillis(
+            Math.max(1, settings.electionTimeoutMillis() * 500 / heartbeatMillis))
         .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
         .setCommitCountToTakeSnapshot(
             interval > 0
                 ? interval
                 : Math.max(
-                    settings.getLibraryInteger("default_snapshot_interval"),
+                    settings.getLibraryInteger("default_snapshot_interval", 1),
                     (int) (snapshotBytes / SNAPSHOT_BYTES_PER_ENTRY)))
-        .setAppendEntriesRequestBatchSize(settings.getLibraryInteger("batch_entries"))
-        .setMaxPendingLogEntryCount(settings.getLibraryInteger("max_pending_entries"))
+        .setAppendEntriesRequestBatchSize(settings.getLibraryInteger("batch_entries", 1))
+        .setMaxPendingLogEntryCount(settings.getLibraryInteger("max_pending_entries", 1))
         .setTransferSnapshotsFromFollowersEnabled(
             settings.isLibraryEnabled("snapshots_from_followers"))
         .build();

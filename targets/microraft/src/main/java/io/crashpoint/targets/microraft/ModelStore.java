@@ -33,7 +33,7 @@ final class ModelStore implements RaftStore {
     }
     chunks
         .values()
-        .removeIf(parts -> parts.size() < parts.get(parts.firstKey()).getSnapshotChunkCount());
+        .removeIf(parts -> parts.size() < parts.values().iterator().next().getSnapshotChunkCount());
     SnapshotEntry snapshot = null;
     if (!chunks.isEmpty()) {
       List<SnapshotChunk> newest = List.copyOf(chunks.lastEntry().getValue().values());
