@@ -17,6 +17,7 @@ import jdk.jfr.consumer.RecordingFile;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.VoteRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -24,6 +25,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.raft.Endpoints;
 import org.apache.kafka.raft.RaftUtil;
 import org.apache.kafka.server.common.OffsetAndEpoch;
+import org.apache.kafka.snapshot.SnapshotWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -116,7 +118,7 @@ class ClientDefectsTest {
             }));
   }
 
-  private void grantVote(int epoch) {
+  private void answerVote(int epoch, Errors error) {
     node.receiveResponse(
         A,
         RaftUtil.singletonVoteResponse(
@@ -124,17 +126,17 @@ class ClientDefectsTest {
             VERSION,
             Errors.NONE,
             PARTITION,
-            Errors.NONE,
+            error,
             epoch,
             -1,
-            true,
+            error == Errors.NONE,
             Endpoints.empty()));
   }
 
   private void becomeCandidate() {
     node.disk.time.sleep(5000);
     node.pollClient();
-    grantVote(0);
+    answerVote(0, Errors.NONE);
   }
 
   /** Asserts that the running client lacks voter D, which it finds in its own files on restart. */
@@ -217,6 +219,23 @@ class ClientDefectsTest {
   }
 
   @Test
+  void k10FollowerThatVotedForItselfRestartsAsACandidate() throws IOException {
+    node = new RealClient(directory, VOTERS);
+    becomeCandidate();
+    followLeader(C, 1);
+    replicateRecords(C, 1, 1);
+    node.restartClient();
+    // A peer answers INVALID_REQUEST when the last epoch is not below the candidate's epoch.
+    VoteRequestData.PartitionData request =
+        ((VoteRequestData) node.getLastRequest()).topics().get(0).partitions().get(0);
+    assertThat(request.preVote()).isFalse();
+    assertThat(request.lastOffsetEpoch()).isEqualTo(request.replicaEpoch());
+
+    assertThatThrownBy(() -> answerVote(1, Errors.INVALID_REQUEST))
+        .hasMessageContaining("unexpected invalid request error");
+  }
+
+  @Test
   void k12SnapshotOfAnEarlierEpochThanTheLogThrows() throws IOException {
     node = new RealClient(directory, VOTERS);
     followLeader(A, 2);
@@ -225,6 +244,9 @@ class ClientDefectsTest {
 
     assertThatThrownBy(() -> installSnapshot(C, 3, new OffsetAndEpoch(25, 1), VOTERS))
         .hasMessageContaining("Full log truncation expected");
+    node.restartClient();
+    assertThat(node.client.latestSnapshotId()).contains(new OffsetAndEpoch(25, 1));
+    assertThat(node.client.logEndOffset()).as("the divergent log is kept").isEqualTo(1);
   }
 
   @Test
@@ -251,7 +273,7 @@ class ClientDefectsTest {
   void k15LateReplyFromARemovedVoterThrows() throws IOException {
     node = new RealClient(directory, VOTERS);
     becomeCandidate();
-    grantVote(1);
+    answerVote(1, Errors.NONE);
     node.receiveRequest(
         RaftUtil.singletonFetchRequest(
                 PARTITION,
@@ -270,5 +292,23 @@ class ClientDefectsTest {
 
     assertThatThrownBy(() -> node.receiveResponse(C, reply))
         .hasMessageContaining("acknowledgement from non-voter");
+  }
+
+  @Test
+  void k16SnapshotBeforeAVoterChangeDropsTheCommittedVoters() throws IOException {
+    node = new RealClient(directory, VOTERS);
+    followLeader(A, 1);
+    replicateRecords(A, 1, 4);
+    replicateVoters(A, 1, VOTERS | 1 << D);
+    answerFetch(A, 1, partition -> partition.setRecords(MemoryRecords.EMPTY).setHighWatermark(4));
+    try (SnapshotWriter<byte[]> writer =
+        node.client.createSnapshot(new OffsetAndEpoch(4, 1), 0).orElseThrow()) {
+      writer.freeze();
+    }
+    followLeader(C, 2);
+    answerFetch(C, 2, partition -> partition.divergingEpoch().setEpoch(1).setEndOffset(4));
+
+    assertThat(List.of(A, B, C, D))
+        .allMatch(voter -> node.client.voterNode(voter, LISTENER).isEmpty());
   }
 }

@@ -3,6 +3,7 @@ package io.crashpoint.targets.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.trace.LogEntry;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
@@ -200,6 +201,24 @@ class LogDefectsTest {
     interruptInstall(disk.getFile(7, ".log"));
 
     assertThatThrownBy(disk::reopenLog).hasMessageContaining("Inconsistent snapshot state");
+  }
+
+  @Test
+  void k17InterruptedTruncationLeavesAHole() throws Throwable {
+    for (int segment = 0; segment < 3; segment++) {
+      disk.expireSegment();
+      disk.appendBatch(1, 2);
+    }
+    RealLog.runWithBlockedPath(
+        disk.getFile(4, ".log.deleted"),
+        () ->
+            assertThatThrownBy(() -> disk.log.truncateTo(0))
+                .isInstanceOf(KafkaStorageException.class));
+    disk.reopenLog();
+
+    assertThat(new ObservedLog(disk.log, claim -> {}).readEntries())
+        .map(LogEntry::index)
+        .containsExactly(1L, 2L, 5L, 6L);
   }
 
   @Test
