@@ -1,7 +1,6 @@
 package io.crashpoint.raft;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable set of non-negative node ids in ascending order. */
@@ -22,7 +21,15 @@ public final class NodeSet {
   }
 
   public static NodeSet of(int... nodeIds) {
-    return new NodeSet(Arrays.stream(nodeIds).sorted().distinct().toArray());
+    int[] sorted = nodeIds.clone();
+    Arrays.sort(sorted);
+    int distinctCount = 0;
+    for (int nodeId : sorted) {
+      if (distinctCount == 0 || nodeId != sorted[distinctCount - 1]) {
+        sorted[distinctCount++] = nodeId;
+      }
+    }
+    return new NodeSet(Arrays.copyOf(sorted, distinctCount));
   }
 
   public int getSize() {
@@ -43,7 +50,12 @@ public final class NodeSet {
   }
 
   public NodeSet withAll(NodeSet other) {
-    return of(IntStream.concat(Arrays.stream(nodeIds), Arrays.stream(other.nodeIds)).toArray());
+    if (other.isEmpty()) {
+      return this;
+    }
+    int[] combined = Arrays.copyOf(nodeIds, nodeIds.length + other.nodeIds.length);
+    System.arraycopy(other.nodeIds, 0, combined, nodeIds.length, other.nodeIds.length);
+    return of(combined);
   }
 
   public NodeSet withoutAll(NodeSet other) {

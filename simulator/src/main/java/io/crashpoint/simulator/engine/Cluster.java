@@ -5,6 +5,7 @@ import io.crashpoint.simulator.scenario.RandomStream;
 import io.crashpoint.simulator.scenario.Setting;
 import io.crashpoint.simulator.scenario.ValueType;
 import io.crashpoint.trace.NodeSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -53,9 +54,13 @@ final class Cluster {
   /** Returns the nodes that {@code selector} denotes now and that have been started. */
   List<ClusterNode> selectNodes(long selector) {
     long resolved = resolveNodes(selector);
-    return nodes.stream()
-        .filter(node -> NodeSet.contains(resolved, node.getId()) && node.wasStarted())
-        .toList();
+    List<ClusterNode> selected = new ArrayList<>(nodes.size());
+    for (ClusterNode node : nodes) {
+      if (NodeSet.contains(resolved, node.getId()) && node.wasStarted()) {
+        selected.add(node);
+      }
+    }
+    return selected;
   }
 
   void startNewNodes(long nodeSet) {

@@ -86,9 +86,13 @@ public final class Inode {
   }
 
   void addChild(String name, Inode child) {
+    addChild(name, child, Namespace.joinPath(path, name));
+  }
+
+  void addChild(String name, Inode child, String childPath) {
     children.put(name, child);
     child.parent = this;
-    child.setPath(Namespace.joinPath(path, name));
+    child.setPath(childPath);
   }
 
   private void setPath(String newPath) {

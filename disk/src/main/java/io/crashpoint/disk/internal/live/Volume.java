@@ -11,11 +11,8 @@ import io.crashpoint.disk.internal.state.Observation;
 import io.crashpoint.disk.internal.state.Operation;
 import io.crashpoint.disk.internal.state.VolumeState;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 
 /** The inode table and the journal of a running disk. */
 public final class Volume {
@@ -44,16 +41,14 @@ public final class Volume {
     journal = image.getJournal();
     initialNames = journal.getCurrentNamespace();
     nextInodeId = image.getNextInodeId();
-    Map<Integer, Inode> inodesById = new HashMap<>();
-    for (InodeState state : image.getInodes()) {
-      inodesById.put(state.id(), addInode(state));
-    }
+    image.getInodes().forEach(this::addInode);
     root = inodes.get(0);
     attachRecorder(root);
     for (Namespace.Link link : initialNames.listLinks()) {
-      Inode inode = Objects.requireNonNull(inodesById.get(link.inode()));
-      Objects.requireNonNull(inodesById.get(link.slot().inode()))
-          .addChild(link.slot().name(), inode);
+      Inode inode = inodes.get(image.findInodeIndex(link.inode()));
+      inodes
+          .get(image.findInodeIndex(link.slot().inode()))
+          .addChild(link.slot().name(), inode, link.path());
       attachRecorder(inode);
     }
     for (Inode inode : inodes) {
@@ -64,7 +59,9 @@ public final class Volume {
   }
 
   private void attachRecorder(Inode inode) {
-    inode.recorder = new ReadRecorder(inode.path, inode.state, initialNames.hashListing(inode.id));
+    inode.recorder =
+        new ReadRecorder(
+            inode.path, inode.state, inode.isDirectory() ? initialNames.hashListing(inode.id) : 0);
   }
 
   private Inode addInode(InodeState state) {

@@ -52,6 +52,11 @@ public final class VolumeState {
   }
 
   public InodeState getInode(int id) {
+    return inodes.get(findInodeIndex(id));
+  }
+
+  /** Returns the index of inode {@code id} in {@link #getInodes}. */
+  public int findInodeIndex(int id) {
     int low = 0;
     int high = inodes.size() - 1;
     while (low < high) {
@@ -62,11 +67,10 @@ public final class VolumeState {
         high = middle;
       }
     }
-    InodeState inode = inodes.get(low);
-    if (inode.id() != id) {
+    if (inodes.get(low).id() != id) {
       throw new IllegalStateException("Inode " + id + " has a name but no state");
     }
-    return inode;
+    return low;
   }
 
   @Nullable InodeState findInode(String path) {
