@@ -1,6 +1,7 @@
 package io.crashpoint.explorer;
 
 import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.LossKind;
 import io.crashpoint.simulator.config.CampaignConfig;
 import io.crashpoint.simulator.config.Option;
 import io.crashpoint.simulator.config.Profile;
@@ -214,11 +215,15 @@ final class GuidedSurvey extends Survey {
       return new long[] {probe.shape(), probe.shape()};
     }
     CallAddress address = candidate.address();
-    long kill = effect.kind() == FaultKind.PROCESS_KILL ? 1 : 0;
+    // A write that survives in part leaves bytes past the end of what recovery accepts.
+    long damage =
+        effect.kind() == FaultKind.PROCESS_KILL
+            ? 1
+            : effect.loss().kind().compareTo(LossKind.DROP_WRITE) >= 0 ? 2 : 0;
     long classKey =
         Digests.combine(
             probe.repairs(),
-            ((long) address.role().hashCode() << 3 | address.phase().ordinal()) * 2 + kill);
+            ((long) address.role().hashCode() << 3 | address.phase().ordinal()) * 4 + damage);
     long state =
         Digests.combine(Digests.combine(probe.shape(), probe.leftovers()), candidate.peers());
     return new long[] {classKey, Digests.combine(classKey, state)};

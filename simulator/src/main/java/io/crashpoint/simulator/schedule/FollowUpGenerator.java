@@ -42,8 +42,8 @@ final class FollowUpGenerator {
     }
     // Other isolated nodes stay behind, so that the recovered node can serve them later.
     steps.addStep(Action.HEAL, node);
-    steps.addStep(Action.CATCH_UP, node);
-    steps.addWrites(6, true);
+    steps.addStepSometimes(75, Action.CATCH_UP, node);
+    steps.addStepSometimes(75, Action.WRITE, random.drawBetween(1, 6));
     List<Runnable> episodes =
         new ArrayList<>(
             List.of(
@@ -51,7 +51,9 @@ final class FollowUpGenerator {
                 this::addSnapshot,
                 this::addLeadership,
                 this::addLeadership,
-                this::addInstall));
+                this::addInstall,
+                this::addTruncation,
+                this::addLongLog));
     for (int count = fullSize ? 1 : 1 + random.nextInt(3); count > 0; count--) {
       episodes.remove(random.nextInt(episodes.size())).run();
     }
@@ -63,6 +65,26 @@ final class FollowUpGenerator {
     steps.addCrash(node, FaultEffect.DEFAULT_DOWNTIME_MICROS);
     steps.addWrites(4, true);
     steps.addStep(Action.CATCH_UP, node);
+  }
+
+  /** The node appends entries that never commit, and a new leader replaces them. */
+  private void addTruncation() {
+    steps.addStep(Action.ELECT, node);
+    steps.addStep(Action.ISOLATE, node);
+    steps.addStep(Action.BURST, random.drawBetween(1, 12), node);
+    steps.addStep(Action.ELECT, ALL);
+    steps.addWrites(4, true);
+    steps.addStep(Action.HEAL, ALL);
+    steps.addStep(Action.CATCH_UP, node);
+  }
+
+  /**
+   * The node appends past whatever the crash left at the end of its log, and restarts before a
+   * snapshot removes it.
+   */
+  private void addLongLog() {
+    steps.addWrites(24, true);
+    addRestart();
   }
 
   private void addSnapshot() {

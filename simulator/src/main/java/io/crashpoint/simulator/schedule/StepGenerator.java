@@ -58,7 +58,7 @@ final class StepGenerator {
       episodes.add(this::addRandomSteps);
     }
     if (random.drawPercent(settings.getLong(Setting.LOST_DISK_PERCENT))) {
-      episodes.add(() -> steps.addStep(Action.LOSE_DISK, drawVoter()));
+      episodes.add(this::addLostDisk);
     }
     long operationsPerGap = 2 * settings.getLong(Setting.WRITES) / (episodes.size() + 1);
     steps.addStep(Action.ELECT, ALL);
@@ -135,6 +135,15 @@ final class StepGenerator {
           Phase.INSTALL.ordinal());
     }
     steps.addStepSometimes(down ? 100 : 0, Action.RESTART, first);
+    if (!fullSize && random.drawPercent(25)) {
+      // The node's own snapshot is still being written when the leader's arrives.
+      steps.addStep(
+          Action.STALL_DISK,
+          first,
+          random.drawBetween(1, 4) * settings.getLong(Setting.HEARTBEAT_INTERVAL),
+          random.nextInt(4));
+      steps.addStep(Action.SNAPSHOT, first, 0);
+    }
     steps.addStep(Action.HEAL, first);
     if (!fullSize && random.drawPercent(25)) {
       steps.addStep(
@@ -207,6 +216,32 @@ final class StepGenerator {
     steps.addStepSometimes(25, Action.ELECT, ALL);
     steps.addStepSometimes(
         20, Action.STALL_DISK, drawVoter(), steps.drawDuration(), random.nextInt(4));
+    steps.addStep(Action.HEAL, ALL);
+  }
+
+  /**
+   * A voter loses its disk, often while its copy is needed for a majority and no leader can repair
+   * it.
+   */
+  private void addLostDisk() {
+    long node = drawVoter();
+    if (fullSize || random.drawPercent(30)) {
+      steps.addStep(Action.LOSE_DISK, node);
+      return;
+    }
+    long lagging = random.drawNodes(voters & ~node, (Long.bitCount(voters) - 1) / 2);
+    long leader = random.drawNodes(voters & ~node & ~lagging, 1);
+    steps.addStep(Action.ELECT, leader);
+    steps.addStep(Action.ISOLATE, lagging);
+    steps.addWrites(6, true);
+    steps.addStep(Action.ISOLATE, voters & ~node & ~lagging);
+    steps.addStep(Action.LOSE_DISK, node);
+    steps.addStep(Action.HEAL, lagging);
+    steps.addStep(Action.WAIT, steps.drawElectionSpan());
+    if (random.nextBoolean()) {
+      steps.addCrash(node, steps.drawDuration());
+      steps.addStep(Action.WAIT, steps.drawElectionSpan());
+    }
     steps.addStep(Action.HEAL, ALL);
   }
 
