@@ -43,6 +43,7 @@ final class Incarnation implements NodeEnvironment, NodeObserver {
    */
   private static final int MAX_SILENT_TASK_COUNT = 1_000_000;
 
+  private static final long CLOCK_ORIGIN_MILLIS = 1_000_000_000;
   private static final long MAX_TIMER_MILLIS = 1L << 40;
   private static final int ENTRY_OVERHEAD_BYTES = 100;
   private static final FailureCause HANG =
@@ -85,7 +86,10 @@ final class Incarnation implements NodeEnvironment, NodeObserver {
                     * (ENTRY_OVERHEAD_BYTES + context.getSetting(Setting.VALUE_BYTES)));
     RandomStream clock = context.createRandom("clock", nodeId);
     long skewPercent = context.getSetting(Setting.CLOCK_SKEW_PERCENT);
-    clockOffsetMillis = clock.drawBetween(1_000_000, 1_000_000_000);
+    clockOffsetMillis =
+        CLOCK_ORIGIN_MILLIS
+            + clock.drawBetween(
+                0, context.getSetting(Setting.CLOCK_OFFSET) / ValueType.MILLISECOND);
     clockRatePercent = 100 + clock.drawBetween(-skewPercent, skewPercent);
     disk = new SimulatedDisk(image, this::interceptCall, context.pagePool());
     stateMachine =

@@ -118,6 +118,11 @@ public enum Setting {
       createInteger(0, 50),
       "0 | 0 5 25",
       "Largest difference between a node's clock rate and true time."),
+  CLOCK_OFFSET(
+      "clock.offset",
+      ValueType.DURATION,
+      "10m",
+      "Largest difference between the clocks of two nodes at the start."),
   ELECTION_TIMEOUT(
       "clock.election_timeout",
       createDuration(10 * MILLISECOND, 60 * SECOND),

@@ -36,9 +36,12 @@ final class FollowUpGenerator {
   }
 
   List<Step> generateSteps() {
-    if (random.drawPercent(25)) {
-      // The recovered node's vote and log matter before any leader has repaired them.
-      steps.addStep(Action.ELECT, random.nextBoolean() ? node : ALL);
+    // What the node recovered, its unsaved suffix too, matters before any leader has repaired it.
+    switch (random.nextInt(8)) {
+      case 0 -> steps.addStep(Action.ELECT, node);
+      case 1 -> steps.addStep(Action.ELECT, ALL);
+      case 2, 3 -> addTruncation();
+      default -> {}
     }
     // Other isolated nodes stay behind, so that the recovered node can serve them later.
     steps.addStep(Action.HEAL, node);
@@ -69,6 +72,7 @@ final class FollowUpGenerator {
 
   /** The node appends entries that never commit, and a new leader replaces them. */
   private void addTruncation() {
+    steps.addStep(Action.HEAL, node);
     steps.addStep(Action.ELECT, node);
     steps.addStep(Action.ISOLATE, node);
     steps.addStep(Action.BURST, random.drawBetween(1, 12), node);

@@ -1,0 +1,156 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.FindingGroup;
+import io.crashpoint.explorer.Knowledge;
+import io.crashpoint.explorer.LocalRunner;
+import io.crashpoint.explorer.ResultStore;
+import io.crashpoint.explorer.RunExecutor;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.Tally;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.simulator.config.ConfigReader;
+import io.crashpoint.simulator.config.ScenarioWriter;
+import io.crashpoint.simulator.engine.RunObserver;
+import io.crashpoint.simulator.engine.Simulation;
+import io.crashpoint.simulator.loading.LoadedTarget;
+import io.crashpoint.simulator.loading.TargetBundle;
+import io.crashpoint.simulator.scenario.CallAddress;
+import io.crashpoint.simulator.scenario.Phase;
+import io.crashpoint.simulator.scenario.Scenario;
+import io.crashpoint.simulator.schedule.ScenarioFactory;
+import io.crashpoint.simulator.schedule.Schedule;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks properties of the search on the real library, in this process. */
+class SearchIT {
+  private static final String INSTALL =
+      "steps: [{elect: A}, {write: 3}, {wait: 200ms}, {isolate: %1$s}, {write: 6}, {snapshot: A}, heal, {catch_up: %1$s}]\nsearch: {probes: 100000}\n";
+  private static LoadedTarget target;
+
+  private static LoadedTarget loadTarget(Path... libraries) {
+    return LoadedTarget.load(TargetBundle.locate(Main.getHome(), "raft", List.of(libraries)));
+  }
+
+  @BeforeAll
+  static void loadGoodLibrary() {
+    target = loadTarget();
+  }
+
+  @AfterAll
+  static void closeGoodLibrary() throws IOException {
+    target.close();
+  }
+
+  private static RunExecutor createExecutor(LoadedTarget library, String config) {
+    return new RunExecutor(
+        new Campaign("raft", "build", ConfigReader.parse("test", config)), library);
+  }
+
+  private static Tally runCampaign(LoadedTarget library, String config)
+      throws InterruptedException {
+    Campaign campaign = new Campaign("raft", "build", ConfigReader.parse("test", config));
+    return new LocalRunner(campaign, new RunExecutor(campaign, library), ResultStore.NONE)
+        .runCampaign(2, null, (tally, round, results) -> true);
+  }
+
+  private static Set<Long> collectSignatures(
+      String config, int seedCount, Predicate<CallAddress> filter) {
+    RunExecutor executor = createExecutor(target, config);
+    return IntStream.range(0, seedCount)
+        .mapToObj(
+            seed ->
+                executor.executeRun(
+                    new RunTask(0, 0, Schedule.createFresh(0, seed), 0), new Knowledge()))
+        .flatMap(result -> result.discoveries().stream())
+        .filter(
+            discovery ->
+                discovery.fault().effect().kind().getIoFault() == null
+                    && filter.test(discovery.fault().address()))
+        .map(discovery -> discovery.signatures()[1])
+        .collect(Collectors.toSet());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"traffic: {keys: 8}", "clock: {offset: 1h}"})
+  void payloadsAndClockOffsetsCreateNoSignature(String change) {
+    Set<Long> original = collectSignatures(INSTALL.formatted("B"), 3, address -> true);
+    assertThat(original)
+        .hasSizeGreaterThan(20)
+        .isEqualTo(collectSignatures(INSTALL.formatted("B") + change, 3, address -> true));
+  }
+
+  /** A node's name also selects its random delays, so the signatures of many seeds are compared. */
+  @Test
+  void nodeNamesCreateNoSignature() {
+    Predicate<CallAddress> inInstall = address -> address.phase() == Phase.INSTALL;
+    assertThat(collectSignatures(INSTALL.formatted("C"), 3, inInstall))
+        .hasSizeGreaterThan(5)
+        .isSubsetOf(collectSignatures(INSTALL.formatted("B"), 40, inInstall));
+  }
+
+  @Test
+  void aPrintedScenarioHasTheTraceOfItsSeed() {
+    ScenarioFactory factory = createExecutor(target, "name: generated").getScenarioFactory();
+    for (int seed = 0; seed < 20; seed++) {
+      Scenario generated = factory.createScenario(Schedule.createFresh(0, seed));
+      Scenario parsed =
+          createExecutor(target, ScenarioWriter.formatScenario("raft", generated, new TreeMap<>()))
+              .getScenarioFactory()
+              .createScenario(Schedule.createFresh(0, 0));
+      assertThat(Simulation.runScenario(target, parsed, RunObserver.NONE).traceDigest())
+          .isEqualTo(Simulation.runScenario(target, generated, RunObserver.NONE).traceDigest());
+    }
+  }
+
+  @Test
+  void probesDoNotChangeATrace() {
+    RunTask task = new RunTask(0, 0, Schedule.createFresh(0, 5), 0);
+    RunResult probed =
+        createExecutor(target, "strategy: recovered-state").executeRun(task, new Knowledge());
+    assertThat(probed.crashPoints().recoveries()).isPositive();
+    assertThat(probed.traceDigest())
+        .isEqualTo(
+            createExecutor(target, "strategy: random")
+                .executeRun(task, new Knowledge())
+                .traceDigest());
+  }
+
+  @Test
+  void fullSizeRunsAreFullSizeAndPass() throws InterruptedException {
+    Tally tally = runCampaign(target, "runs: 12\nfull_size: true");
+    assertThat(tally.getVerdict()).isEqualTo(Verdict.PASS);
+    assertThat(tally.getFullSizeCount()).isEqualTo(12);
+    assertThat(tally.getEventCount()).isGreaterThanOrEqualTo(12 * 50_000);
+  }
+
+  @Test
+  void aLoudBugHidesNoOther() throws IOException, InterruptedException {
+    try (LoadedTarget mutant =
+        loadTarget(
+            Launcher.buildMutant(
+                "ack-before-log-sync",
+                "snapshot-and-voters-saved-separately",
+                "old-log-kept-after-install-crash"))) {
+      List<FindingGroup> groups = runCampaign(mutant, "runs: 300").getFindingGroups();
+      assertThat(groups).hasSizeLessThanOrEqualTo(10);
+      assertThat(groups.stream().map(group -> group.violation().rule().getId()))
+          .contains("durable-entry-lost", "wrong-recovered-voters", "incoherent-recovery");
+    }
+  }
+}
