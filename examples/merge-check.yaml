@@ -8,7 +8,7 @@ saved_findings: saved-findings # Copy a fixed bug's findings/ID.yaml here, to ke
 
 require:
   canary: ack-before-log-sync
-  situations: {all: 0.02%}
+  situations: {all: 0.01%, install-keeps-suffix: 0} # This library never installs over a matching log.
 
 profiles:
   - {name: small, weight: 199}

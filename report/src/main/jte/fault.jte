@@ -23,6 +23,11 @@
           @template.frames(fault.struckCall().frames())</details></li>
       @endif
     </ol>
+    @for(TracedCall write : fault.unsyncedWrites())
+      <h3>Written and not synced</h3>
+      <code>${write.formatCall()}</code>
+      @template.frames(write.frames())
+    @endfor
   </div>
   <div>
     @if(fault.isCrash())
@@ -36,7 +41,7 @@
             <td class="number">${file.after() == null ? "absent" : formatNumber(file.after().size())}</td></tr>
         @endfor
       </table></div>
-      @for(String loss : fault.describeLoss())<p class="loss"><code>${loss}</code></p>@endfor
+      @for(String loss : fault.describeLoss())<p class="loss">Lost: <code>${loss}</code></p>@endfor
       @if(fault.describeLoss().isEmpty())<p class="note">The crash lost nothing that had been written.</p>@endif
     @endif
     @if(view != null && state != null)

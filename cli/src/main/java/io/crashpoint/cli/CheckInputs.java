@@ -1,5 +1,6 @@
 package io.crashpoint.cli;
 
+import io.crashpoint.explorer.RunExecutor;
 import io.crashpoint.simulator.config.CampaignConfig;
 import io.crashpoint.simulator.config.ConfigException;
 import io.crashpoint.simulator.config.ConfigReader;
@@ -40,6 +41,9 @@ record CheckInputs(
                 + ": an included file cannot set require.canary, include, saved_findings or muted");
       }
       checkTarget(build, name, included);
+      var unused =
+          new RunExecutor(
+              build.createCampaign(included), build.target()); // Checks its library settings.
       includes.put(name, included);
     }
     List<FindingFile> earlier =

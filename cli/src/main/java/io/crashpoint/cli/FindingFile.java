@@ -25,7 +25,10 @@ record FindingFile(Path path, String id, CampaignConfig config) {
           "--baseline: expected the output directory of a finished campaign, but cannot read "
               + summaryFile
               + ": "
-              + exception);
+              + exception
+              + (Files.exists(baseline.resolve("previous"))
+                  ? "; the campaign before it is in " + baseline.resolve("previous")
+                  : ""));
     }
     if (summary.path("version").asInt() != SummaryWriter.FORMAT_VERSION
         || !summary.path("findings").isArray()) {

@@ -87,6 +87,28 @@ class ReplayIT {
   }
 
   @Test
+  void missingSyncIsTracedToTheWriteLongBeforeTheCrash() throws IOException {
+    Path scenario =
+        launcher.writeFile(
+            "late.yaml", "steps: [{write: 2}, {snapshot: B}, {write: 4}, {crash: B}]");
+
+    assertThat(
+            launcher
+                .runCommand(
+                    "replay",
+                    scenario,
+                    "--library",
+                    Launcher.buildMutant("snapshot-published-unsynced"))
+                .assertStatus(1)
+                .output())
+        .containsSubsequence(
+            "lost",
+            ".snapshot: 0 bytes long",
+            "unsynced  write snapshot/",
+            "(SnapshotWriter.java:");
+  }
+
+  @Test
   void fixedLibraryPassesAndIsNamedAsAnotherBuild() {
     assertThat(launcher.runCommand("replay", finding.get("seed").asText()).assertStatus(0).errors())
         .contains("another build");

@@ -1,5 +1,6 @@
 package io.crashpoint.report.evidence;
 
+import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.model.RecoveryCheck;
@@ -22,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,10 +37,13 @@ final class EvidenceRecorder implements RunObserver {
 
   private record CapturedCall(StorageCall call, Throwable stack) {}
 
+  private record NodeFile(int node, String path) {}
+
   private final SourceLookup sources;
   private final Scenario scenario;
   private final EventSink sink;
   private final Map<Integer, ArrayDeque<CapturedCall>> mutationsByNode = new HashMap<>();
+  private final Map<NodeFile, CapturedCall> lastWrites = new HashMap<>();
   private final Set<Integer> recoveredNodes = new HashSet<>();
   private final List<FaultEvidence> faults = new ArrayList<>();
   private final ArrayDeque<Evidence.TimedEvent> events = new ArrayDeque<>();
@@ -73,6 +78,7 @@ final class EvidenceRecorder implements RunObserver {
             powerLoss ? scenario.settings().getDiskModel() : DiskModel.PROCESS,
             getMutations(fault.node()).stream().map(this::resolveCall).toList(),
             fault.address() == null || pendingCall == null ? null : resolveCall(pendingCall),
+            powerLoss ? listUnsyncedWrites(fault) : List.of(),
             validator != null && recoveredNodes.contains(fault.node())
                 ? validator.getNodeView(fault.node())
                 : null,
@@ -102,6 +108,7 @@ final class EvidenceRecorder implements RunObserver {
         && !called.failed()
         && pendingCall != null) {
       appendBounded(getMutations(node), pendingCall, MAX_PRECEDING_CALL_COUNT);
+      trackWrite(node, pendingCall);
     }
     boolean violated = validator != null && validator.getFirstViolation() != null;
     // The stack of a recovery or a failure shows only how the library reports it.
@@ -124,6 +131,32 @@ final class EvidenceRecorder implements RunObserver {
         List.copyOf(events),
         violationFrames,
         lastCall == null ? null : resolveCall(lastCall));
+  }
+
+  /**
+   * A missing sync is usually far from the crash, so each file's last write follows it through
+   * renames.
+   */
+  private void trackWrite(int node, CapturedCall captured) {
+    StorageCall call = captured.call();
+    NodeFile file = new NodeFile(node, call.path());
+    if (call.kind() == CallKind.WRITE) {
+      lastWrites.put(file, captured);
+    } else if (call.kind() == CallKind.DELETE || call.kind() == CallKind.RENAME) {
+      CapturedCall write = lastWrites.remove(file);
+      if (write != null && call.targetPath() != null) {
+        lastWrites.put(new NodeFile(node, call.targetPath()), write);
+      }
+    }
+  }
+
+  private List<TracedCall> listUnsyncedWrites(StruckFault fault) {
+    return fault.disk().listFiles().stream()
+        .filter(file -> file.unsyncedBytes() > 0)
+        .flatMap(file -> Stream.ofNullable(lastWrites.get(new NodeFile(fault.node(), file.path()))))
+        .limit(MAX_PRECEDING_CALL_COUNT)
+        .map(this::resolveCall)
+        .toList();
   }
 
   private static boolean isIdleEvent(Event event) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param precedingCalls the incarnation's last completed calls that change the disk, oldest first
  * @param struckCall the call that did not happen or that failed; null for a crash between tasks
+ * @param unsyncedWrites for a power loss, the last write to each file that held unsynced data
  * @param viewBefore the node as the model knew it at that instant, or null during a recovery
  * @param recovered what the node's next finished recovery returned, or null
  */
@@ -26,6 +27,7 @@ public record FaultEvidence(
     DiskModel model,
     List<TracedCall> precedingCalls,
     @Nullable TracedCall struckCall,
+    List<TracedCall> unsyncedWrites,
     @Nullable NodeView viewBefore,
     @Nullable RecoveredState recovered) {
   /** A file's size before and after the fault; null where it does not exist. */
@@ -52,7 +54,11 @@ public record FaultEvidence(
 
   /** Returns one line for each lost operation and each affected file. */
   public List<String> describeLoss() {
-    return isCrash() ? fault.disk().describeLoss(model, fault.effect().loss()) : List.of();
+    return isCrash()
+        ? fault.disk().describeLoss(model, fault.effect().loss()).stream()
+            .map(line -> line.replaceFirst("^lost: ", ""))
+            .toList()
+        : List.of();
   }
 
   /** Returns every file that exists before or after the fault, sorted by path. */
@@ -71,6 +77,7 @@ public record FaultEvidence(
   }
 
   FaultEvidence withRecovered(RecoveredState state) {
-    return new FaultEvidence(fault, model, precedingCalls, struckCall, viewBefore, state);
+    return new FaultEvidence(
+        fault, model, precedingCalls, struckCall, unsyncedWrites, viewBefore, state);
   }
 }

@@ -87,9 +87,13 @@ public final class ViolationText {
   private void appendFault(FaultEvidence fault) {
     appendField(fault.isCrash() ? "crash" : "I/O error", fault.formatFault());
     List<TracedCall> preceding = fault.precedingCalls();
-    appendCall("  after", preceding.isEmpty() ? null : preceding.get(preceding.size() - 1));
+    TracedCall last = preceding.isEmpty() ? null : preceding.get(preceding.size() - 1);
+    appendCall("  after", last);
     appendCall(fault.isCrash() ? "  before" : "  failed", fault.struckCall());
     appendList("  lost", fault.describeLoss(), MAX_LOSS_COUNT);
+    fault.unsyncedWrites().stream()
+        .filter(write -> !write.equals(last))
+        .forEach(write -> appendCall("  unsynced", write));
   }
 
   private void appendCall(String label, @Nullable TracedCall call) {
