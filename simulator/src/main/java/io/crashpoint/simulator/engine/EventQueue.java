@@ -17,7 +17,12 @@ final class EventQueue {
     }
   }
 
-  private final PriorityQueue<Entry> entries = new PriorityQueue<>();
+  private static final long TIMEOUT_THRESHOLD_MICROS = 20_000;
+
+  /** Hundreds of timeouts are pending at once; in a heap of their own they slow no other action. */
+  private final PriorityQueue<Entry> timeouts = new PriorityQueue<>();
+
+  private final PriorityQueue<Entry> shortDelays = new PriorityQueue<>();
   private long nowMicros;
   private long scheduledCount;
   private boolean halted;
@@ -27,7 +32,8 @@ final class EventQueue {
   }
 
   void scheduleAt(long timeMicros, Runnable action) {
-    entries.add(new Entry(Math.max(nowMicros, timeMicros), scheduledCount++, action));
+    (timeMicros - nowMicros < TIMEOUT_THRESHOLD_MICROS ? shortDelays : timeouts)
+        .add(new Entry(Math.max(nowMicros, timeMicros), scheduledCount++, action));
   }
 
   void scheduleAfter(long delayMicros, Runnable action) {
@@ -50,6 +56,7 @@ final class EventQueue {
   boolean runUntil(BooleanSupplier condition, long timeoutMicros) {
     long deadline = nowMicros + timeoutMicros;
     while (!condition.getAsBoolean()) {
+      PriorityQueue<Entry> entries = selectEarliestQueue();
       Entry next = entries.peek();
       if (halted) {
         return false;
@@ -63,6 +70,14 @@ final class EventQueue {
       next.action().run();
     }
     return true;
+  }
+
+  private PriorityQueue<Entry> selectEarliestQueue() {
+    Entry timeout = timeouts.peek();
+    Entry other = shortDelays.peek();
+    return other == null || (timeout != null && timeout.compareTo(other) < 0)
+        ? timeouts
+        : shortDelays;
   }
 
   /**
