@@ -10,6 +10,7 @@ import io.crashpoint.simulator.schedule.Branch;
 import io.crashpoint.simulator.schedule.Schedule;
 import io.crashpoint.trace.Digests;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class ProfileQueue {
   /** Share of guided runs that inject an I/O error, while any is waiting. */
   private static final int IO_ERROR_PERCENT = 30;
+
+  /**
+   * A fixed scenario reaches each signature only once, so each gets several different follow-ups.
+   */
+  private static final int FIXED_SCENARIO_FOLLOW_UP_COUNT = 8;
 
   private final CampaignConfig config;
   private final int profileIndex;
@@ -39,7 +45,7 @@ final class ProfileQueue {
     required.add(
         new Frontier.Entry(
             parent.withFault(discovery.fault(), config.isSweep() ? null : createBranch(discovery)),
-            1));
+            Arrays.stream(discovery.signatures()).findFirst().orElse(1)));
   }
 
   /**
@@ -47,6 +53,12 @@ final class ProfileQueue {
    * and whether the parent's later steps are kept.
    */
   void addGuided(Schedule parent, Discovery discovery) {
+    if (hasOneScenario()) {
+      for (int index = 0; index < FIXED_SCENARIO_FOLLOW_UP_COUNT; index++) {
+        addRequired(parent, discovery);
+      }
+      return;
+    }
     FaultEffect effect = discovery.fault().effect();
     boolean crash = effect.kind().getIoFault() == null;
     long downtimeMicros =
@@ -78,10 +90,7 @@ final class ProfileQueue {
     if (!required.isEmpty()) {
       return required.remove();
     }
-    // A sweep and a fixed scenario seed have one fresh run.
-    boolean freshAllowed =
-        freshCount == 0
-            || !(config.isSweep() || config.profiles().get(profileIndex).scenarioSeed() != null);
+    boolean freshAllowed = freshCount == 0 || !hasOneScenario();
     Frontier.Entry entry =
         !freshAllowed || random.drawPercent(config.getLong(Option.GUIDED_PERCENT))
             ? pollGuided()
@@ -94,6 +103,10 @@ final class ProfileQueue {
             Digests.combine(config.getLong(Option.SEED), profileIndex), "fresh", freshCount++);
     // 49 bits are 7 bytes of a printed seed.
     return new Frontier.Entry(Schedule.createFresh(profileIndex, seed >>> 15), 0);
+  }
+
+  private boolean hasOneScenario() {
+    return config.isSweep() || config.profiles().get(profileIndex).scenarioSeed() != null;
   }
 
   private Frontier.@Nullable Entry pollGuided() {
