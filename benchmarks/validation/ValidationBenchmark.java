@@ -17,6 +17,9 @@ import io.crashpoint.simulator.schedule.SeedToken;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.TraceDigest;
+import io.crashpoint.trace.codec.TraceDirectoryReader;
+import io.crashpoint.trace.codec.TraceDirectoryWriter;
+import io.crashpoint.trace.codec.TraceEncoding;
 import io.crashpoint.trace.codec.TraceManifest;
 import io.crashpoint.trace.codec.TraceRecord;
 import java.io.IOException;
@@ -268,6 +271,7 @@ public final class ValidationBenchmark {
     traces.add(0, traces.get(0));
     for (Trace trace : traces) {
       TraceManifest manifest = trace.manifest();
+      List<TraceRecord> parsed = readBack(trace);
       double ordered =
           measureMillis(
               () -> {
@@ -287,11 +291,30 @@ public final class ValidationBenchmark {
           "%s: %d events, median ms: digest %.2f, ordered %.2f",
           trace.seed(), trace.records().size(), digest, ordered);
       for (GapPattern pattern : GapPattern.values()) {
-        List<TraceRecord> kept = pattern.removeEvents(trace.sortByNode(), random);
+        List<TraceRecord> kept = pattern.removeEvents(parsed, random);
         System.out.printf(", %s %.2f", pattern, measureMillis(() -> trace.validate(kept)));
       }
       System.out.println();
     }
+  }
+
+  /** Passes the trace through files, so that its events lie in memory as they do for validate. */
+  private static List<TraceRecord> readBack(Trace trace) throws IOException {
+    Path directory = Files.createTempDirectory("crashpoint-benchmark");
+    try (var writer =
+        TraceDirectoryWriter.createOrdered(directory, trace.manifest(), TraceEncoding.BINARY)) {
+      trace.records().forEach(record -> record.sendTo(writer));
+    }
+    List<TraceRecord> records = new ArrayList<>();
+    new TraceDirectoryReader(directory)
+        .readByNode(
+            (node, incarnation, sequence, event) ->
+                records.add(
+                    new TraceRecord(node, incarnation, sequence, TraceRecord.NO_STEP, event)));
+    try (var paths = Files.walk(directory)) {
+      paths.sorted(Comparator.reverseOrder()).forEach(path -> path.toFile().delete());
+    }
+    return records;
   }
 
   private static double measureMillis(Callable<?> task) throws Exception {

@@ -33,10 +33,7 @@ final class CommitRules {
     if (leadership != null && (entry.term == leadership || (model.complete && !entry.isSaved()))) {
       checkQuorum(model, node, leadership, entry);
       markSaved(model, node, entry);
-      leadership.committed =
-          leadership.committed == null || index > leadership.committed.index
-              ? entry
-              : leadership.committed;
+      model.history.recordCommit(leadership, entry);
     } else if (!acceptSaved(model, node, entry)) {
       model.reject(
           node,

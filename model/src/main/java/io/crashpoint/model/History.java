@@ -28,6 +28,7 @@ final class History {
   final Map<Long, LostTailRules.Restart> restartsByMessageId = new HashMap<>();
 
   private final NavigableMap<Long, Term> savedTermsByFirstIndex = new TreeMap<>();
+  private final NavigableMap<Long, Term> committingTerms = new TreeMap<>();
   private Term recentTerm = new Term(0);
 
   History(Configuration initialConfiguration) {
@@ -122,13 +123,18 @@ final class History {
 
   /** Returns the last entry known to be committed by a leader of {@code term} or earlier. */
   Entry getCommittedThrough(long term) {
-    Map.Entry<Long, Term> earlier = terms.floorEntry(term);
-    for (; earlier != null; earlier = terms.lowerEntry(earlier.getKey())) {
-      if (earlier.getValue().committed != null) {
-        return earlier.getValue().committed;
-      }
+    Map.Entry<Long, Term> earlier = committingTerms.floorEntry(term);
+    return earlier == null ? root : Objects.requireNonNull(earlier.getValue().committed);
+  }
+
+  /** Records that the leader of {@code term} committed {@code entry}. */
+  void recordCommit(Term term, Entry entry) {
+    if (term.committed == null) {
+      committingTerms.put(term.number, term);
     }
-    return root;
+    if (term.committed == null || entry.index > term.committed.index) {
+      term.committed = entry;
+    }
   }
 
   /** Returns every node that a configuration of the saved history names. */

@@ -84,6 +84,7 @@ final class LogRules {
       node.forgetState(model.history);
       return;
     }
+    checkLeaderKeepsLog(model, node, kept);
     Entry install = node.install;
     Entry removed = tip.findAncestor(kept.index + 1);
     // Entries that an incoming snapshot replaces may leave memory early, but the disk still owes
@@ -102,6 +103,17 @@ final class LogRules {
     node.gapIndex = Math.min(node.gapIndex, kept.index);
     node.durable = model.history.getCommonPrefix(node.durable, kept);
     node.truncationPending = true;
+  }
+
+  /** A leader only appends, because its voters compared their logs with the whole of its own. */
+  static void checkLeaderKeepsLog(Model model, NodeState node, Entry kept) {
+    if (node.leadership != null && node.receivedTerm <= node.term) {
+      model.reject(
+          node,
+          Rule.LOG_MISMATCH,
+          "leader-log-replaced",
+          "replaced its log with one that ends at " + kept + " while it led term " + node.term);
+    }
     node.leadership = null;
   }
 

@@ -96,6 +96,9 @@ final class SnapshotRules {
       }
       node.promises.lowerOwed(model.history, kept);
       if (tip != kept) {
+        if (tip != null) {
+          LogRules.checkLeaderKeepsLog(model, node, kept);
+        }
         node.addHistory(tip);
       }
       node.setTip(kept, kept);

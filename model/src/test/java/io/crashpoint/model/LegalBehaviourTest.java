@@ -43,6 +43,7 @@ class LegalBehaviourTest {
     return Stream.of(
             listElectionCases(),
             listLogCases(),
+            listDurabilityCases(),
             listMembershipCases(),
             listSnapshotCases(),
             listProfileCases())
@@ -148,7 +149,11 @@ class LegalBehaviourTest {
             "a commit index is recovered, or not",
             createSavedWrite()
                 .restart(B, state -> state.commitIndex = 2)
-                .restart(B, state -> state.commitIndex = 1)),
+                .restart(B, state -> state.commitIndex = 1)));
+  }
+
+  private static List<Named<Script>> listDurabilityCases() {
+    return List.of(
         createCase(
             "an unsynced entry survives and is acknowledged without a notice",
             createCluster()

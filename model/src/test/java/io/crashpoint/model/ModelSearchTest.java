@@ -34,6 +34,12 @@ class ModelSearchTest {
             "recoverSnapshot");
   }
 
+  @Test
+  void keepsThePromisesThroughThreeTerms() {
+    assertThat(new ModelSearch(parseBounds("3,3,0,8"), Set.of()).searchStates().counterexample())
+        .isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
