@@ -1,10 +1,10 @@
 version: 1
 finding:
-  build: e585451859d30ca5
+  build: 55d349457c96e5c9
   id: durable-entry-lost-bcbae5
   message: "B recovered a history through index 0 (term 0), but it had acknowledged index 2 (term 1)"
   rule: durable-entry-lost
-  seed: s1lee7AbMUAK_MgbOe21gAAQEBAYTvAwECAAEAoJwBAIAwPwUACiAsMDX-
+  seed: s1yo7_AtWHAQCvzIGznttYAAEBAQGE7wMBAgABAKCcAQCAMD8FAAogLDCE9A
   trace_digest: 8396468e29d1f2ed
 target: raft
 scenario_seed: 390162989213231
@@ -13,7 +13,7 @@ traffic: {clients: 1, read_percent: 0, delete_percent: 0, compare_and_set_percen
 snapshot: {bytes: 2KB, chunk_bytes: 1KiB, interval: 0}
 disk: {model: portable, latency: 1ms, stall_percent: 0, stall: 100ms}
 network: {delay: 1ms, loss_percent: 0, duplicate_percent: 0, reorder_percent: 0}
-clock: {skew_percent: 0, election_timeout: 200ms, heartbeat_interval: 50ms}
+clock: {skew_percent: 0, offset: 10m, election_timeout: 200ms, heartbeat_interval: 50ms}
 library:
   catch_up_election_timeouts: 20
   max_batch_entries: 16

@@ -1,10 +1,10 @@
 version: 1
 finding:
-  build: 26288e2096304631
+  build: 174f0b7eedfd1663
   id: wrong-recovered-voters-32e20f
   message: "B recovered the voters A,B,C, but its history through index 3 (term 1) gives joint A,B,C -> A,B,D"
   rule: wrong-recovered-voters
-  seed: s14anQB5QJAaWm78eRugoAAQEBAY88AQEAAQCgnAEAgLABPwMgMEB6yA
+  seed: s1z_DpBfdKAaWm78eRugoAAQEBAY88AQEAAQCgnAEAgLABPwMgMEAjfA
   trace_digest: 9a6527a4e86d23ed
 target: raft
 scenario_seed: 45978044060453
@@ -13,7 +13,7 @@ traffic: {clients: 1, read_percent: 0, delete_percent: 0, compare_and_set_percen
 snapshot: {bytes: 2KB, chunk_bytes: 1KiB, interval: 0}
 disk: {model: linux, latency: 1ms, stall_percent: 0, stall: 100ms}
 network: {delay: 1ms, loss_percent: 0, duplicate_percent: 0, reorder_percent: 0}
-clock: {skew_percent: 0, election_timeout: 200ms, heartbeat_interval: 50ms}
+clock: {skew_percent: 0, offset: 10m, election_timeout: 200ms, heartbeat_interval: 50ms}
 library:
   catch_up_election_timeouts: 20
   max_batch_entries: 16
