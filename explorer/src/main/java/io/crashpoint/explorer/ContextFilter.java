@@ -1,5 +1,6 @@
 package io.crashpoint.explorer;
 
+import io.crashpoint.disk.CallKind;
 import io.crashpoint.simulator.engine.CrashPoint;
 import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Fault;
@@ -41,6 +42,7 @@ final class ContextFilter {
   private final long originSignature;
   private final int originNode;
   private final Map<Long, int[]> siteCallCounts = new HashMap<>();
+  private final long[] lastWriteBytes = new long[NodeSet.MAX_NODE_COUNT];
   private final Set<Long> seenKeys = new HashSet<>();
   private final List<Context> contexts = new ArrayList<>();
 
@@ -68,12 +70,15 @@ final class ContextFilter {
             CrashContext.hashSite(point), salt + (afterError ? originSignature + 1 : 0));
     int[] siteCallCount = siteCallCounts.computeIfAbsent(site + history, key -> new int[1]);
     siteCallCount[0]++;
+    long writeSize = CrashContext.classifySize(lastWriteBytes[address.node()]);
+    lastWriteBytes[address.node()] = address.call() == CallKind.WRITE ? point.call().length() : 0;
     if (contexts.size() == MAX_CONTEXT_COUNT) {
       return false;
     }
     long unsynced =
         Digests.combine(
-            site + history, point.disk().getUnsyncedShape(point.roles().getHashFunction()) + 1);
+            site + history + (writeSize << 8),
+            point.disk().getUnsyncedShape(point.roles().getHashFunction()) + 1);
     long promises =
         CrashContext.describeNode(point.validator().getNodeView(address.node()), address.node());
     long fine =

@@ -63,6 +63,14 @@ final class CrashContext {
     return packBits(lagging, diverged, laterTerm, saved.voters() != own.configuration().voters());
   }
 
+  /**
+   * Returns 0 for up to 127 bytes, 1 for up to a sector, 2 for up to a page, and 3 beyond: larger
+   * writes tear in more ways and leave more behind.
+   */
+  static int classifySize(long byteCount) {
+    return (byteCount >= 128 ? 1 : 0) + (byteCount > 512 ? 1 : 0) + (byteCount > 4096 ? 1 : 0);
+  }
+
   private static long packBits(boolean... bits) {
     long packed = 0;
     for (boolean bit : bits) {

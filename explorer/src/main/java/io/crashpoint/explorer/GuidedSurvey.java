@@ -1,6 +1,7 @@
 package io.crashpoint.explorer;
 
 import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.FileSummary;
 import io.crashpoint.disk.LossKind;
 import io.crashpoint.simulator.config.CampaignConfig;
 import io.crashpoint.simulator.config.Option;
@@ -219,11 +220,17 @@ final class GuidedSurvey extends Survey {
     long damage =
         effect.kind() == FaultKind.PROCESS_KILL
             ? 1
-            : effect.loss().kind().compareTo(LossKind.DROP_WRITE) >= 0 ? 2 : 0;
+            : effect.loss().kind().compareTo(LossKind.DROP_WRITE) >= 0
+                ? 2
+                    + CrashContext.classifySize(
+                        candidate.disk().listFiles().stream()
+                            .mapToLong(FileSummary::unsyncedBytes)
+                            .sum())
+                : 0;
     long classKey =
         Digests.combine(
             probe.repairs(),
-            ((long) address.role().hashCode() << 3 | address.phase().ordinal()) * 4 + damage);
+            ((long) address.role().hashCode() << 3 | address.phase().ordinal()) * 8 + damage);
     long state =
         Digests.combine(Digests.combine(probe.shape(), probe.leftovers()), candidate.peers());
     return new long[] {classKey, Digests.combine(classKey, state)};
