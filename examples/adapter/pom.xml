@@ -16,6 +16,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <argLine>-XX:-OmitStackTraceInFastThrow</argLine>
     <crashpoint.version>0.1.0</crashpoint.version>
   </properties>
 
