@@ -8,7 +8,7 @@ saved_findings: saved-findings # Copy a fixed bug's findings/ID.yaml here, to ke
 
 require:
   canary: ack-before-log-sync
-  situations: {all: 0.01%, install-keeps-suffix: 0} # This library never installs over a matching log.
+  situations: {all: 0.01%, install-keeps-suffix: 0} # Not reached with this library.
 
 profiles:
   - {name: small, weight: 199}

@@ -107,7 +107,8 @@ public final class ScenarioWriter {
       return text;
     }
     StringBuilder quoted = new StringBuilder("\"");
-    for (char character : text.toCharArray()) {
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
       if (character < ' ' || character > '~' || character == '"' || character == '\\') {
         quoted.append("\\u").append(HexFormat.of().toHexDigits(character));
       } else {

@@ -1,0 +1,60 @@
+# CPU between the JVM's start and a confirmed finding
+
+## Problem
+
+Most catalogue mutants are caught in the first eight runs. `check --fail-fast --threads 1` on
+`ack-before-log-sync` still took 16 CPU seconds on a 32-core machine and 7 on one core, for about
+one second of simulation. The rest was the JVM.
+
+## The wrong guess
+
+I expected class loading, picocli, Jackson's object mapper and the confirming JVM to dominate, and
+removed them first:
+
+- JSON is written by copying a tree to a streaming generator, so no object mapper starts.
+- `check` and `replay` register only their own options.
+- The confirming JVM has its own entry point without picocli, and runs only the C1 compiler.
+- The page's templates are compiled at build time.
+- The launcher records a class-data archive, which both JVMs map.
+
+Only the archive was measured by itself (first two rows below): it is within the noise of one
+detection and saves about 2 s of a 300-run campaign. The other four were not measured separately.
+The optimizing compiler, C2, was most of the cost: it compiles a large, polymorphic simulator for a
+process that is about to exit.
+
+## Options
+
+CPU seconds (user and system) of the whole command, pinned to one core, JDK 17, on a shared 32-core
+machine with a load average near 30. The variants ran at the same time on different cores. The
+first two columns give all three repetitions; the others are single runs. The last column is of a
+slightly later build.
+
+| Variant | First finding | 300 runs | 2,000 runs | 10,000 runs |
+|---|---|---|---|---|
+| Default JIT, no archive | 6.8, 7.9, 6.3 | 27.3, 28.9, 27.8 | 74.6 | |
+| Default JIT | 7.2, 6.3, 7.0 | 23.8, 24.0, 28.3 | 73.6 | 206.7 |
+| C1 only | 3.9, 4.0, 2.9 | 10.9, 9.0, 8.2 | 70.7 | 351.7 |
+| C2 thresholds x10 | 6.3, 4.8, 4.7 | 29.4, 22.3, 26.9 | 61.9 | |
+| C2 thresholds x50 | 4.1, 5.2, 3.9 | 16.2, 18.0, 20.5 | 66.5 | |
+| **Thresholds x10 and less inlining** | 5.8, 4.7, 4.3 | 17.2, 16.3, 17.2 | 54.5 | 166.8 |
+| The same with transparent huge pages | | | | 190.8 |
+
+## Choice
+
+Later thresholds with less inlining beat the default at every length measured, so `check` uses
+them. C1 alone is best below roughly 30 CPU seconds and twice as slow at 10,000 runs, so it is used
+where the length is known to be short: `replay` and the confirming JVM. For `--fail-fast` it is a
+trade: faster for an easy bug, slower for a hard one and for a clean merge check.
+`JAVA_OPTS=-XX:TieredStopAtLevel=1` selects it. The serial collector made no difference to a first
+finding (15.0 to 17.5 s against 13.9 to 17.1 s, unpinned).
+
+Not measured: campaigns of full-size runs only, and runs of hours, where less inlining may cost
+more than the compiler saves.
+
+## The archive's safety
+
+A truncated archive can crash a JVM, so it is recorded in a scratch directory and renamed. Its name
+is a checksum of the JVM's path and the jar list, and it is recorded again when `lib/` is newer. It
+is recorded without the user's `JAVA_OPTS`, which may hold a debugger that waits. A JVM whose
+options do not suit the archive, such as ZGC, ignores it; the launcher silences that warning and
+sends all other JVM logging to standard error, so `--json` stays parseable.
