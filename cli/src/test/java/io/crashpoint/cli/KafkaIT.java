@@ -1,0 +1,103 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.crashpoint.simulator.config.ConfigReader;
+import io.crashpoint.simulator.engine.RunObserver;
+import io.crashpoint.simulator.engine.Simulation;
+import io.crashpoint.simulator.schedule.ScenarioFactory;
+import io.crashpoint.simulator.schedule.Schedule;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks the bundled release of Kafka. */
+class KafkaIT {
+  private static final Path FINDINGS = Launcher.ROOT.resolve("examples/findings");
+  private static Build build;
+
+  @BeforeAll
+  static void loadBuild() {
+    build = Build.loadBuild("kafka", List.of());
+  }
+
+  @AfterAll
+  static void closeBuild() {
+    build.close();
+  }
+
+  /** Tries several seeds, because some of the bugs depend on who wins an election. */
+  @ParameterizedTest
+  @CsvSource({
+    "k1-install-leaves-hole, recovered a log that lacks indexes",
+    "k2-recovered-log-is-not-synced, but it had acknowledged",
+    "k3-io-error-empties-log, recovered a history through index 0",
+    "k4-voter-change-ignored, uses the voters",
+    "k5-failed-rename-loses-vote, with no vote",
+    "k6-torn-base-offset, recovered a history through index 0",
+    "k7-recovery-hangs, hung during recovery",
+    "k8-torn-tail-before-new-segment, CorruptRecordException",
+    "k9-install-over-longer-log, Inconsistent snapshot state",
+    "k10-removed-voter-cannot-restart, must be in the set of voters",
+    "k11-truncation-to-snapshot-throws, KafkaRaftLog.lastFetchedEpoch",
+    "k12-install-of-earlier-epoch-throws, Full log truncation expected",
+    "k13-joining-node-throws, Expected to be Follower",
+    "k14-unknown-leader-resigns, Unknown leader endpoints",
+    "k15-reply-from-removed-voter, acknowledgement from non-voter",
+    "k16-snapshot-drops-voters, uses the voters none",
+    "k17-truncation-leaves-hole, recovered a log that holds index"
+  })
+  void showsEachBug(String name, String text) {
+    ScenarioFactory factory =
+        new ScenarioFactory(
+            ConfigReader.read(FINDINGS.resolve("kafka-" + name + ".yaml")),
+            build.target().getTarget(),
+            "");
+    assertThat(
+            LongStream.rangeClosed(1, 16)
+                .mapToObj(seed -> factory.createScenario(Schedule.createFresh(0, seed)))
+                .map(
+                    scenario ->
+                        Simulation.runScenario(build.target(), scenario, RunObserver.NONE)
+                            .violation())
+                .filter(Objects::nonNull)
+                .filter(violation -> violation.message().contains(text))
+                .findFirst())
+        .isPresent();
+  }
+
+  @Test
+  void showsTheLaggingVoterAfterTheHole(@TempDir Path directory) throws IOException {
+    Path scenario = FINDINGS.resolve("kafka-k1-lagging-voter-diverges.yaml");
+    JsonNode result =
+        new Launcher(directory)
+            .runCommand("replay", "--keep-going", "--json", scenario)
+            .assertStatus(ExitStatus.VIOLATION)
+            .parseOutput();
+    assertThat(result.get("later_violations"))
+        .map(JsonNode::asText)
+        .anyMatch(
+            text -> text.contains(": E ") && text.endsWith("(data incorrect, voters incorrect)"));
+  }
+
+  @Test
+  void passesVerifyTarget() {
+    StringWriter output = new StringWriter();
+    int status =
+        Main.createCommandLine()
+            .setOut(new PrintWriter(output))
+            .execute("verify-target", "--target", "kafka", "--runs", "4");
+    assertThat(status).as(output.toString()).isEqualTo(ExitStatus.PASS);
+  }
+}
