@@ -17,6 +17,17 @@ class PagePoolTest {
   }
 
   @Test
+  void pagesBeyondTheCapacityShareEqualBytesAndKeepDifferentOnes() throws IOException {
+    TestDisk disk = new TestDisk(DiskImage.EMPTY, new PagePool(0));
+
+    disk.runScript("append f a*600000; append g a*600000; append h a*300000; append h b*300000");
+    disk.runScript("write g 5 c*300000");
+
+    assertThat(TestDisk.describeImage(disk.createImage(DiskModel.LINUX, Loss.NONE)))
+        .isEqualTo("f=a*600000 g=a*5+c*300000+a*299995 h=a*300000+b*300000");
+  }
+
+  @Test
   void releasedPagesCannotBeRead() throws IOException {
     TestDisk disk = new TestDisk(DiskImage.EMPTY, pool).runScript("append f a*300000");
 

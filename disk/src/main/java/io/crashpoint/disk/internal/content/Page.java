@@ -21,6 +21,7 @@ public final class Page {
   private long[] checkpoints = {0};
   private int checkpointCount = 1;
   private boolean isMarked;
+  private boolean isPooled;
 
   Page(byte[] bytes, long identity) {
     this.bytes = bytes;
@@ -74,6 +75,19 @@ public final class Page {
   private long hashFromCheckpoint(int index, int end) {
     return Hashes.combineHashes(
         checkpoints[index], Hashes.hashBytes(getBytes(), index * CHECKPOINT_INTERVAL, end));
+  }
+
+  void setPooled() {
+    isPooled = true;
+  }
+
+  boolean isPooled() {
+    return isPooled;
+  }
+
+  /** Replaces the array of this full page with {@code equalBytes}, which never changes again. */
+  void shareBytes(byte[] equalBytes) {
+    bytes = equalBytes;
   }
 
   void setMarked(boolean isMarked) {

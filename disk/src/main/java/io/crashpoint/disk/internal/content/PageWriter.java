@@ -29,6 +29,9 @@ public final class PageWriter {
       int pageOffset = page.getFillPosition();
       int count = Math.min(length - writtenCount, page.getCapacity() - pageOffset);
       page.appendBytes(source, count);
+      if (page.getFillPosition() == Page.BULK_SIZE) {
+        allocator.deduplicatePage(page);
+      }
       result = result.addExtent(offset + writtenCount, count, page, pageOffset);
       writtenCount += count;
     }
