@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /**
  * Runs the child processes of one data directory: logs them to {@code logs/NAME.log}, lists them in
@@ -29,6 +31,10 @@ public final class ProcessSupervisor implements AutoCloseable {
   private static final long POLL_INTERVAL_MILLIS = 100;
   private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+  /** The start script's compiler and page options, which shorten a worker's warm-up too. */
+  private static final Pattern TUNING_OPTION =
+      Pattern.compile("-XX:(Tier4\\w+=.*|\\w*Inline\\w+=.*|[+-]UseTransparentHugePages)");
 
   private static final class Child {
     final String role;
@@ -66,11 +72,17 @@ public final class ProcessSupervisor implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
 
-  /** Returns the command that runs {@code mainClass} with this JVM, class path and JAVA_OPTS. */
+  /**
+   * Returns the command that runs {@code mainClass} with this JVM, its tuning options and class
+   * path, and JAVA_OPTS.
+   */
   public static List<String> createJavaCommand(
       List<String> jvmOptions, String mainClass, List<String> arguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(TUNING_OPTION.asMatchPredicate())
+        .forEach(command::add);
     command.addAll(jvmOptions);
     Arrays.stream(System.getenv().getOrDefault("JAVA_OPTS", "").split("\\s+"))
         .filter(option -> !option.isEmpty())
