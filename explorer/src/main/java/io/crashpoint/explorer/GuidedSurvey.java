@@ -102,6 +102,9 @@ final class GuidedSurvey extends Survey {
 
   @Override
   void surveyPoint(CrashPoint point) {
+    if (model == DiskModel.CORRUPT && point.validator().getSavedIndex() == 0) {
+      return; // A real crash here damages nothing, so a probe would disagree with it.
+    }
     if (proposeErrors) {
       ioErrors.proposeErrors(point, getStepIndex());
     }

@@ -102,6 +102,11 @@ final class ClusterNode implements IncarnationHost {
     cluster.reportFault(new StruckFault(id, address, effect, armingStep, state));
     recordEvent(new Event.Crashed(powerLoss));
     previousFault = effect.kind();
+    // Damage may legally stop a quorum for good; before the first saved entry, the run would then
+    // test nothing.
+    if (model == DiskModel.CORRUPT && recorder.getValidator().getSavedIndex() == 0) {
+      model = DiskModel.LINUX;
+    }
     corrupted |= model == DiskModel.CORRUPT;
     scheduleRestart(state.createImage(model, effect.loss()), effect.downtimeMicros());
   }
