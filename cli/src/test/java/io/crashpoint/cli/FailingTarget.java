@@ -1,0 +1,73 @@
+package io.crashpoint.cli;
+
+import io.crashpoint.target.Capability;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.Target;
+import io.crashpoint.target.TargetNode;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.ProtocolProfile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+
+/**
+ * The Raft target, except in a JVM with the system property failure.log that names an existing
+ * file. There each run exits, hangs or exhausts memory, in turn, and appends which to that file.
+ */
+public final class FailingTarget implements Target {
+  private final Target delegate =
+      (Target)
+          Class.forName("io.crashpoint.targets.raft.RaftTarget").getConstructor().newInstance();
+
+  public FailingTarget() throws ReflectiveOperationException {}
+
+  @Override
+  public void formatNode(NodeEnvironment environment, Configuration initialConfiguration)
+      throws IOException {
+    Path log = Path.of(System.getProperty("failure.log", "no-such-file"));
+    if (Files.exists(log)) {
+      String failure =
+          List.of("exit", "memory", "hang").get(Math.min(Files.readAllLines(log).size(), 3) % 3);
+      Files.writeString(log, failure + "\n", StandardOpenOption.APPEND);
+      List<byte[]> garbage = new ArrayList<>();
+      while (true) {
+        switch (failure) {
+          case "exit" -> Runtime.getRuntime().halt(42);
+          case "memory" -> garbage.add(new byte[1 << 27]);
+          default -> java.util.concurrent.locks.LockSupport.park();
+        }
+      }
+    }
+    delegate.formatNode(environment, initialConfiguration);
+  }
+
+  @Override
+  public TargetNode startNode(NodeEnvironment environment) throws IOException {
+    return delegate.startNode(environment);
+  }
+
+  @Override
+  public ProtocolProfile getProtocolProfile() {
+    return delegate.getProtocolProfile();
+  }
+
+  @Override
+  public Set<Capability> getCapabilities() {
+    return delegate.getCapabilities();
+  }
+
+  @Override
+  public List<String> getDiskModels() {
+    return delegate.getDiskModels();
+  }
+
+  @Override
+  public SortedMap<String, List<String>> getSettingChoices() {
+    return delegate.getSettingChoices();
+  }
+}

@@ -1,0 +1,224 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crashpoint.simulator.loading.TargetBundle;
+import io.crashpoint.target.Target;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real coordinators and workers on SQLite. {@link StoreFaultCheck} covers the replicated store. */
+final class FleetIT {
+  @TempDir private Path directory;
+  private TestFleet fleet;
+
+  @BeforeEach
+  void createFleet() {
+    fleet = new TestFleet(directory);
+  }
+
+  @AfterEach
+  void stopFleet() throws Exception {
+    fleet.close();
+  }
+
+  @Test
+  void losesAndRepeatsNothingWhileWorkersCoordinatorsAndClientFail() throws Exception {
+    fleet.startFleet("sqlite", 2, 0);
+    List<FaultProxy> firstRoute = fleet.createProxies();
+    List<FaultProxy> secondRoute = fleet.createProxies();
+    Process first = fleet.startWorker("first", firstRoute);
+    Process second = fleet.startWorker("second", secondRoute);
+    Process check = fleet.startCampaign(500);
+    fleet.waitForProgress();
+
+    // Lose acknowledgements, then kill the worker, so that it resends from its spool.
+    firstRoute.forEach(proxy -> proxy.setMode(FaultProxy.Mode.DROP_RESPONSES));
+    TestFleet.waitUntil(
+        "responses are dropped",
+        () -> firstRoute.stream().mapToInt(FaultProxy::getDroppedCount).sum() >= 3);
+    first.destroyForcibly().waitFor();
+    firstRoute.forEach(proxy -> proxy.setMode(FaultProxy.Mode.THROTTLE));
+    fleet.startWorker("first", firstRoute);
+
+    List<ProcessHandle> stale = TestFleet.listTree(second.toHandle());
+    TestFleet.sendSignal("STOP", stale);
+    fleet.waitForProgress();
+    try (Stream<Path> spools = Files.list(directory.resolve("second/0/spool"))) {
+      Path spool = spools.findFirst().orElseThrow();
+      Files.move(spool, directory.resolve("unwritable-spool"));
+    }
+    TestFleet.sendSignal("CONT", stale);
+
+    secondRoute.forEach(proxy -> proxy.setMode(FaultProxy.Mode.PARTITION));
+    TestFleet.sendSignal("KILL", fleet.listProcesses("coordinator-0"));
+    fleet.waitForProgress();
+    secondRoute.forEach(proxy -> proxy.setMode(FaultProxy.Mode.THROTTLE));
+
+    check.destroyForcibly().waitFor();
+    check = fleet.startCampaign(500);
+    TestFleet.waitUntil(
+        "the client attaches",
+        () -> fleet.readLog("check").split(fleet.readCampaignId("check")).length == 3);
+    TestFleet.waitUntil(
+        "the worker finds its spool unwritable",
+        () -> fleet.readLog("second").contains("kept in memory only"));
+    assertThat(
+            fleet
+                .finishAndAuditCampaign(check, "first", "second")
+                .get("repeated_run_count")
+                .asLong())
+        .isPositive();
+  }
+
+  @Test
+  void neverPassesWithoutWorkersOrResults() throws Exception {
+    fleet.startFleet("sqlite", 1, 0);
+    Launcher launcher = fleet.getLauncher();
+    String urls = fleet.getUrls();
+    launcher.runCommand("check", "--time-limit", "2s", "--coordinator", urls).assertStatus(3);
+    Launcher.Result queued =
+        launcher
+            .runCommand("check", "--contact-timeout", "2s", "--coordinator", urls)
+            .assertStatus(3);
+    assertThat(queued.output()).contains("no worker contacted");
+    launcher
+        .runCommand(
+            "fleet",
+            "cancel",
+            "--coordinator",
+            urls,
+            queued.errors().replaceFirst("(?s).*campaign ([0-9a-f]{12}).*", "$1"))
+        .assertStatus(0);
+    assertThat(
+            launcher
+                .runCommand("fleet", "prune", "--older-than", "0s", "--coordinator", urls)
+                .output()
+                .lines())
+        .hasSize(2);
+
+    Path failureLog = Files.createFile(directory.resolve("failures"));
+    Path target = createFailingTarget();
+    fleet.startCommand(
+        "worker",
+        "worker",
+        "--threads",
+        1,
+        "--run-timeout",
+        "10s",
+        "--java-option=-Dfailure.log=" + failureLog,
+        "--coordinator",
+        urls);
+    launcher
+        .runCommand(
+            "check", "--target", target, "--runs", 1, "--output", "failing", "--coordinator", urls)
+        .assertStatus(3);
+    assertThat(Files.readAllLines(failureLog))
+        .contains("exit", "memory", "hang")
+        .hasSizeLessThanOrEqualTo(6);
+    JsonNode run = new ObjectMapper().readTree(directory.resolve("failing/runs.ndjson").toFile());
+    assertThat(run.get("verdict").asText()).isEqualTo("error");
+    launcher.runCommand("replay", "--target", target, run.get("seed").asText()).assertStatus(0);
+
+    Files.delete(failureLog);
+    launcher
+        .runCommand("check", "--target", target, "--runs", 1, "--coordinator", urls)
+        .assertStatus(0);
+  }
+
+  @Test
+  void findsMutantOnWorkersAndStopsThemOnExit() throws Exception {
+    Process up = fleet.startFleet("sqlite", 1, 1);
+    fleet
+        .getLauncher()
+        .runCommand(
+            "check",
+            Launcher.DECIDING_CASE,
+            "--fail-fast",
+            "--library",
+            Launcher.buildMutant("install-ignores-snapshot-voters"),
+            "--coordinator",
+            fleet.getUrls())
+        .assertStatus(1);
+    List<ProcessHandle> processes = TestFleet.listTree(up.toHandle());
+    up.destroy();
+    TestFleet.waitUntil(
+        "every process has ended",
+        () -> processes.stream().allMatch(process -> process.info().command().isEmpty()));
+  }
+
+  @Test
+  void resumesLocalCampaignAfterKill() throws Exception {
+    Launcher launcher = fleet.getLauncher();
+    launcher.writeFile("campaign.yaml", TestFleet.SMALL_ROUNDS);
+    Process interrupted =
+        fleet.startCommand(
+            "check",
+            "check",
+            "campaign.yaml",
+            "--runs",
+            150,
+            "--threads",
+            1,
+            "--output",
+            "resumed");
+    // The ledger opens after five seconds, which the pause lets pass.
+    TestFleet.waitUntil("the campaign has results", () -> fleet.countRuns("resumed") > 0);
+    TestFleet.sendSignal("STOP", List.of(interrupted.toHandle()));
+    assertThat(launcher.runCommand("check", "--output", "resumed").assertStatus(2).errors())
+        .contains("another campaign");
+    launcher
+        .runCommand("check", "campaign.yaml", "--runs", 150, "--output", "whole")
+        .assertStatus(0);
+    Thread.sleep(5_000);
+    long pausedRunCount = fleet.countRuns("resumed");
+    TestFleet.sendSignal("CONT", List.of(interrupted.toHandle()));
+    TestFleet.waitUntil(
+        "more rounds are closed", () -> fleet.countRuns("resumed") > pausedRunCount + 2);
+    interrupted.destroyForcibly().waitFor();
+    assertThat(directory.resolve("resumed/ledger.db")).exists();
+
+    launcher
+        .runCommand("check", "campaign.yaml", "--runs", 150, "--output", "resumed")
+        .assertStatus(0);
+    assertThat(launcher.readSummary("resumed").get("campaign_digest"))
+        .isEqualTo(launcher.readSummary("whole").get("campaign_digest"));
+    assertThat(directory.resolve("resumed/ledger.db")).doesNotExist();
+  }
+
+  private Path createFailingTarget() throws IOException {
+    Path target = directory.resolve("target");
+    TargetBundle raft =
+        TargetBundle.locate(Path.of(System.getProperty("crashpoint.home")), "raft", List.of());
+    Path adapterDirectory = Files.createDirectories(target.resolve("adapter"));
+    Files.copy(raft.adapterJars().get(0), adapterDirectory.resolve("raft.jar"));
+    Files.copy(
+        raft.libraryJars().get(0),
+        Files.createDirectories(target.resolve("library")).resolve("raft.jar"));
+    String className = FailingTarget.class.getName();
+    try (ZipOutputStream jar =
+            new ZipOutputStream(Files.newOutputStream(adapterDirectory.resolve("failing.jar")));
+        InputStream classFile = FailingTarget.class.getResourceAsStream("FailingTarget.class")) {
+      jar.putNextEntry(new ZipEntry(className.replace('.', '/') + ".class"));
+      classFile.transferTo(jar);
+      jar.putNextEntry(new ZipEntry("META-INF/services/" + Target.class.getName()));
+      jar.write(className.getBytes(StandardCharsets.UTF_8));
+      jar.putNextEntry(new ZipEntry("META-INF/crashpoint/interception.properties"));
+      jar.write(("unmodifiedClasses = " + className).getBytes(StandardCharsets.UTF_8));
+    }
+    return target;
+  }
+}

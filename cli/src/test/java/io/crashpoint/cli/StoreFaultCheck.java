@@ -1,0 +1,270 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crashpoint.explorer.CrashPointCounts;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.ledger.Batch;
+import io.crashpoint.ledger.BatchQueue;
+import io.crashpoint.ledger.Completion;
+import io.crashpoint.ledger.CompletionOutcome;
+import io.crashpoint.ledger.Ledger;
+import io.crashpoint.ledger.LedgerException;
+import io.crashpoint.ledger.NewCampaign;
+import io.crashpoint.model.Verdict;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Fails one member of the replicated store at a time under load. It needs the packages that
+ * .ci/fleet installs.
+ */
+final class StoreFaultCheck {
+  @TempDir(cleanup = org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS)
+  private Path directory;
+
+  private TestFleet fleet;
+  private Process supervisor;
+  private String url;
+
+  @BeforeEach
+  void startFleet() throws Exception {
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx--x--x"));
+    fleet = new TestFleet(directory);
+    supervisor = fleet.startFleet("postgres-ha", 2, 0);
+    Path secrets = directory.resolve("fleet/config/coordinator");
+    url =
+        Files.readString(secrets.resolve("database.url"))
+            .strip()
+            .replace("@DIRECTORY@", URLEncoder.encode(secrets.toString(), StandardCharsets.UTF_8));
+  }
+
+  @AfterEach
+  void stopFleet() throws Exception {
+    fleet.close();
+  }
+
+  @Test
+  void losesNothingWhileOneMemberFailsAtATime() throws Exception {
+    fleet.startWorker("first", fleet.createProxies());
+    fleet.startWorker("second", fleet.createProxies());
+    Process check = fleet.startCampaign(2_500);
+    fleet.waitForProgress();
+
+    pauseUntilProgress(fleet.listProcesses("coordinator-0"));
+
+    // Paused past its lease, a primary must not take the lock back.
+    pauseUntilProgress(listMemberProcesses(findPrimary()));
+
+    // The primary loses its peers, and coordinators still reach it.
+    int primary = findPrimary();
+    pauseUntilProgress(
+        Stream.concat(
+                Stream.of(
+                    fleet.listProcesses("etcd-" + primary).get(0),
+                    fleet.listProcesses("patroni-" + primary).get(0)),
+                listWalSenders(primary).stream())
+            .toList());
+
+    // The primary restarts, within its lease, from a disk that lacks acknowledged commits.
+    int rolledBack = findPrimary();
+    List<ProcessHandle> copied = listMemberProcesses(rolledBack);
+    TestFleet.sendSignal("STOP", copied);
+    runShell("cp -a fleet/store-%d old".formatted(rolledBack));
+    TestFleet.sendSignal("CONT", copied);
+    fleet.waitForProgress();
+    killMember(
+        rolledBack, "rm -rf fleet/store-%1$d && mv old fleet/store-%1$d".formatted(rolledBack));
+
+    int wiped = findPrimary();
+    killMember(wiped, "rm -rf fleet/store-" + wiped);
+
+    // Without the wiped etcd member back in the quorum, this failure would stop the store.
+    killMember(3 - wiped - findPrimary(), "true");
+    fleet.finishAndAuditCampaign(check, "first", "second");
+  }
+
+  @Test
+  void acknowledgesOnlyWhatStandbyHas() throws Exception {
+    Batch batch = new Batch("campaign", 0, 0, 1);
+    List<Completion> completion =
+        List.of(
+            Completion.packResults(
+                batch,
+                List.of(
+                    new RunResult(
+                        0,
+                        "seed",
+                        Verdict.PASS,
+                        1,
+                        1,
+                        false,
+                        null,
+                        "",
+                        "",
+                        0,
+                        CrashPointCounts.ZERO,
+                        new long[0],
+                        List.of(),
+                        null,
+                        0))));
+    try (Ledger ledger = Ledger.openUrl(url);
+        Connection observer = DriverManager.getConnection(url + "&targetServerType=primary")) {
+      ledger
+          .campaigns()
+          .submitCampaign(
+              new NewCampaign(
+                  "campaign", "", "another checker", "raft", 1, 0, 0, new byte[0], List.of()));
+      ledger
+          .queue()
+          .publishRounds("campaign", 0, 1, List.of(new BatchQueue.PlannedBatch(batch, 1)));
+      List<ProcessHandle> senders = listWalSenders(findPrimary());
+      TestFleet.sendSignal("STOP", senders);
+
+      // Cancelling the wait for the standby makes the row visible, and the commit returns a
+      // warning.
+      CompletableFuture<?> first =
+          CompletableFuture.runAsync(() -> ledger.results().completeBatches(completion));
+      TestFleet.waitUntil(
+          "the commit waits",
+          () ->
+              observer
+                  .createStatement()
+                  .executeQuery(
+                      "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+                  .next());
+      assertThatThrownBy(first::get)
+          .hasMessageContaining("canceling wait for synchronous replication");
+      assertThat(observer.createStatement().executeQuery("SELECT 1 FROM finished_batch").next())
+          .isTrue();
+      assertThatThrownBy(() -> ledger.results().completeBatches(completion))
+          .isInstanceOf(LedgerException.class);
+      assertThatThrownBy(() -> ledger.results().readClosedRounds("campaign", 0, 1))
+          .isInstanceOf(LedgerException.class);
+      TestFleet.sendSignal("CONT", senders);
+      assertThat(ledger.results().completeBatches(completion))
+          .containsExactly(CompletionOutcome.DUPLICATE);
+
+      // The coordinators abort a client that stops while it holds locks.
+      try (Connection stalled =
+          DriverManager.getConnection(
+              url + "&targetServerType=primary&ApplicationName=crashpoint")) {
+        stalled.setAutoCommit(false);
+        stalled.createStatement().execute("SELECT 1 FROM finished_batch FOR UPDATE");
+        assertThat(ledger.results().completeBatches(completion))
+            .containsExactly(CompletionOutcome.DUPLICATE);
+      }
+    }
+    assertThatThrownBy(
+            () -> DriverManager.getConnection(url.replaceFirst("password=\\w+", "password=wrong")))
+        .hasMessageContaining("password authentication failed");
+    String[] address =
+        Files.readAllLines(directory.resolve("fleet/config/store/store.env"))
+            .get(0)
+            .split("[( ]")[1]
+            .split(":");
+    for (String port : List.of(address[2], address[3], address[4])) {
+      String command =
+          "curl -s --cacert fleet/config/store/store.crt https://127.0.0.1:" + port + "/version";
+      runShell(
+          "! "
+              + command
+              + " && "
+              + command
+              + " --cert fleet/config/store/store.crt --key fleet/config/store/store.key");
+    }
+  }
+
+  private void pauseUntilProgress(List<ProcessHandle> processes) throws Exception {
+    TestFleet.sendSignal("STOP", processes);
+    fleet.waitForProgress();
+    TestFleet.sendSignal("CONT", processes);
+    waitForRecovery();
+  }
+
+  /** Kills every process of a member, and runs {@code diskCommand} before they are restarted. */
+  private void killMember(int index, String diskCommand) throws Exception {
+    List<ProcessHandle> processes = listMemberProcesses(index);
+    TestFleet.sendSignal(
+        "STOP", Stream.concat(Stream.of(supervisor.toHandle()), processes.stream()).toList());
+    TestFleet.sendSignal("KILL", processes);
+    runShell(diskCommand);
+    TestFleet.sendSignal("CONT", List.of(supervisor.toHandle()));
+    fleet.waitForProgress();
+    waitForRecovery();
+  }
+
+  private void waitForRecovery() throws Exception {
+    TestFleet.waitUntil(
+        "the store has three members again",
+        () ->
+            fleet
+                    .getLauncher()
+                    .runProcess(
+                        List.of(
+                            Launcher.ROOT.resolve("deploy/check-store-ready").toString(),
+                            "fleet/config/store"))
+                    .status()
+                == 0);
+    fleet.waitForProgress();
+  }
+
+  private int findPrimary() throws Exception {
+    try (Connection connection = DriverManager.getConnection(url + "&targetServerType=primary")) {
+      ResultSet row = connection.createStatement().executeQuery("SELECT inet_server_port()");
+      row.next();
+      return url.substring(0, url.indexOf(":" + row.getInt(1))).split(",").length - 1;
+    }
+  }
+
+  /** Patroni detaches PostgreSQL, so that is found by its pid file. */
+  private List<ProcessHandle> listMemberProcesses(int index) throws IOException {
+    long postmasterPid =
+        Long.parseLong(
+            Files.readAllLines(
+                    directory.resolve("fleet/store-" + index + "/postgres/postmaster.pid"))
+                .get(0));
+    return Stream.of(
+            fleet.listProcesses("etcd-" + index),
+            fleet.listProcesses("patroni-" + index),
+            TestFleet.listTree(ProcessHandle.of(postmasterPid).orElseThrow()))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private List<ProcessHandle> listWalSenders(int index) throws IOException {
+    List<ProcessHandle> senders = new ArrayList<>();
+    for (ProcessHandle process : listMemberProcesses(index)) {
+      if (fleet
+              .getLauncher()
+              .runProcess(
+                  List.of("grep", "-qa", "walsender", "/proc/" + process.pid() + "/cmdline"))
+              .status()
+          == 0) {
+        senders.add(process);
+      }
+    }
+    assertThat(senders).hasSize(2);
+    return senders;
+  }
+
+  private void runShell(String command) {
+    fleet.getLauncher().runProcess(List.of("bash", "-c", command)).assertStatus(0);
+  }
+}

@@ -1,0 +1,235 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Real fleet processes in a test's directory. Closing it ends every process that it started. */
+final class TestFleet implements AutoCloseable {
+  /** Small rounds make small batches, so that there are many exchanges for faults to hit. */
+  static final String SMALL_ROUNDS =
+      "search: {min_round_size: 2, max_round_size: 2, round_lag: 6, probes: 4}\n";
+
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+  private final Path directory;
+  private final List<Process> processes = new ArrayList<>();
+  private final List<FaultProxy> proxies = new ArrayList<>();
+  private final Map<String, String> environment =
+      new HashMap<>(
+          Map.of(
+              "JAVA_OPTS",
+              "-Xmx600m -XX:TieredStopAtLevel=1 -XX:+UseSerialGC",
+              "CRASHPOINT_HOME",
+              System.getProperty("crashpoint.home")));
+
+  TestFleet(Path directory) {
+    this.directory = directory;
+  }
+
+  static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+    long startNanos = System.nanoTime();
+    while (!condition.call()) {
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .as("time until " + description)
+          .isLessThan(TIMEOUT);
+      Thread.sleep(100);
+    }
+  }
+
+  static void sendSignal(String signal, List<ProcessHandle> targets) throws Exception {
+    for (ProcessHandle target : targets) {
+      new ProcessBuilder("bash", "-c", "kill -" + signal + " " + target.pid()).start().waitFor();
+    }
+  }
+
+  static List<ProcessHandle> listTree(ProcessHandle root) {
+    return Stream.concat(Stream.of(root), root.descendants()).toList();
+  }
+
+  /** Runs {@code fleet up} in the subdirectory fleet, and waits until it is ready. */
+  Process startFleet(String store, int coordinatorCount, int workerCount) throws Exception {
+    Process process =
+        startCommand(
+            "up",
+            "fleet",
+            "up",
+            "--data",
+            "fleet",
+            "--store",
+            store,
+            "--coordinators",
+            coordinatorCount,
+            "--workers",
+            workerCount);
+    waitUntil(
+        "the fleet is ready",
+        () -> Files.exists(directory.resolve("fleet/processes.json")) || !process.isAlive());
+    assertThat(process.isAlive()).as(readLog("up")).isTrue();
+    environment.put(
+        "CRASHPOINT_TOKEN",
+        Files.readString(Path.of(readProcessFile().get("token_file").asText())));
+    return process;
+  }
+
+  Process startCommand(String logName, Object... arguments) throws IOException {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+                Stream.concat(
+                        Stream.of(Launcher.ROOT.resolve("cli/src/main/bin/crashpoint")),
+                        Arrays.stream(arguments))
+                    .map(String::valueOf)
+                    .toList())
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(
+                ProcessBuilder.Redirect.appendTo(directory.resolve(logName + ".log").toFile()));
+    builder.environment().putAll(environment);
+    processes.add(builder.start());
+    return processes.get(processes.size() - 1);
+  }
+
+  /** Returns a new proxy for each coordinator. */
+  List<FaultProxy> createProxies() throws IOException {
+    List<FaultProxy> created = new ArrayList<>();
+    for (String url : getUrls().split(",")) {
+      created.add(new FaultProxy(URI.create(url)));
+    }
+    proxies.addAll(created);
+    return created;
+  }
+
+  Process startWorker(String name, List<FaultProxy> route) throws IOException {
+    return startCommand(
+        name,
+        "worker",
+        "--threads",
+        1,
+        "--data",
+        name,
+        "--acknowledgement-log",
+        name + ".ndjson",
+        "--coordinator",
+        route.stream().map(FaultProxy::getUrl).collect(Collectors.joining(",")));
+  }
+
+  /** Starts a campaign of {@link #SMALL_ROUNDS} on the fleet, with its reports in remote/. */
+  Process startCampaign(int runCount) throws IOException {
+    getLauncher().writeFile("campaign.yaml", SMALL_ROUNDS + "runs: " + runCount);
+    return startCommand(
+        "check", "check", "campaign.yaml", "--output", "remote", "--coordinator", getUrls());
+  }
+
+  /** Waits until the campaign has closed more rounds than can have been open at the call. */
+  void waitForProgress() throws Exception {
+    long expectedCount = countRuns("remote") + 14;
+    waitUntil(
+        "the campaign has " + expectedCount + " results",
+        () -> countRuns("remote") >= expectedCount);
+  }
+
+  long countRuns(String outputDirectory) throws IOException {
+    Path file = directory.resolve(outputDirectory).resolve("runs.ndjson");
+    return Files.exists(file) ? Files.readAllLines(file).size() : 0;
+  }
+
+  /**
+   * Asserts that the campaign passes, has one process's digest, and agrees with the workers' logs.
+   */
+  JsonNode finishAndAuditCampaign(Process check, String... workerNames) throws Exception {
+    proxies.forEach(proxy -> proxy.setMode(FaultProxy.Mode.FORWARD));
+    Launcher launcher = getLauncher();
+    launcher
+        .runCommand("check", "campaign.yaml", "--output", "local", "--threads", 2)
+        .assertStatus(0);
+    waitUntil("the campaign ends", () -> !check.isAlive());
+    assertThat(check.exitValue()).as(readLog("check")).isZero();
+    assertThat(launcher.readSummary("remote").get("campaign_digest"))
+        .isEqualTo(launcher.readSummary("local").get("campaign_digest"));
+    assertThat(directory.resolve("remote/runs.ndjson"))
+        .hasSameTextualContentAs(directory.resolve("local/runs.ndjson"));
+    JsonNode audit =
+        launcher
+            .runCommand(
+                Stream.concat(
+                        Stream.of(
+                            "fleet", "audit", "--coordinator", getUrls(), readCampaignId("check")),
+                        Arrays.stream(workerNames).map(name -> name + ".ndjson"))
+                    .toArray())
+            .assertStatus(0)
+            .parseOutput();
+    assertThat(audit.get("ledger_run_count").asLong()).isEqualTo(countRuns("local"));
+    return audit;
+  }
+
+  String readCampaignId(String logName) throws IOException {
+    return Pattern.compile("campaign ([0-9a-f]{12})")
+        .matcher(readLog(logName))
+        .results()
+        .findFirst()
+        .orElseThrow()
+        .group(1);
+  }
+
+  String readLog(String logName) throws IOException {
+    return Files.readString(directory.resolve(logName + ".log"));
+  }
+
+  Launcher getLauncher() {
+    return new Launcher(directory, environment);
+  }
+
+  String getUrls() throws IOException {
+    List<String> urls = new ArrayList<>();
+    readProcessFile().get("urls").forEach(url -> urls.add(url.asText()));
+    return String.join(",", urls);
+  }
+
+  /** Returns the process that {@code fleet up} lists under {@code name}, and its descendants. */
+  List<ProcessHandle> listProcesses(String name) throws IOException {
+    JsonNode entry =
+        readProcessFile().get("processes").findParents("name").stream()
+            .filter(process -> process.get("name").asText().equals(name))
+            .findFirst()
+            .orElseThrow();
+    return ProcessHandle.of(entry.get("pid").asLong()).map(TestFleet::listTree).orElse(List.of());
+  }
+
+  private JsonNode readProcessFile() throws IOException {
+    return new ObjectMapper().readTree(directory.resolve("fleet/processes.json").toFile());
+  }
+
+  @Override
+  public void close() throws Exception {
+    List<ProcessHandle> all =
+        processes.stream()
+            .filter(Process::isAlive)
+            .flatMap(process -> listTree(process.toHandle()).stream())
+            .toList();
+    sendSignal("CONT", all);
+    processes.forEach(Process::destroy);
+    for (Process process : processes) {
+      process.waitFor(20, TimeUnit.SECONDS);
+    }
+    all.forEach(ProcessHandle::destroyForcibly);
+    for (FaultProxy proxy : proxies) {
+      proxy.close();
+    }
+  }
+}

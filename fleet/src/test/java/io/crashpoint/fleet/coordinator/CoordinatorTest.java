@@ -1,0 +1,243 @@
+package io.crashpoint.fleet.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crashpoint.explorer.Knowledge;
+import io.crashpoint.fleet.client.LedgerAudit;
+import io.crashpoint.fleet.load.SyntheticResults;
+import io.crashpoint.fleet.protocol.Acknowledgement;
+import io.crashpoint.fleet.protocol.CampaignSpecification;
+import io.crashpoint.fleet.protocol.CoordinatorClient;
+import io.crashpoint.fleet.protocol.Messages;
+import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.ledger.ArtifactTable;
+import io.crashpoint.ledger.Batch;
+import io.crashpoint.ledger.CampaignState;
+import io.crashpoint.ledger.CompletionOutcome;
+import io.crashpoint.ledger.Ledger;
+import io.crashpoint.simulator.config.Option;
+import io.crashpoint.simulator.schedule.Schedule;
+import io.crashpoint.simulator.schedule.SeedToken;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A coordinator over TLS with generated secrets, and clients that speak its protocol. */
+@Timeout(120)
+final class CoordinatorTest {
+  private static final String CHECKER_ID = "checker";
+  private static final String SEED = new SeedToken(1, 2, Schedule.createFresh(0, 0)).toString();
+
+  @TempDir private Path directory;
+  private CoordinatorSettings settings;
+  private Ledger ledger;
+  private Coordinator coordinator;
+
+  @BeforeEach
+  void startCoordinator() throws Exception {
+    Path script = Path.of(System.getProperty("crashpoint.root"), "deploy", "create-config");
+    assertThat(
+            new ProcessBuilder(
+                    script.toString(),
+                    directory.resolve("config").toString(),
+                    "127.0.0.1",
+                    "127.0.0.1")
+                .start()
+                .waitFor())
+        .isZero();
+    settings =
+        CoordinatorSettings.readDirectory(directory.resolve("config/coordinator"), "127.0.0.1", 0);
+    ledger = Ledger.openUrl(Ledger.createSqliteUrl(directory));
+    coordinator = new Coordinator(settings, ledger, CHECKER_ID);
+  }
+
+  @AfterEach
+  void stopCoordinator() {
+    coordinator.close();
+    ledger.close();
+  }
+
+  @Test
+  void refusesWrongTokenRoleAndBuild() throws Exception {
+    AccessToken wrongToken = AccessToken.readOrCreateFile(directory.resolve("wrong.token"));
+    assertThatThrownBy(() -> exchangeBatches(createClient(wrongToken, CHECKER_ID), List.of(), 1))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("401");
+    assertThatThrownBy(() -> submitCampaign(createClient(settings.workerToken(), CHECKER_ID), 1, 0))
+        .hasMessageContaining("403");
+    assertThatThrownBy(
+            () -> exchangeBatches(createClient(settings.workerToken(), "other"), List.of(), 1))
+        .hasMessageContaining("use one build everywhere");
+  }
+
+  @Test
+  void requiresTrustedTlsOffLoopback() {
+    assertThatThrownBy(
+            () ->
+                new CoordinatorSettings(
+                    "0.0.0.0", 0, null, settings.submitterToken(), settings.workerToken()))
+        .hasMessageContaining("TLS is required");
+    assertThatThrownBy(
+            () ->
+                new CoordinatorClient(
+                    List.of(URI.create("http://0.0.0.0:1")),
+                    settings.workerToken(),
+                    null,
+                    CHECKER_ID))
+        .hasMessageContaining("expected https");
+    CoordinatorClient distrusting =
+        new CoordinatorClient(
+            List.of(coordinator.getUrl()),
+            settings.submitterToken(),
+            directory.resolve("config/store/store.crt"),
+            CHECKER_ID);
+    assertThatThrownBy(distrusting::listCampaigns).hasMessageContaining("SSLHandshakeException");
+  }
+
+  @Test
+  void refusesOversizedAndMismatchedRequests() {
+    CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
+    assertThatThrownBy(() -> exchangeBatches(client, List.of(), Messages.MAX_BATCH_COUNT + 1))
+        .hasMessageContaining("at most");
+    assertThatThrownBy(
+            () ->
+                exchangeBatches(
+                    client,
+                    List.of(new Messages.BatchResults(new Batch("a", 0, 0, 1), List.of())),
+                    0))
+        .hasMessageContaining("are not those of");
+    byte[] oversized = new byte[Messages.MAX_REQUEST_BYTES + 1];
+    assertThatThrownBy(() -> client.uploadArtifact(oversized));
+    assertThat(ledger.artifacts().findArtifact(ArtifactTable.computeHash(oversized))).isEmpty();
+  }
+
+  @Test
+  void servesHealthOpenlyAndMetricsWithToken() throws Exception {
+    coordinator.close();
+    coordinator =
+        new Coordinator(
+            new CoordinatorSettings(
+                "127.0.0.1", 0, null, settings.submitterToken(), settings.workerToken()),
+            ledger,
+            CHECKER_ID);
+    assertThat(fetchPage("/health", "none").statusCode()).isEqualTo(200);
+    assertThat(fetchPage("/metrics", "none").statusCode()).isEqualTo(401);
+    assertThat(fetchPage("/metrics", settings.workerToken().formatHeader()).body())
+        .contains("crashpoint_campaigns_running");
+    ledger.close();
+    assertThat(fetchPage("/health", "none").statusCode()).isEqualTo(503);
+  }
+
+  @Test
+  void leasesMergeCheckBeforeRunningNight() throws Exception {
+    CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
+    submitCampaign(client, 100_000, 0);
+    leaseAssignment(client);
+    String mergeCheckId = submitCampaign(client, 200_000, 1);
+    while (ledger
+        .database()
+        .runTransaction(
+            transaction ->
+                transaction.queryFirst(
+                    "SELECT 1 FROM pending_batch WHERE campaign_id = ?", row -> 1, mergeCheckId))
+        .isEmpty()) {
+      Thread.sleep(20);
+    }
+    // The plan queues its first rounds just before it joins the order of campaigns.
+    Thread.sleep(1_000);
+    assertThat(leaseAssignment(client).batch().campaignId()).isEqualTo(mergeCheckId);
+  }
+
+  @Test
+  void auditFindsLostAndDoubleCountedResults() throws Exception {
+    CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
+    String campaignId = submitCampaign(client, 1, 0);
+    Messages.Assignment assignment = leaseAssignment(client);
+    Messages.BatchResults completed =
+        new Messages.BatchResults(
+            assignment.batch(),
+            List.of(
+                SyntheticResults.createResult(assignment.tasks().get(0), SEED, new Knowledge())));
+    Path log = directory.resolve("log");
+    Acknowledgement stored =
+        Acknowledgement.create(
+            completed, exchangeBatches(client, List.of(completed), 0).outcomes().get(0), 0, 0);
+    stored.appendTo(log);
+    while (client.listCampaigns().get(0).state() == CampaignState.RUNNING) {
+      Thread.sleep(20);
+    }
+    assertThat(LedgerAudit.auditCampaign(client, campaignId, List.of(log), Duration.ZERO))
+        .isEqualTo(new LedgerAudit(1, 1, 0, 0, 0, 0));
+    stored.appendTo(log);
+    Acknowledgement.create(
+            new Messages.BatchResults(new Batch(campaignId, 0, 1, 1), completed.results()),
+            CompletionOutcome.STORED,
+            0,
+            0)
+        .appendTo(log);
+    assertThat(LedgerAudit.auditCampaign(client, campaignId, List.of(log), Duration.ZERO))
+        .isEqualTo(new LedgerAudit(1, 2, 1, 1, 0, 0));
+  }
+
+  private HttpResponse<String> fetchPage(String path, String authorization) throws Exception {
+    return HttpClient.newHttpClient()
+        .send(
+            HttpRequest.newBuilder(coordinator.getUrl().resolve(path))
+                .header("Authorization", authorization)
+                .build(),
+            HttpResponse.BodyHandlers.ofString());
+  }
+
+  private CoordinatorClient createClient(AccessToken token, String checkerId) {
+    return new CoordinatorClient(
+        List.of(coordinator.getUrl()),
+        token,
+        directory.resolve("config/worker/tls.crt"),
+        checkerId);
+  }
+
+  private static String submitCampaign(CoordinatorClient client, long runCount, int priority)
+      throws Exception {
+    CampaignSpecification specification =
+        new CampaignSpecification(
+            "raft",
+            "build",
+            "full_size: true",
+            new TreeMap<>(Map.of(Option.RUNS, runCount)),
+            List.of(SEED),
+            List.of(),
+            List.of(),
+            List.of());
+    return client.submitCampaign(
+        new Messages.Submission(
+            HexFormat.of().toHexDigits(runCount, 12), specification, priority, 0));
+  }
+
+  private static Messages.Assignment leaseAssignment(CoordinatorClient client) throws Exception {
+    List<Messages.Assignment> assignments = List.of();
+    while (assignments.isEmpty()) {
+      assignments = exchangeBatches(client, List.of(), 1).assignments();
+    }
+    return assignments.get(0);
+  }
+
+  private static Messages.ExchangeResponse exchangeBatches(
+      CoordinatorClient client, List<Messages.BatchResults> completed, int batchCount)
+      throws Exception {
+    return client.exchangeBatches(
+        new Messages.ExchangeRequest(completed, batchCount, batchCount, true, Map.of()));
+  }
+}

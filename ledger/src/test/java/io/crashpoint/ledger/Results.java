@@ -1,0 +1,42 @@
+package io.crashpoint.ledger;
+
+import io.crashpoint.disk.CallKind;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.explorer.CrashPointCounts;
+import io.crashpoint.explorer.Discovery;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.simulator.scenario.CallAddress;
+import io.crashpoint.simulator.scenario.Fault;
+import io.crashpoint.simulator.scenario.FaultEffect;
+import io.crashpoint.simulator.scenario.FaultKind;
+import io.crashpoint.simulator.scenario.Phase;
+import java.util.List;
+
+/** Builds results for tests. */
+final class Results {
+  private Results() {}
+
+  static RunResult createResult(long runId, long traceDigest) {
+    Fault fault =
+        new Fault(
+            new CallAddress(1, 2, Phase.RECOVERY, "log", CallKind.values()[0], 3),
+            FaultEffect.create(FaultKind.POWER_LOSS, Loss.createRandom(4)));
+    return new RunResult(
+        runId,
+        "seed" + runId,
+        Verdict.PASS,
+        traceDigest,
+        10,
+        true,
+        null,
+        "",
+        "",
+        1,
+        CrashPointCounts.ZERO,
+        new long[] {Long.MIN_VALUE, runId},
+        List.of(new Discovery(new long[] {runId, -1}, fault, 5)),
+        null,
+        7);
+  }
+}
