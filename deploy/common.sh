@@ -73,3 +73,9 @@ transfer_ownership() {
 list_addresses() {
   printf '%s\n' "${members[@]}" | cut -d : -f "1,$1" | paste -sd ,
 }
+
+# query_primary CERTIFICATE SQL
+query_primary() {
+  PGPASSWORD=$superuser_password PGSSLROOTCERT=$1 "$postgres_bin/psql" -XAt -c "$2" \
+    "postgresql://postgres@$(list_addresses 2)/crashpoint?target_session_attrs=read-write&sslmode=verify-full&connect_timeout=2"
+}

@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>io.crashpoint</groupId>
+      <artifactId>crashpoint-report</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.crashpoint</groupId>
       <artifactId>crashpoint-ledger</artifactId>
     </dependency>
     <dependency>

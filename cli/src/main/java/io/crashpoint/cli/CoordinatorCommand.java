@@ -7,6 +7,7 @@ import io.crashpoint.ledger.Fingerprints;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.simulator.scenario.ValueType;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,8 +81,7 @@ final class CoordinatorCommand implements Callable<Integer> {
             .strip()
             .replace(
                 "@DIRECTORY@",
-                java.net.URLEncoder.encode(
-                    directory.toAbsolutePath().toString(), StandardCharsets.UTF_8))
+                URLEncoder.encode(directory.toAbsolutePath().toString(), StandardCharsets.UTF_8))
         : Ledger.createSqliteUrl(directory);
   }
 }

@@ -1,11 +1,13 @@
 package io.crashpoint.cli;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.fleet.worker.Worker;
 import io.crashpoint.fleet.worker.WorkerSettings;
 import io.crashpoint.launcher.ProcessSupervisor;
 import io.crashpoint.simulator.scenario.ValueType;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -81,9 +83,7 @@ final class WorkerCommand implements Callable<Integer> {
 
   private int chooseThreadCount() {
     long memoryBytes =
-        java.lang.management.ManagementFactory.getPlatformMXBean(
-                com.sun.management.OperatingSystemMXBean.class)
-            .getTotalMemorySize();
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     return (int)
         (threads != null
             ? Main.parseOption("--threads", threads, ValueType.createInteger(1, 4_096))

@@ -22,6 +22,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -84,19 +85,20 @@ final class StoreFaultCheck {
 
     // The primary restarts, within its lease, from a disk that lacks acknowledged commits.
     int rolledBack = findPrimary();
-    List<ProcessHandle> copied = listMemberProcesses(rolledBack);
-    TestFleet.sendSignal("STOP", copied);
-    runShell("cp -a fleet/store-%d old".formatted(rolledBack));
-    TestFleet.sendSignal("CONT", copied);
-    fleet.waitForProgress();
-    killMember(
-        rolledBack, "rm -rf fleet/store-%1$d && mv old fleet/store-%1$d".formatted(rolledBack));
+    killMember(rolledBack, copyDisk(rolledBack));
 
     int wiped = findPrimary();
     killMember(wiped, "rm -rf fleet/store-" + wiped);
 
-    // Without the wiped etcd member back in the quorum, this failure would stop the store.
-    killMember(3 - wiped - findPrimary(), "true");
+    // Without the wiped etcd member back in the quorum, this failure would stop the store. The
+    // standby returns with a disk that is older than the primary's oldest log segment.
+    int standby = 3 - wiped - findPrimary();
+    String restoreCommand = copyDisk(standby);
+    discardLogSegments();
+    killMember(standby, restoreCommand);
+    assertThat(directory.resolve("fleet/logs/patroni-" + standby + ".log"))
+        .content()
+        .contains("is older than");
     fleet.finishAndAuditCampaign(check, "first", "second");
   }
 
@@ -208,6 +210,36 @@ final class StoreFaultCheck {
     TestFleet.sendSignal("CONT", List.of(supervisor.toHandle()));
     fleet.waitForProgress();
     waitForRecovery();
+  }
+
+  /** Copies a member's disk, lets the copy age, and returns the command that restores it. */
+  private String copyDisk(int index) throws Exception {
+    List<ProcessHandle> processes = listMemberProcesses(index);
+    TestFleet.sendSignal("STOP", processes);
+    runShell("cp -a fleet/store-%d old".formatted(index));
+    TestFleet.sendSignal("CONT", processes);
+    waitForRecovery();
+    return "rm -rf fleet/store-%1$d && mv old fleet/store-%1$d".formatted(index);
+  }
+
+  private void discardLogSegments() throws Exception {
+    String password =
+        Files.readString(directory.resolve("fleet/config/store/store.env"))
+            .replaceFirst("(?s).*superuser_password=(\\w+).*", "$1");
+    try (Connection connection =
+        DriverManager.getConnection(
+            url.replaceFirst(
+                "user=\\w+&password=\\w+",
+                "targetServerType=primary&user=postgres&password=" + password))) {
+      Statement statement = connection.createStatement();
+      statement.execute("ALTER SYSTEM SET wal_keep_size = 0");
+      statement.execute("SELECT pg_reload_conf()");
+      for (int index = 0; index < 3; index++) {
+        statement.execute("SELECT pg_switch_wal()");
+        fleet.waitForProgress();
+        statement.execute("CHECKPOINT");
+      }
+    }
   }
 
   private void waitForRecovery() throws Exception {

@@ -97,7 +97,7 @@ public final class RemoteRunner implements CampaignRunner {
                 + "; interrupting this command leaves it running, and the same command attaches again");
     Planner planner = new Planner(campaign);
     try {
-      if (followCampaign(campaignId, planner, listener, timeout)) {
+      if (followCampaign(campaignId, planner, listener, timeLimit)) {
         stoppedCampaignId = campaignId;
       }
     } catch (IOException exception) {
@@ -167,13 +167,17 @@ public final class RemoteRunner implements CampaignRunner {
    * workers.
    */
   private boolean followCampaign(
-      String campaignId, Planner planner, LocalRunner.RoundListener listener, Duration timeout)
+      String campaignId,
+      Planner planner,
+      LocalRunner.RoundListener listener,
+      @Nullable Duration timeLimit)
       throws IOException, InterruptedException {
     String fingerprint = Fingerprints.computeFingerprint(campaign, client.getCheckerId());
     Tally tally = planner.getTally();
     Set<ResultTable.Conflict> conflicts = new HashSet<>();
     long contactStamp = 0;
-    long contactNanos = System.nanoTime();
+    long startNanos = System.nanoTime();
+    long contactNanos = startNanos;
     while (!planner.isFinished()) {
       int roundIndex = planner.getOpenRounds().get(0).index();
       Messages.CampaignProgress progress =
@@ -201,10 +205,14 @@ public final class RemoteRunner implements CampaignRunner {
         List<RunResult> results = closed.unpackResults();
         planner.closeRound(results);
         if (!listener.onRoundClosed(tally, round, results)) {
-          CoordinatorClient.retryRequest(
-              timeout, () -> client.changeCampaign(campaignId, "cancel"));
+          changeCampaign(campaignId, "cancel");
           return true;
         }
+      }
+      if (timeLimit != null
+          && System.nanoTime() - startNanos > timeLimit.toNanos()
+          && progress.status().state() == CampaignState.RUNNING) {
+        changeCampaign(campaignId, "expire");
       }
       if (progress.workerContactStamp() != contactStamp || !progress.rounds().isEmpty()) {
         contactStamp = progress.workerContactStamp();
@@ -238,13 +246,18 @@ public final class RemoteRunner implements CampaignRunner {
     return true;
   }
 
+  private void changeCampaign(String campaignId, String action)
+      throws IOException, InterruptedException {
+    CoordinatorClient.retryRequest(
+        settings.contactTimeout(), () -> client.changeCampaign(campaignId, action));
+  }
+
   @Override
   public void markReported() throws InterruptedException {
     String campaignId = stoppedCampaignId;
     if (campaignId != null) {
       try {
-        CoordinatorClient.retryRequest(
-            settings.contactTimeout(), () -> client.changeCampaign(campaignId, "report"));
+        changeCampaign(campaignId, "report");
       } catch (IOException exception) {
         settings
             .log()

@@ -12,6 +12,7 @@ import io.crashpoint.ledger.CampaignState;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.ResultTable;
 import io.crashpoint.model.Verdict;
+import io.crashpoint.report.html.HtmlReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ final class CampaignPlan {
   private static final int MAX_ERROR_COUNT = 16;
 
   private final String campaignId;
+  private final Campaign campaign;
   private final Ledger ledger;
   private final Planner planner;
   private final BatchSizer sizer;
@@ -42,6 +44,7 @@ final class CampaignPlan {
 
   CampaignPlan(String campaignId, Campaign campaign, Ledger ledger) {
     this.campaignId = campaignId;
+    this.campaign = campaign;
     this.ledger = ledger;
     planner = new Planner(campaign);
     sizer = new BatchSizer(campaign.config());
@@ -57,7 +60,7 @@ final class CampaignPlan {
         ledger.results().readClosedRounds(campaignId, closedRoundCount, ROUNDS_PER_READ);
     for (ResultTable.ClosedRound closed : closedRounds) {
       List<RunResult> results = closed.unpackResults();
-      Round planned = planner.closeRound(results);
+      Round planned = closeRound(results);
       List<RunTask> tasks = Objects.requireNonNull(openRounds.remove(closedRoundCount)).tasks();
       for (int index = 0; index < tasks.size(); index++) {
         sizer.recordCost(tasks.get(index), results.get(index));
@@ -75,6 +78,15 @@ final class CampaignPlan {
       return false;
     }
     return !closedRounds.isEmpty();
+  }
+
+  private synchronized Round closeRound(List<RunResult> results) {
+    return planner.closeRound(results);
+  }
+
+  /** Returns the HTML report of the closed rounds. */
+  synchronized String renderPage(long retriedRunCount) {
+    return HtmlReport.renderLive(campaign, planner.getTally(), retriedRunCount);
   }
 
   private void addRound(Round round) {

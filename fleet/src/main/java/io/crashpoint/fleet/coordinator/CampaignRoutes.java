@@ -83,8 +83,8 @@ final class CampaignRoutes {
                 ledger.campaigns().getWorkerContactStamp())));
   }
 
-  void cancelCampaign(Context context) {
-    ledger.campaigns().stopCampaign(findCampaign(context).id(), CampaignState.CANCELLED);
+  void stopCampaign(Context context, CampaignState state) {
+    ledger.campaigns().stopCampaign(findCampaign(context).id(), state);
   }
 
   void markReported(Context context) {

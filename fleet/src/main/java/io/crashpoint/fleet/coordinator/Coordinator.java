@@ -2,22 +2,28 @@ package io.crashpoint.fleet.coordinator;
 
 import io.crashpoint.fleet.protocol.Messages;
 import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.ledger.CampaignState;
+import io.crashpoint.ledger.CampaignStatus;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.LedgerException;
 import io.crashpoint.ledger.NotDurableException;
 import io.javalin.Javalin;
+import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.ConflictResponse;
 import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;
 import io.javalin.http.Handler;
+import io.javalin.http.NotFoundResponse;
 import io.javalin.http.UnauthorizedResponse;
+import io.javalin.security.BasicAuthCredentials;
 import io.javalin.util.JavalinBindException;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.URI;
+import java.util.Optional;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -34,6 +40,7 @@ public final class Coordinator implements AutoCloseable {
   private final Ledger ledger;
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final PlanCache plans;
   private final WorkRoutes work;
   private final Javalin server;
 
@@ -44,11 +51,13 @@ public final class Coordinator implements AutoCloseable {
     this.checkerId = checkerId;
     new JvmMemoryMetrics().bindTo(metrics);
     new ProcessorMetrics().bindTo(metrics);
-    work = new WorkRoutes(ledger, checkerId, metrics);
+    plans = new PlanCache(ledger, checkerId);
+    work = new WorkRoutes(ledger, plans, metrics);
     try {
       server = Javalin.create(this::configureServer).start();
     } catch (JavalinBindException exception) {
       work.close();
+      plans.close();
       throw new IllegalArgumentException(
           "cannot listen on "
               + settings.host()
@@ -70,7 +79,7 @@ public final class Coordinator implements AutoCloseable {
     config.startup.showJavalinBanner = false;
     config.startup.showOldJavalinVersionWarning = false;
     config.http.maxRequestSize = Messages.MAX_REQUEST_BYTES;
-    config.http.compressionStrategy = io.javalin.compression.CompressionStrategy.NONE;
+    config.http.compressionStrategy = CompressionStrategy.NONE;
     config.jetty.addConnector(this::createConnector);
     CampaignRoutes campaigns = new CampaignRoutes(ledger, checkerId);
     config.routes.get("/health", this::checkHealth);
@@ -85,7 +94,13 @@ public final class Coordinator implements AutoCloseable {
     config.routes.get("/v1/campaigns", requireSubmitter(campaigns::listCampaigns));
     config.routes.get(
         "/v1/campaigns/{id}/rounds/{round}", requireSubmitter(campaigns::sendProgress));
-    config.routes.post("/v1/campaigns/{id}/cancel", requireSubmitter(campaigns::cancelCampaign));
+    config.routes.post(
+        "/v1/campaigns/{id}/cancel",
+        requireSubmitter(context -> campaigns.stopCampaign(context, CampaignState.CANCELLED)));
+    config.routes.post(
+        "/v1/campaigns/{id}/expire",
+        requireSubmitter(context -> campaigns.stopCampaign(context, CampaignState.EXPIRED)));
+    config.routes.get("/campaigns/{id}", requirePassword(this::sendLivePage));
     config.routes.post("/v1/campaigns/{id}/report", requireSubmitter(campaigns::markReported));
     config.routes.post("/v1/campaigns/{id}/delete", requireSubmitter(campaigns::deleteCampaign));
     config.routes.exception(
@@ -149,6 +164,39 @@ public final class Coordinator implements AutoCloseable {
         });
   }
 
+  /**
+   * A browser sends no bearer token, so a page also accepts the submitter token as a Basic
+   * password.
+   */
+  private Handler requirePassword(Handler handler) {
+    return context -> {
+      String header = context.header("Authorization");
+      BasicAuthCredentials credentials = context.basicAuthCredentials();
+      if (!settings
+          .submitterToken()
+          .matchesHeader(credentials == null ? header : "Bearer " + credentials.getPassword())) {
+        context.header("WWW-Authenticate", "Basic realm=\"submitter token\"");
+        throw new UnauthorizedResponse("enter the submitter token as the password");
+      }
+      handler.handle(context);
+    };
+  }
+
+  private void sendLivePage(Context context) {
+    Optional<CampaignStatus> status = ledger.campaigns().findCampaign(context.pathParam("id"));
+    context.html(
+        status
+            .flatMap(
+                found ->
+                    plans
+                        .findPlan(found.id())
+                        .map(plan -> plan.renderPage(found.retriedRunCount())))
+            .orElseThrow(
+                () ->
+                    new NotFoundResponse(
+                        "no such campaign is running; check --attach ID reports one that has stopped")));
+  }
+
   private Handler requireChecker(Handler handler) {
     return context -> {
       if (!checkerId.equals(context.header(Messages.CHECKER_HEADER))) {
@@ -167,5 +215,6 @@ public final class Coordinator implements AutoCloseable {
   public void close() {
     server.stop();
     work.close();
+    plans.close();
   }
 }

@@ -5,6 +5,7 @@ import io.crashpoint.ledger.CampaignState;
 import io.crashpoint.ledger.CampaignStatus;
 import io.crashpoint.ledger.Codec;
 import io.crashpoint.ledger.Ledger;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,7 @@ final class PlanCache implements AutoCloseable {
   private static final long REFRESH_INTERVAL_MILLIS = 200;
   private static final long PLAN_POLL_MILLIS = 20;
 
-  private record Entry(CampaignPlan plan, BackgroundLoop loop) {}
+  private record Entry(CampaignPlan plan, BackgroundLoop loop, long startNanos) {}
 
   private final Ledger ledger;
   private final String checkerId;
@@ -42,10 +43,15 @@ final class PlanCache implements AutoCloseable {
   private boolean refreshPlans() {
     List<CampaignPlan> plans = new ArrayList<>();
     for (CampaignStatus status : ledger.campaigns().listRunningCampaigns(checkerId)) {
-      if (status.timeLimitMillis() > 0 && status.ageMillis() > status.timeLimitMillis()) {
+      Entry entry = entries.computeIfAbsent(status.id(), this::startPlan);
+      // A wall clock that jumps must not end a campaign, so the limit is counted from when this
+      // coordinator saw it.
+      if (status.timeLimitMillis() > 0
+          && Duration.ofNanos(System.nanoTime() - entry.startNanos()).toMillis()
+              > status.timeLimitMillis()) {
         ledger.campaigns().stopCampaign(status.id(), CampaignState.EXPIRED);
       } else {
-        plans.add(entries.computeIfAbsent(status.id(), this::startPlan).plan());
+        plans.add(entry.plan());
       }
     }
     orderedPlans = plans;
@@ -66,7 +72,9 @@ final class PlanCache implements AutoCloseable {
             CampaignSpecification.class);
     CampaignPlan plan = new CampaignPlan(campaignId, specification.createCampaign(), ledger);
     return new Entry(
-        plan, new BackgroundLoop("plan-" + campaignId, PLAN_POLL_MILLIS, plan::advancePlan));
+        plan,
+        new BackgroundLoop("plan-" + campaignId, PLAN_POLL_MILLIS, plan::advancePlan),
+        System.nanoTime());
   }
 
   @Override

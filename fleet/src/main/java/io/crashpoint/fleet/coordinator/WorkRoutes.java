@@ -47,10 +47,10 @@ final class WorkRoutes implements AutoCloseable {
   /** A cold fleet asks for the same jars at once. They are immutable, and only cached softly. */
   private final Map<String, SoftReference<byte[]>> artifactCache = new HashMap<>();
 
-  WorkRoutes(Ledger ledger, String checkerId, MeterRegistry metrics) {
+  WorkRoutes(Ledger ledger, PlanCache plans, MeterRegistry metrics) {
     this.ledger = ledger;
     this.metrics = metrics;
-    plans = new PlanCache(ledger, checkerId);
+    this.plans = plans;
     committer = new GroupCommitter(ledger.results());
     dispatcher = new LeaseDispatcher(plans);
     commitTimer =
@@ -193,7 +193,7 @@ final class WorkRoutes implements AutoCloseable {
     maintenanceLoop.close();
     dispatcher.close();
     committer.close();
-    plans.close();
+
     responsePool.shutdown();
   }
 }

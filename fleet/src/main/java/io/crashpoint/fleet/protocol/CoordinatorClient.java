@@ -154,7 +154,9 @@ public final class CoordinatorClient {
         Messages.CampaignProgress.class);
   }
 
-  /** Sends {@code action}, one of cancel, report and delete, and returns {@code campaignId}. */
+  /**
+   * Sends {@code action}, one of cancel, expire, report and delete, and returns {@code campaignId}.
+   */
   public String changeCampaign(String campaignId, String action)
       throws IOException, InterruptedException {
     sendRequest(

@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -43,8 +44,7 @@ public final class Worker {
   private final Path artifactDirectory;
   private final CampaignCache campaigns;
   private final Set<Batch> executing = ConcurrentHashMap.newKeySet();
-  private final Queue<ExecutedBatch> unanswered =
-      new java.util.concurrent.ConcurrentLinkedQueue<>();
+  private final Queue<ExecutedBatch> unanswered = new LinkedBlockingQueue<>();
   private final Semaphore wakeUps = new Semaphore(0);
   private long nextLogNanos = System.nanoTime();
 

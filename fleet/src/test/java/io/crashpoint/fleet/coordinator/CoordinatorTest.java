@@ -23,8 +23,10 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -125,7 +127,7 @@ final class CoordinatorTest {
   }
 
   @Test
-  void servesHealthOpenlyAndMetricsWithToken() throws Exception {
+  void servesHealthOpenlyAndPagesWithToken() throws Exception {
     coordinator.close();
     coordinator =
         new Coordinator(
@@ -137,6 +139,22 @@ final class CoordinatorTest {
     assertThat(fetchPage("/metrics", "none").statusCode()).isEqualTo(401);
     assertThat(fetchPage("/metrics", settings.workerToken().formatHeader()).body())
         .contains("crashpoint_campaigns_running");
+    String campaignId = submitCampaign(createClient(settings.submitterToken(), CHECKER_ID), 100, 0);
+    leaseAssignment(createClient(settings.workerToken(), CHECKER_ID));
+    assertThat(
+            fetchPage("/campaigns/" + campaignId, settings.workerToken().formatHeader())
+                .statusCode())
+        .isEqualTo(401);
+    assertThat(
+            fetchPage(
+                    "/campaigns/" + campaignId,
+                    "Basic "
+                        + Base64.getEncoder()
+                            .encodeToString(
+                                (":" + settings.submitterToken().getValue())
+                                    .getBytes(StandardCharsets.UTF_8)))
+                .body())
+        .contains("<html");
     ledger.close();
     assertThat(fetchPage("/health", "none").statusCode()).isEqualTo(503);
   }
