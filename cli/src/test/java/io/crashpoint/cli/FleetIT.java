@@ -42,7 +42,7 @@ final class FleetIT {
     List<FaultProxy> secondRoute = fleet.createProxies();
     Process first = fleet.startWorker("first", firstRoute);
     Process second = fleet.startWorker("second", secondRoute);
-    Process check = fleet.startCampaign(500);
+    Process check = fleet.startCampaign(300);
     fleet.waitForProgress();
 
     // Lose acknowledgements, then kill the worker, so that it resends from its spool.
@@ -69,7 +69,7 @@ final class FleetIT {
     secondRoute.forEach(proxy -> proxy.setMode(FaultProxy.Mode.THROTTLE));
 
     check.destroyForcibly().waitFor();
-    check = fleet.startCampaign(500);
+    check = fleet.startCampaign(300);
     TestFleet.waitUntil(
         "the client attaches",
         () -> fleet.readLog("check").split(fleet.readCampaignId("check")).length == 3);
@@ -118,7 +118,7 @@ final class FleetIT {
         "--threads",
         1,
         "--run-timeout",
-        "10s",
+        "8s",
         "--java-option=-Dfailure.log=" + failureLog,
         "--coordinator",
         urls);

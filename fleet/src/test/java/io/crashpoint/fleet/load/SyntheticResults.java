@@ -22,8 +22,8 @@ import java.util.stream.LongStream;
 
 /**
  * Makes up results with the shape of a full-size run's: two probes, each with three context keys
- * and three signatures, drawn with a power law. Like real ones, they depend only on the task and
- * its round's knowledge.
+ * and two signatures, drawn with a power law. Like real ones, they depend only on the task and its
+ * round's knowledge.
  */
 public final class SyntheticResults {
   public static final long CPU_NANOS = 200_000_000;
@@ -52,7 +52,7 @@ public final class SyntheticResults {
                 1 + random.nextInt(100));
         discoveries.add(
             new Discovery(
-                signatures,
+                Arrays.copyOfRange(signatures, 1, 3),
                 new Fault(address, FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL)),
                 random.nextInt(20)));
       }
