@@ -15,6 +15,8 @@ public final class BatchQueue {
   private static final int MAX_DOUBLING_COUNT = 4;
 
   /**
+   * A batch to queue.
+   *
    * @param leaseMillis the time after which an idle worker may run the batch again
    */
   public record PlannedBatch(Batch batch, long leaseMillis) {}

@@ -10,6 +10,8 @@ public interface Database extends AutoCloseable {
   }
 
   /**
+   * The SQL fragments of one kind of database.
+   *
    * @param currentMillis an expression for the database's clock, in Unix milliseconds
    * @param skipLocked the clause that makes a query lock its rows and skip those locked already
    * @param schemaLock a statement that serialises migrations until the end of the transaction

@@ -46,6 +46,8 @@ public final class RemoteRunner implements CampaignRunner {
   private static final Duration MERGE_CHECK_TIME_LIMIT = Duration.ofHours(1);
 
   /**
+   * How to submit and follow a campaign.
+   *
    * @param attachId the campaign to read instead of submitting one, or null
    * @param priority null to choose by the campaign's size
    * @param contactTimeout how long to go on without an answer from a coordinator or contact from a
@@ -133,7 +135,7 @@ public final class RemoteRunner implements CampaignRunner {
             uploadJars(bundle.libraryJars(), timeout),
             uploadJars(bundle.dependencyJars(), timeout));
     boolean mergeCheck =
-        config.isOpenEnded() && timeLimit != null
+        (config.isOpenEnded() && timeLimit != null)
             ? timeLimit.compareTo(MERGE_CHECK_TIME_LIMIT) <= 0
             : config.getLong(Option.RUNS) <= MERGE_CHECK_RUN_COUNT;
     Messages.Submission submission =

@@ -45,6 +45,8 @@ public final class CoordinatorClient {
   private final Set<URI> refusingUrls;
 
   /**
+   * Creates a client that starts at a random one of {@code urls}.
+   *
    * @param certificateFile the certificates to trust; null for the JDK's
    */
   public CoordinatorClient(

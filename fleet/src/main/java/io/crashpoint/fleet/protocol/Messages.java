@@ -24,6 +24,8 @@ public final class Messages {
   private Messages() {}
 
   /**
+   * A campaign to run.
+   *
    * @param id chosen by the client, so that a repeated request creates no second campaign
    * @param timeLimitMillis 0 for none
    */
@@ -31,6 +33,8 @@ public final class Messages {
       String id, CampaignSpecification specification, int priority, long timeLimitMillis) {}
 
   /**
+   * A campaign's status and its next closed rounds.
+   *
    * @param workerContactStamp changes while any worker is in contact with any coordinator
    */
   public record CampaignProgress(
@@ -56,6 +60,8 @@ public final class Messages {
       Map<String, Integer> knownRoundCounts) {}
 
   /**
+   * The answer to an {@link ExchangeRequest}.
+   *
    * @param outcomes one for each completed batch of the request
    */
   public record ExchangeResponse(

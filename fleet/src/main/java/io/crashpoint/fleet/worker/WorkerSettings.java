@@ -6,6 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
+ * How a worker runs.
+ *
  * @param directory holds the spool and the cached jars; workers on one machine may share it
  * @param runTimeout the wall-clock time after which a run's JVM is killed
  * @param jvmOptions for the JVM that executes runs
