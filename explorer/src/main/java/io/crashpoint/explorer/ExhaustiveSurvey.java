@@ -54,12 +54,18 @@ final class ExhaustiveSurvey extends Survey {
         && (faults.isEmpty() || point.disk().getVersion() != lastDiskVersion)) {
       lastDiskVersion = point.disk().getVersion();
       for (FaultEffect effect : listCrashes(point.disk().captureState(), model)) {
-        if (sample.drawPercent(config.getLong(Option.SWEEP_SAMPLE_PERCENT))) {
+        if (isSampled(point.address())) {
           discoveries.add(
               new Discovery(new long[0], new Fault(point.address(), effect), getStepIndex()));
         }
       }
     }
+  }
+
+  /** Repeats of a call are thinned, or the chunks of a large snapshot would fill the sample. */
+  private boolean isSampled(CallAddress address) {
+    long percent = config.getLong(Option.SWEEP_SAMPLE_PERCENT);
+    return percent == 100 || sample.nextLong(100L * address.occurrence()) < percent;
   }
 
   private boolean isInScope(CallAddress address) {

@@ -35,7 +35,7 @@ public enum Option {
       "sweep.sample_percent",
       createInteger(1, 100),
       "100",
-      "Share of a sweep's crashes that are run."),
+      "Share of a sweep's crashes that are run. Below 100, the share is divided by n for the nth call of a kind."),
   GUIDED_PERCENT(
       "search.guided_percent",
       PERCENT,

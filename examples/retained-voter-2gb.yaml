@@ -1,0 +1,44 @@
+# The case of retained-voter.yaml with snapshots of real size, at a sample of its crash
+# points. The default heap of a machine with 16 GiB of memory is enough.
+version: 1
+sweep: {nodes: B, phase: install, sample_percent: 10}
+runs: 200000
+
+cluster: {voters: 3, spares: 1}
+snapshot: {bytes: 2GB, chunk_bytes: 16MiB}
+disk: {model: portable}
+
+profiles:
+  - name: cut-before-joint
+    steps:
+      - &isolate-b # B holds a snapshot and acknowledged entries of its own, then falls behind.
+        - elect: A
+        - write: 4
+        - snapshot: B
+        - write: 4
+        - isolate: B
+        - write: 20
+      - snapshot: A
+      - change_voters: [A, B, D]
+      - &install-on-b
+        - heal: B
+        - catch_up: B
+        - write: 2
+
+  - name: cut-inside-joint
+    steps:
+      - *isolate-b
+      - change_voters: {to: [A, B, D], until: first-committed}
+      - isolate: A # The final configuration cannot commit, so the snapshot holds the joint one.
+      - snapshot: A
+      - heal: A
+      - change_voters: [A, B, D]
+      - *install-on-b
+
+  - name: cut-after-joint
+    steps:
+      - *isolate-b
+      - change_voters: [A, B, D]
+      - write: 4
+      - snapshot: A
+      - *install-on-b
