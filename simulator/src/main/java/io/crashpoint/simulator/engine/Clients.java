@@ -26,6 +26,7 @@ final class Clients {
   private int activeClientCount;
   private long lastProgressMicros;
   private long highestAcknowledgedIndex;
+  private long answeredReadCount;
 
   Clients(RunContext context, Cluster cluster) {
     this.context = context;
@@ -48,11 +49,11 @@ final class Clients {
     }
   }
 
-  /** Makes one write on the leader, if there is one, without a retry. */
-  void addWrite() {
+  /** Makes one call on the leader, if there is one, without a retry. */
+  void callLeader(boolean read) {
     ClusterNode leader = cluster.getLeader();
     if (leader != null) {
-      callOnce(leader, false);
+      callOnce(leader, read);
     }
   }
 
@@ -62,6 +63,14 @@ final class Clients {
 
   boolean isIdle() {
     return activeClientCount == 0;
+  }
+
+  boolean areReadsSupported() {
+    return readsSupported;
+  }
+
+  long getAnsweredReadCount() {
+    return answeredReadCount;
   }
 
   long getHighestAcknowledgedIndex() {
@@ -160,6 +169,7 @@ final class Clients {
       if (commandHash == 0) {
         incarnation.recordEvent(
             new Event.ReadAnswered(callId, incarnation.getStateMachine().getDigest()));
+        answeredReadCount++;
       } else {
         incarnation.recordEvent(new Event.WriteAcknowledged(callId, commandHash, index));
         highestAcknowledgedIndex = Math.max(highestAcknowledgedIndex, index);

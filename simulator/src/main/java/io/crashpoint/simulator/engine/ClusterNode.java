@@ -40,6 +40,7 @@ final class ClusterNode implements IncarnationHost {
   private @Nullable FaultKind previousFault;
   private boolean ioErrorInjected;
   private boolean corrupted;
+  private boolean diskReplaced;
   private boolean retired;
   private boolean recovered;
   private boolean installing;
@@ -119,6 +120,7 @@ final class ClusterNode implements IncarnationHost {
     crash(FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL), null, -1);
     image = olderCopy ? previousStartImage : DiskImage.EMPTY;
     diskOrigin = Event.DiskOrigin.REPLACED;
+    diskReplaced = true;
   }
 
   private void scheduleRestart(DiskImage nextImage, long downtimeMicros) {
@@ -311,6 +313,10 @@ final class ClusterNode implements IncarnationHost {
 
   boolean wasStarted() {
     return incarnationNumber > 0;
+  }
+
+  boolean wasDiskReplaced() {
+    return diskReplaced;
   }
 
   boolean isCorrupted() {

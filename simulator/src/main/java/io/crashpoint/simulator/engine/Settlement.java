@@ -9,17 +9,21 @@ import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The fault-free end of a run. Within a generous bound of virtual time the cluster must save a new
- * write, and every member of the saved configuration must apply it.
+ * write, and every member of the saved configuration must apply it. The cluster must then answer a
+ * read, and a voter that lost its disk must count in a quorum again.
  */
 final class Settlement {
+  private static final int QUORUM_ATTEMPT_COUNT = 10;
+
   private final RunContext context;
   private final Cluster cluster;
   private final TraceValidator validator;
-  private final long previousIndex;
+  private long previousIndex;
 
   Settlement(RunContext context, Cluster cluster, TraceValidator validator) {
     this.context = context;
@@ -52,28 +56,89 @@ final class Settlement {
         corrupted
             ? context.getElectionTimeouts(10)
             : context.getLivenessBoundMicros() + blockedMicros;
-    boolean settled =
-        context
-            .queue()
-            .repeatUntil(
-                this::driveCluster,
-                context.getSetting(Setting.HEARTBEAT_INTERVAL),
-                () -> isWriteSaved() && findLaggingMember() == null,
-                bound);
-    if (!settled && !context.queue().isHalted() && !isAnyNodeCorrupted()) {
-      reportStall(bound / ValueType.SECOND);
+    if (!waitUntil(() -> isWriteSaved() && findLaggingMember() == null, this::addWrite, bound)) {
+      reportStall(
+          isWriteSaved() || cluster.getLeader() == null ? findLaggingMember() : cluster.getLeader(),
+          isWriteSaved() ? "the node did not apply a saved write" : "the cluster saved no write",
+          bound);
+    } else if (!corrupted) {
+      requireRead(bound);
+      cluster.getNodes().stream()
+          .filter(ClusterNode::wasDiskReplaced)
+          .forEach(this::requireQuorumWith);
     }
     cluster.setSettling(false);
+  }
+
+  /** Restarts nodes that are down and runs {@code action}, each heartbeat interval. */
+  private boolean waitUntil(BooleanSupplier condition, Runnable action, long timeoutMicros) {
+    return context
+        .queue()
+        .repeatUntil(
+            () -> {
+              cluster.selectNodes(ValueType.Nodes.ALL).forEach(ClusterNode::start);
+              action.run();
+            },
+            context.getSetting(Setting.HEARTBEAT_INTERVAL),
+            condition,
+            timeoutMicros);
+  }
+
+  private void requireRead(long timeoutMicros) {
+    Clients clients = cluster.getClients();
+    long previousCount = clients.getAnsweredReadCount();
+    if (clients.areReadsSupported()
+        && !waitUntil(
+            () -> clients.getAnsweredReadCount() > previousCount,
+            () -> clients.callLeader(true),
+            timeoutMicros)) {
+      reportStall(cluster.getLeader(), "the cluster answered no read", timeoutMicros);
+    }
+  }
+
+  /**
+   * Requires a write that is saved while a minority of the other voters is isolated. The node may
+   * need those voters to finish its catch-up, so they return between the attempts.
+   */
+  private void requireQuorumWith(ClusterNode node) {
+    long timeoutMicros = context.getLivenessBoundMicros() / QUORUM_ATTEMPT_COUNT;
+    for (int attempt = 0; attempt < QUORUM_ATTEMPT_COUNT; attempt++) {
+      long voters = validator.getSavedConfiguration().voters();
+      if (!NodeSet.contains(voters, node.getId())) {
+        return;
+      }
+      long minority = selectMinority(voters, node);
+      cluster.getNetwork().isolateNodes(minority);
+      previousIndex = validator.getSavedIndex();
+      boolean saved = waitUntil(this::isWriteSaved, this::addWrite, timeoutMicros);
+      cluster.getNetwork().healNodes(minority);
+      if (saved) {
+        return;
+      }
+      waitUntil(() -> false, this::addWrite, timeoutMicros);
+    }
+    reportStall(node, "the node counted in no quorum", QUORUM_ATTEMPT_COUNT * timeoutMicros);
+  }
+
+  /** Returns the largest minority of {@code voters} without {@code node} and the leader. */
+  private long selectMinority(long voters, ClusterNode node) {
+    long minority =
+        voters
+            & ~NodeSet.createSingleton(node.getId())
+            & ~cluster.resolveNodes(ValueType.Nodes.LEADER);
+    while (Long.bitCount(minority) > (Long.bitCount(voters) - 1) / 2) {
+      minority ^= Long.lowestOneBit(minority);
+    }
+    return minority;
   }
 
   private boolean isAnyNodeCorrupted() {
     return cluster.getNodes().stream().anyMatch(ClusterNode::isCorrupted);
   }
 
-  private void driveCluster() {
-    cluster.selectNodes(ValueType.Nodes.ALL).forEach(ClusterNode::start);
+  private void addWrite() {
     if (!isWriteSaved()) {
-      cluster.getClients().addWrite();
+      cluster.getClients().callLeader(false);
     }
   }
 
@@ -92,22 +157,19 @@ final class Settlement {
     return null;
   }
 
-  private void reportStall(long boundSeconds) {
-    ClusterNode node =
-        Objects.requireNonNullElse(
-            isWriteSaved() || cluster.getLeader() == null
-                ? findLaggingMember()
-                : cluster.getLeader(),
-            cluster.getNode(0));
-    String problem =
-        isWriteSaved() ? "the node did not apply a saved write" : "the cluster saved no write";
+  private void reportStall(@Nullable ClusterNode suspect, String problem, long timeoutMicros) {
+    if (context.queue().isHalted() || isAnyNodeCorrupted()) {
+      return;
+    }
+    ClusterNode node = Objects.requireNonNullElse(suspect, cluster.getNode(0));
+    String reason =
+        problem
+            + " within "
+            + timeoutMicros / ValueType.SECOND
+            + " s of virtual time without faults";
     node.start();
     node.withIncarnation(
         incarnation ->
-            node.handleFailure(
-                Event.FailureKind.STALLED,
-                new FailureCause(
-                    problem + " within " + boundSeconds + " s of virtual time without faults",
-                    problem)));
+            node.handleFailure(Event.FailureKind.STALLED, new FailureCause(reason, problem)));
   }
 }
