@@ -63,3 +63,10 @@ hexadecimal strings because jq and JavaScript round integers above 2^53.
 
 Parsing dominates `validate`. Keeping up to 250,000 parsed events for the second pass, with cheaper duplicate-key
 detection, took a trace with gaps from 1.24-1.40 s to 1.15-1.20 s (three alternating runs).
+
+## Scaling
+
+Ten times the events first cost 25 times as much. Most of that was the benchmark: it sorted the simulator's records by node
+and so read memory with a stride. With the trace read back from files, 589,000 events take 42 to 51 ms, not 100. The rest
+was real. Finding what was committed by a term walked every term without an observed commit; a sorted map took the
+pattern without notices from 125-149 ms to 41-50 ms. A shortcut for prefix tests against the root gained nothing measurable.
