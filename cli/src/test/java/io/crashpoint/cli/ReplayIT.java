@@ -75,11 +75,11 @@ class ReplayIT {
             "violation[durable-entry-lost]",
             "promise",
             "node",
-            "power-loss",
+            "  crash ",
             "after",
             "(WriteAheadLog.java:",
             " | ",
-            "lost",
+            "  lost ",
             "expected",
             "actual",
             "steps",
@@ -102,7 +102,7 @@ class ReplayIT {
                 .assertStatus(1)
                 .output())
         .containsSubsequence(
-            "lost",
+            "  lost ",
             ".snapshot: 0 bytes long",
             "unsynced  write snapshot/",
             "(SnapshotWriter.java:");
