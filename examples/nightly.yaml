@@ -7,7 +7,7 @@ runs: 200000
 full_size: true
 
 # Enough open runs to keep 1,000 workers busy from the first round.
-search: {min_round_size: 250, max_round_size: 2000}
+search: {min_round_size: 1000, max_round_size: 2000, round_lag: 32}
 
 # The night is incomplete, and exits with status 3, unless all of this holds.
 require:

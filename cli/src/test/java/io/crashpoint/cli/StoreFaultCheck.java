@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -37,7 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
  * .ci/fleet installs.
  */
 final class StoreFaultCheck {
-  @TempDir(cleanup = org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS)
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private Path directory;
 
   private TestFleet fleet;
@@ -182,14 +183,16 @@ final class StoreFaultCheck {
             .split("[( ]")[1]
             .split(":");
     for (String port : List.of(address[2], address[3], address[4])) {
+      // curl prints the status 000 when the TLS handshake is refused.
       String command =
-          "curl -s --cacert fleet/config/store/store.crt https://127.0.0.1:" + port + "/version";
+          "curl -s -o /dev/null -w '%{http_code}' --cacert fleet/config/store/store.crt https://127.0.0.1:"
+              + port
+              + "/version";
+      runShell("[[ $(" + command + ") == 000 ]]");
       runShell(
-          "! "
+          "[[ $("
               + command
-              + " && "
-              + command
-              + " --cert fleet/config/store/store.crt --key fleet/config/store/store.key");
+              + " --cert fleet/config/store/store.crt --key fleet/config/store/store.key) != 000 ]]");
     }
   }
 
