@@ -77,6 +77,14 @@ public final class SummaryWriter {
     for (Situation situation : Situation.values()) {
       reached.put(ValueType.formatName(situation), tally.getReachCount(situation));
     }
+    ArrayNode growth = summary.putArray("growth");
+    for (Tally.GrowthPoint point : tally.getGrowth()) {
+      growth
+          .addObject()
+          .put("runs", point.runCount())
+          .put("recovered_states", point.recoveredStateCount())
+          .put("runs_with_new_state", point.productiveRunCount());
+    }
     ArrayNode checks = summary.putArray("checks");
     for (Check check : report.checks()) {
       checks

@@ -38,7 +38,10 @@ final class FullSizeFiller {
       long node = drawFollower(random);
       runStep(Action.ISOLATE, node);
       runStep(Action.WRITE, (long) BATCH_OPERATION_COUNT << attempt);
-      runStep(Action.SNAPSHOT, ValueType.Nodes.LEADER);
+      // The returning node may depose the leader, whose successor must have compacted too.
+      runStep(
+          Action.SNAPSHOT,
+          attempt == 0 ? ValueType.Nodes.LEADER : cluster.getSavedVoters() & ~node);
       runStep(Action.HEAL);
       runStep(Action.CATCH_UP, node);
     }
