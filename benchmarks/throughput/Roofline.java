@@ -54,9 +54,9 @@ public final class Roofline {
     }
     byte[][] buffers = new byte[BUFFER_COUNT][SNAPSHOT_BYTES];
     Arrays.stream(buffers).forEach(new SplittableRandom(1)::nextBytes);
-    double copyMillis = measureMedianMillis(index -> System.arraycopy(buffers[2 * index % BUFFER_COUNT], 0, buffers[(2 * index + 1) % BUFFER_COUNT], 0, SNAPSHOT_BYTES));
-    double checksumMillis = measureMedianMillis(index -> computeChecksum(buffers[index % BUFFER_COUNT]));
-    double eventMillis = measureMedianMillis(Roofline::runEvents);
+    double copyMillis = measureMillis(index -> System.arraycopy(buffers[2 * index % BUFFER_COUNT], 0, buffers[(2 * index + 1) % BUFFER_COUNT], 0, SNAPSHOT_BYTES));
+    double checksumMillis = measureMillis(index -> computeChecksum(buffers[index % BUFFER_COUNT]));
+    double eventMillis = measureMillis(Roofline::runEvents);
 
     double probeCount = summary.at("/crash_points/recoveries").asDouble() / runCount;
     double floorMillis =
@@ -76,7 +76,8 @@ public final class Roofline {
     printFigure("roofline_ratio", scheduleMillis / floorMillis);
   }
 
-  private static double measureMedianMillis(IntConsumer operation) {
+  /** Returns the 10th percentile, because a busy neighbour must not raise the floor. */
+  private static double measureMillis(IntConsumer operation) {
     long[] nanos = new long[REPEAT_COUNT];
     for (int index = 0; index < REPEAT_COUNT; index++) {
       long startNanos = System.nanoTime();
@@ -84,7 +85,7 @@ public final class Roofline {
       nanos[index] = System.nanoTime() - startNanos;
     }
     Arrays.sort(nanos);
-    return nanos[REPEAT_COUNT / 2] / 1e6;
+    return nanos[REPEAT_COUNT / 10] / 1e6;
   }
 
   /** Works in blocks, so that the JIT compiler replaces the checksum by its intrinsic. */

@@ -1,7 +1,7 @@
 # The frozen workload of the throughput benchmark. Every setting and step is explicit, so that a
 # change to the generator or its defaults does not move the figure. Roofline.java states its counts.
 version: 1
-runs: 1000
+runs: 2000
 search: {guided_percent: 0}
 require: {full_size: 100%}
 
