@@ -54,7 +54,7 @@ final class History {
       return root;
     }
     Term owner = recentTerm.number == term ? recentTerm : terms.get(term);
-    Entry entry = owner == null ? null : owner.entries.get(index);
+    Entry entry = owner == null ? null : owner.findEntry(index);
     return entry == null || entry.content == null ? null : entry;
   }
 

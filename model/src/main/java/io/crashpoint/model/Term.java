@@ -26,13 +26,26 @@ final class Term {
   /** The last entry that this term's leader is known to have committed. */
   @Nullable Entry committed;
 
+  /** A direct-mapped cache of {@link #entries}: most events concern the newest few. */
+  private final @Nullable Entry[] recentEntries = new Entry[32];
+
   Term(long number) {
     this.number = number;
   }
 
+  @Nullable Entry findEntry(long index) {
+    int slot = (int) index & (recentEntries.length - 1);
+    Entry entry = recentEntries[slot];
+    if (entry == null || entry.index != index) {
+      entry = entries.get(index);
+      recentEntries[slot] = entry;
+    }
+    return entry;
+  }
+
   /** Returns this term's entry at {@code index}, which the caller knows to exist. */
   Entry getEntry(long index) {
-    Entry entry = entries.get(index);
+    Entry entry = findEntry(index);
     if (entry == null) {
       entry = new Entry(this, index);
       entries.put(index, entry);

@@ -22,7 +22,7 @@ final class EventQueue {
   /** Hundreds of timeouts are pending at once; in a heap of their own they slow no other action. */
   private final PriorityQueue<Entry> timeouts = new PriorityQueue<>();
 
-  private final PriorityQueue<Entry> shortDelays = new PriorityQueue<>();
+  private final SortedActions shortDelays = new SortedActions();
   private long nowMicros;
   private long scheduledCount;
   private boolean halted;
@@ -32,8 +32,11 @@ final class EventQueue {
   }
 
   void scheduleAt(long timeMicros, Runnable action) {
-    (timeMicros - nowMicros < TIMEOUT_THRESHOLD_MICROS ? shortDelays : timeouts)
-        .add(new Entry(Math.max(nowMicros, timeMicros), scheduledCount++, action));
+    if (timeMicros - nowMicros < TIMEOUT_THRESHOLD_MICROS) {
+      shortDelays.addAction(Math.max(nowMicros, timeMicros), action);
+    } else {
+      timeouts.add(new Entry(timeMicros, scheduledCount++, action));
+    }
   }
 
   void scheduleAfter(long delayMicros, Runnable action) {
@@ -56,28 +59,22 @@ final class EventQueue {
   boolean runUntil(BooleanSupplier condition, long timeoutMicros) {
     long deadline = nowMicros + timeoutMicros;
     while (!condition.getAsBoolean()) {
-      PriorityQueue<Entry> entries = selectEarliestQueue();
-      Entry next = entries.peek();
+      long timeoutDueMicros = timeouts.isEmpty() ? Long.MAX_VALUE : timeouts.element().timeMicros();
+      long dueMicros = Math.min(timeoutDueMicros, shortDelays.getEarliestMicros());
       if (halted) {
         return false;
       }
-      if (next == null || next.timeMicros() > deadline) {
+      if (dueMicros > deadline) {
         nowMicros = deadline;
         return false;
       }
-      entries.remove();
-      nowMicros = next.timeMicros();
-      next.action().run();
+      nowMicros = dueMicros;
+      // Of two actions that are due together, the one with the longer delay was scheduled first.
+      Runnable action =
+          dueMicros == timeoutDueMicros ? timeouts.remove().action() : shortDelays.removeEarliest();
+      action.run();
     }
     return true;
-  }
-
-  private PriorityQueue<Entry> selectEarliestQueue() {
-    Entry timeout = timeouts.peek();
-    Entry other = shortDelays.peek();
-    return other == null || (timeout != null && timeout.compareTo(other) < 0)
-        ? timeouts
-        : shortDelays;
   }
 
   /**
