@@ -8,6 +8,7 @@ import io.crashpoint.simulator.engine.Simulation;
 import io.crashpoint.simulator.engine.StruckFault;
 import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Fault;
+import io.crashpoint.simulator.scenario.FaultEffect;
 import io.crashpoint.simulator.scenario.Scenario;
 import io.crashpoint.simulator.scenario.Setting;
 import io.crashpoint.simulator.schedule.Schedule;
@@ -24,6 +25,9 @@ final class Reproducer {
   /** Events, plus one for every 500 snapshot bytes, that shrinking one finding may execute. */
   private static final long WORK_BUDGET = 2_000_000;
 
+  /** That of 20 MB, so that a run with larger snapshots leaves budget to try smaller ones. */
+  private static final long MAX_SNAPSHOT_WORK = 40_000;
+
   private static final int MAX_PROBED_POINT_COUNT = 16;
   private static final int MAX_RERUN_POINT_COUNT = 2;
 
@@ -36,8 +40,11 @@ final class Reproducer {
       Schedule schedule,
       Scenario scenario,
       RunOutcome outcome,
-      List<StruckFault> struckFaults,
+      List<Strike> struckFaults,
       int lastStepIndex) {}
+
+  /** A {@link StruckFault} without its disk, which would keep the run's snapshots in memory. */
+  record Strike(@Nullable CallAddress address, FaultEffect effect) {}
 
   private final RunExecutor executor;
   private final String findingId;
@@ -105,7 +112,7 @@ final class Reproducer {
       Prober prober = new Prober(executor.getTarget(), scenario, true);
       int stride = candidates.size() / MAX_PROBED_POINT_COUNT + 1;
       for (int index = 0; index < candidates.size(); index += stride) {
-        work += 100 + scenario.settings().getLong(Setting.SNAPSHOT_BYTES) / 500;
+        work += 100 + getSnapshotWork(scenario);
         if (prober
             .probeCrash(candidates.get(index), fault.effect())
             .findingId()
@@ -134,7 +141,7 @@ final class Reproducer {
   private Trial runSchedule(
       Schedule schedule, @Nullable CallAddress site, List<Candidate> candidates) {
     Scenario scenario = executor.getScenarioFactory().createScenario(schedule);
-    List<StruckFault> struckFaults = new ArrayList<>();
+    List<Strike> struckFaults = new ArrayList<>();
     Survey survey =
         new Survey() {
           @Override
@@ -150,7 +157,7 @@ final class Reproducer {
 
           @Override
           public void onFault(StruckFault fault) {
-            struckFaults.add(fault);
+            struckFaults.add(new Strike(fault.address(), fault.effect()));
           }
         };
     RunOutcome outcome = Simulation.runScenario(executor.getTarget(), scenario, survey);
@@ -158,8 +165,11 @@ final class Reproducer {
     work +=
         statistics.getEventCount()
             + (statistics.getSavedSnapshotCount() + statistics.getRestoreCount())
-                * scenario.settings().getLong(Setting.SNAPSHOT_BYTES)
-                / 500;
+                * getSnapshotWork(scenario);
     return new Trial(schedule, scenario, outcome, struckFaults, survey.getStepIndex());
+  }
+
+  private static long getSnapshotWork(Scenario scenario) {
+    return Math.min(MAX_SNAPSHOT_WORK, scenario.settings().getLong(Setting.SNAPSHOT_BYTES) / 500);
   }
 }

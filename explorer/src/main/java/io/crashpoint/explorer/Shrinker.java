@@ -2,7 +2,6 @@ package io.crashpoint.explorer;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
-import io.crashpoint.simulator.engine.StruckFault;
 import io.crashpoint.simulator.scenario.Action;
 import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Fault;
@@ -97,7 +96,7 @@ public final class Shrinker {
             .faults()
             .subList(0, best.scenario().faults().size() - best.schedule().faults().size());
     List<Fault> faults = new ArrayList<>();
-    for (StruckFault struck : best.struckFaults()) {
+    for (Reproducer.Strike struck : best.struckFaults()) {
       CallAddress address = struck.address();
       if (address != null
           && scripted.stream().noneMatch(fault -> fault.address().equals(address))) {
