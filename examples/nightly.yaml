@@ -12,7 +12,7 @@ search: {min_round_size: 1000, max_round_size: 2000, round_lag: 32}
 # The night is incomplete, and exits with status 3, unless all of this holds.
 require:
   canary: ack-before-log-sync
-  full_size: 98%
+  full_size: 99%
   situations:
     five-voters: 50%
     retained-voter-crash-in-install: 10%

@@ -39,3 +39,11 @@ An id is the rule, the model's sub-case, and for an exception its class and libr
 different recovery bugs shared one id because one method threw for all of them, so the first four plain
 words of a library's own message were added. Line numbers would separate more, but change with every
 edit. The crash site was left out: one missing sync shows at dozens of sites.
+
+## A false alarm in the final checks
+
+The check that a voter with a replaced disk counts in a quorum again raised an alarm on the good
+library in 2 of 20,000 runs. The checker was wrong. With four voters the quorum also needed a third
+node, whose disk (10 ms syncs, one entry a segment) was 900 entries behind, and the check's own write
+every heartbeat kept it there. The rule is unchanged, but it now waits without traffic until every
+voter's log is durable, and the liveness bound grows with the log's length times the sync latency.

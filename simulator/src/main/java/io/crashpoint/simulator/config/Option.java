@@ -15,7 +15,7 @@ public enum Option {
   RUNS(
       "runs",
       createInteger(1, CampaignConfig.OPEN_END_RUN_COUNT),
-      "20000",
+      "15000",
       "Runs in the campaign. A sweep ends when it is complete, and is incomplete if it needs more."),
   STRATEGY(
       "strategy", createEnum(Strategy.values()), "recovered-state", "How crash points are chosen."),

@@ -8,6 +8,7 @@ import io.crashpoint.simulator.scenario.ValueType;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Settlement {
   private static final int QUORUM_ATTEMPT_COUNT = 10;
+
+  private static final int SYNCS_PER_ENTRY = 10;
 
   private final RunContext context;
   private final Cluster cluster;
@@ -55,7 +58,7 @@ final class Settlement {
     long bound =
         corrupted
             ? context.getElectionTimeouts(10)
-            : context.getLivenessBoundMicros() + blockedMicros;
+            : context.getLivenessBoundMicros() + blockedMicros + getBacklogMicros();
     if (!waitUntil(() -> isWriteSaved() && findLaggingMember() == null, this::addWrite, bound)) {
       reportStall(
           isWriteSaved() || cluster.getLeader() == null ? findLaggingMember() : cluster.getLeader(),
@@ -68,6 +71,14 @@ final class Settlement {
           .forEach(this::requireQuorumWith);
     }
     cluster.setSettling(false);
+  }
+
+  /**
+   * Returns a bound on the time that a slow disk needs for the whole log, which it may still have
+   * queued.
+   */
+  private long getBacklogMicros() {
+    return SYNCS_PER_ENTRY * validator.getSavedIndex() * context.getSetting(Setting.DISK_LATENCY);
   }
 
   /** Restarts nodes that are down and runs {@code action}, each heartbeat interval. */
@@ -107,6 +118,11 @@ final class Settlement {
       if (!NodeSet.contains(voters, node.getId())) {
         return;
       }
+      // The quorum also needs every voter that stays, so a slow disk must first empty its queue.
+      waitUntil(
+          () -> Arrays.stream(NodeSet.toArray(voters)).allMatch(this::isLogDurable),
+          () -> {},
+          timeoutMicros + getBacklogMicros());
       long minority = selectMinority(voters, node);
       cluster.getNetwork().isolateNodes(minority);
       previousIndex = validator.getSavedIndex();
@@ -115,9 +131,13 @@ final class Settlement {
       if (saved) {
         return;
       }
-      waitUntil(() -> false, this::addWrite, timeoutMicros);
+      waitUntil(() -> false, () -> {}, timeoutMicros);
     }
     reportStall(node, "the node counted in no quorum", QUORUM_ATTEMPT_COUNT * timeoutMicros);
+  }
+
+  private boolean isLogDurable(int node) {
+    return validator.getNodeView(node).durableIndex() >= validator.getSavedIndex();
   }
 
   /** Returns the largest minority of {@code voters} without {@code node} and the leader. */
