@@ -18,6 +18,7 @@ bug or a false alarm.
 | M1-M6 fixed | 50,000 | 28 | M7, M8, M9, that false alarm |
 | M1-M9 fixed | 50,000 | 2 | M10, M11 |
 | M1-M11 fixed, new seed | 50,000 | 0 | |
+| The same, after the generator was widened | 50,000 | 0 | |
 
 The copy is not committed. Each bug then got a scenario that does not depend on its seed (at least 19 of
 20 seeds show it), and a test on real SQLite files without the simulator. Shrunk findings were not
@@ -47,4 +48,4 @@ effects are judged. To see the exceptions, copy the bundle and replace `slf4j-no
 ## Size
 
 The aim was 500 lines. The adapter has about 800 without comments and imports. Serialization, which the SQLite
-store requires of every user, the model store and the journaling wrapper are about 350 of them.
+store requires of every user, the model store and the journaling wrapper are 370 of them.
