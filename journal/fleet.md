@@ -1,0 +1,75 @@
+# The fleet
+
+Commit 9bbe244 is the first that does the whole job on a fleet: 300 runs gave one digest in one process, on SQLite, on
+PostgreSQL and on the replicated store.
+
+## Problem
+
+A night is only about a minute of work for each of 1,000 workers. Rounds close in order, so one slow or dead worker can
+idle all the others. The plan must not depend on the number of workers, or the digest would.
+
+## Coordinators without a leader
+
+Every coordinator runs the planner over the ledger's results, and a compare-and-set on the count of planned rounds picks
+whose batches are queued. A single elected planner would decode each result once, but needs an election and a cold
+rebuild on failover. Duplicated planning was cheap: 0.4 to 0.7 cores a coordinator at 5,600 results a second, serving
+included. The client runs the planner too, so its tally comes from the code that a local campaign uses.
+
+A coordinator commits all waiting completions in one transaction, and leases for all waiting workers in one statement.
+A transaction for each request was not built: a round trip was 2 ms and the synchronous commit adds one more.
+
+## Leases
+
+There are no heartbeats. A lease lasts 2 s plus three times the batch's expected CPU time. After that an idle worker may take
+the batch, like MapReduce's backup tasks; while fresh work is left, it takes four times as long. Each further lease doubles
+it. The worry was waste from short leases on cold JVMs, whose first batch took up to 13 s. It was 44 repeated runs in
+22,000, all in the last 10 s, when workers had nothing else to do.
+
+Cutting off 20 of 100 workers left the others at 79.8% of the whole fleet's time, with one 3-second interval at 78.2%.
+The window of 6,400 open runs was about 6 s of work, and outlasted the lost batches' leases.
+
+## Round sizes and lag
+
+22,000 runs of the nightly example on 100 warm one-core workers, one run each, in the order shown. The first row overlapped
+the cold start of 10 workers, and one of the three coordinators was down throughout.
+
+| Minimum, maximum size; lag | Open runs a worker | First to last result | Busy | Busy in each 10 s |
+|---|---|---|---|---|
+| 25, 200; 8 | 2 to 16 | 43 s | 61% | 16, 52, 88, 97% |
+| 4, 1,000; 8 (the defaults) | 0.3 to 73 | 34 s | 69% | 27, 94, 100% |
+| **400, 800; 8** | 32 to 64 | 24 s | 90% | 99, 100% |
+
+The last row's remainder is the final 4 s, at 37%. The first row is the nightly example's first setting, scaled to 100
+workers; it looked sufficient, at two runs for each worker. It is not: a round closes with its slowest batch, and the
+slowest 1% take five times the median. The example now keeps 32 to 64 runs open for each of 1,000 workers, the setting of the
+load test. Its price is slow feedback: a 200,000-run night has only about five generations of guided runs. The defaults
+stay, because one core needs quick feedback and they cost 100 workers only 10 s.
+
+Batches hold 0.1 to 1 s of expected CPU time, learned for each profile. A fixed count cannot suit runs of both 3 ms and 300 ms.
+
+## Isolation
+
+A thread cannot be killed, and a target can halt its JVM, so runs execute in a child JVM. One child serves all of a worker's
+threads, which keeps one compiler's worth of warm-up. Its death takes innocent runs with it, so each is tried again alone.
+The parent used 96 MB and 7 s of CPU in its first six minutes on a one-core machine, mostly idle; the child about 1.2 GB.
+
+The scaling curve was flat, 69.6 s on 10 workers and 68.6 s on 100. What limits it is warm-up: the rate of 100 workers climbed
+from 30 to 630 results a second over 50 s, and reached 1,100 when warm.
+
+## What failed on real machines
+
+- **Patroni ignored our `pg_hba.conf`.** It overrides `hba_file` in a custom configuration, with initdb's file, which
+  trusts loopback. On one machine everything worked, with a database open to every local user. The first remote
+  connection failed and showed it. A test now tries a wrong password, and each port without a certificate.
+- **Setting the primary's clock back stopped the store.** Patroni schedules its loop by the wall clock, so it went to sleep for an
+  hour. Its lock expired, but its REST thread still answered as primary, so no standby took over. The campaign stood
+  at about 12,000 of 14,000 runs until we cut the power of all three members; it then finished with nothing lost.
+  `run-patroni` now restarts Patroni when the clock goes back, and the repeated campaign finished unaided.
+- **Patroni's etcd client needs `python3-idna`** over TLS; a minimal set of packages lacked it.
+- **Failovers vary.** Writes resumed 21 to 24 s after a power loss, but only after 35 to 55 s for a paused or partitioned
+  primary. We did not find out why. Workers hold two batches, so they idle through a failover. A deeper prefetch would hide part of it, and
+  delay every merge check; it was not tried.
+
+Two guards came from reasoning, not from a failure. A primary that restarts from an old disk within its lease would resume
+as primary, so `run-patroni` lets the lease expire first. An etcd member cannot know that its disk is old, so it always rejoins
+as a new member. Both are exercised by `StoreFaultCheck` and were on real machines, but neither was run without its guard.
