@@ -66,9 +66,16 @@ from 30 to 630 results a second over 50 s, and reached 1,100 when warm.
   at about 12,000 of 14,000 runs until we cut the power of all three members; it then finished with nothing lost.
   `run-patroni` now restarts Patroni when the clock goes back, and the repeated campaign finished unaided.
 - **Patroni's etcd client needs `python3-idna`** over TLS; a minimal set of packages lacked it.
-- **Failovers vary.** Writes resumed 21 to 24 s after a power loss, but only after 35 to 55 s for a paused or partitioned
-  primary. We did not find out why. Workers hold two batches, so they idle through a failover. A deeper prefetch would hide part of it, and
-  delay every merge check; it was not tried.
+- **A damaged member stayed down, and nothing looked wrong.** Writes resumed 21 s after a power loss, but only 44 and 65 s
+  after a pause and a partition. Patroni's log explained it: the member that had returned with an old disk had an unreadable
+  control file, since the copy was never synced, and Patroni waits for an operator in that case. So the later faults were second
+  failures, and commits rightly waited for the failed member. `run-patroni` now clones such a disk; that was tested on one machine only.
+- **Coordinators stayed with a deposed primary** (on one machine, in `StoreFaultCheck`). With its Patroni and replication
+  stopped, the old primary still says that it is writable, and the driver takes the first such host. Nothing was acknowledged, but nothing
+  moved. The test had passed once, by the order of the hosts. A host whose connection fails now moves to the end of the list.
+
+Workers hold two batches, so they idle through a failover. A deeper prefetch would hide part of it, and delay every
+merge check; it was not tried.
 
 Two guards came from reasoning, not from a failure. A primary that restarts from an old disk within its lease would resume
 as primary, so `run-patroni` lets the lease expire first. An etcd member cannot know that its disk is old, so it always rejoins

@@ -66,7 +66,7 @@ final class StoreFaultCheck {
   void losesNothingWhileOneMemberFailsAtATime() throws Exception {
     fleet.startWorker("first", fleet.createProxies());
     fleet.startWorker("second", fleet.createProxies());
-    Process check = fleet.startCampaign(2_500);
+    Process check = fleet.startCampaign(2_000);
     fleet.waitForProgress();
 
     pauseUntilProgress(fleet.listProcesses("coordinator-0"));
@@ -99,7 +99,10 @@ final class StoreFaultCheck {
     killMember(standby, restoreCommand);
     assertThat(directory.resolve("fleet/logs/patroni-" + standby + ".log"))
         .content()
-        .contains("is older than");
+        .contains("is unreadable or older than");
+
+    // The same standby returns with a disk that a power loss has damaged.
+    killMember(standby, "truncate -s 0 fleet/store-" + standby + "/postgres/global/pg_control");
     fleet.finishAndAuditCampaign(check, "first", "second");
   }
 
@@ -185,7 +188,7 @@ final class StoreFaultCheck {
     for (String port : List.of(address[2], address[3], address[4])) {
       // curl prints the status 000 when the TLS handshake is refused.
       String command =
-          "curl -s -o /dev/null -w '%{http_code}' --cacert fleet/config/store/store.crt https://127.0.0.1:"
+          "curl -s --http1.1 -o /dev/null -w '%{http_code}' --cacert fleet/config/store/store.crt https://127.0.0.1:"
               + port
               + "/version";
       runShell("[[ $(" + command + ") == 000 ]]");

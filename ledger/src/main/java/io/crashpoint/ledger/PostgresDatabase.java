@@ -5,6 +5,8 @@ import com.zaxxer.hikari.HikariDataSource;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.util.HostSpec;
 
 /**
  * A pool of connections to whichever PostgreSQL host is the primary.
@@ -19,6 +21,7 @@ final class PostgresDatabase implements Database {
           "CAST(extract(epoch FROM statement_timestamp()) * 1000 AS BIGINT)",
           "FOR UPDATE SKIP LOCKED",
           "SELECT pg_advisory_xact_lock(hashtext('crashpoint'))");
+  private static final String CONNECTION_ERROR_CLASS = "08";
   private static final String NOT_DURABLE = "commits are not durable";
 
   /** Runs on every new connection, so that it also covers the primary after a failover. */
@@ -34,12 +37,14 @@ final class PostgresDatabase implements Database {
       """;
 
   private final String location;
+  private final PrimaryDataSource dataSource;
   private final HikariDataSource pool;
 
   PostgresDatabase(String url) {
     location = url.replaceFirst("\\?.*", "");
     HikariConfig config = new HikariConfig();
-    config.setJdbcUrl(url);
+    dataSource = new PrimaryDataSource(url);
+    config.setDataSource(dataSource);
     config.setAutoCommit(false);
     config.setMaximumPoolSize(8);
     config.setMinimumIdle(2);
@@ -49,12 +54,6 @@ final class PostgresDatabase implements Database {
     config.setConnectionInitSql(DURABILITY_CHECK.formatted(location.contains(","), NOT_DURABLE));
     config.setIsolateInternalQueries(true);
     config.setTransactionIsolation("TRANSACTION_READ_COMMITTED");
-    config.addDataSourceProperty("ApplicationName", "crashpoint");
-    config.addDataSourceProperty("targetServerType", "primary");
-    config.addDataSourceProperty("hostRecheckSeconds", "2");
-    config.addDataSourceProperty("connectTimeout", "2");
-    config.addDataSourceProperty("sslResponseTimeout", "2000");
-    config.addDataSourceProperty("socketTimeout", "8");
     pool = new HikariDataSource(config);
   }
 
@@ -65,7 +64,9 @@ final class PostgresDatabase implements Database {
 
   @Override
   public <T> T runTransaction(Work<T> work) {
+    HostSpec host = null;
     try (Connection connection = pool.getConnection()) {
+      host = connection.unwrap(BaseConnection.class).getQueryExecutor().getHostSpec();
       T value = work.runStatements(new Transaction(connection));
       connection.clearWarnings();
       connection.commit();
@@ -75,6 +76,12 @@ final class PostgresDatabase implements Database {
       }
       return value;
     } catch (SQLException exception) {
+      if (host != null
+          && String.valueOf(exception.getSQLState()).startsWith(CONNECTION_ERROR_CLASS)) {
+        // Connections that only read would otherwise stay with a deposed primary for ever.
+        dataSource.demoteHost(host);
+        pool.getHikariPoolMXBean().softEvictConnections();
+      }
       LedgerException failure = new LedgerException(location, exception);
       if (String.valueOf(failure.getMessage()).contains(NOT_DURABLE)) {
         throw new NotDurableException(String.valueOf(failure.getMessage()));
