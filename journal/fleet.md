@@ -73,6 +73,10 @@ from 30 to 630 results a second over 50 s, and reached 1,100 when warm.
 - **Coordinators stayed with a deposed primary** (on one machine, in `StoreFaultCheck`). With its Patroni and replication
   stopped, the old primary still says that it is writable, and the driver takes the first such host. Nothing was acknowledged, but nothing
   moved. The test had passed once, by the order of the hosts. A host whose connection fails now moves to the end of the list.
+- **The readiness check answered too early** (also on one machine). PostgreSQL waits for a new synchronous standby about 2 s before
+  Patroni records it in etcd. A primary that was wiped in that interval left no member that Patroni would promote, and the store stopped
+  until an operator would choose one. That is a second failure within the first one's recovery, which the store does not promise to
+  survive, but `check-store-ready` had said that it would. It now asks Patroni as well.
 
 Workers hold two batches, so they idle through a failover. A deeper prefetch would hide part of it, and delay every
 merge check; it was not tried.

@@ -177,6 +177,10 @@ final class StoreFaultCheck {
             .containsExactly(CompletionOutcome.DUPLICATE);
       }
     }
+    assertPortsNeedCredentials();
+  }
+
+  private void assertPortsNeedCredentials() throws IOException {
     assertThatThrownBy(
             () -> DriverManager.getConnection(url.replaceFirst("password=\\w+", "password=wrong")))
         .hasMessageContaining("password authentication failed");
