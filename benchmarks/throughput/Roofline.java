@@ -1,17 +1,21 @@
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.File;
-import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 
 /**
  * Measures this machine's copy, checksum and event rates, and compares a campaign of workload.yaml
- * with the floor that follows from them. Argument: the campaign's summary.json.
+ * with the floor that follows from them. Argument: the campaign's summary.json, or "scaling" for
+ * the rates of one core and of all cores together.
  *
  * <p>The counts are constants of the workload, so any further copy or event worsens the ratio.
  */
@@ -36,8 +40,10 @@ public final class Roofline {
 
   private static final int QUEUED_EVENT_COUNT = 16;
   private static final int REPEAT_COUNT = 96;
+  private static final int SUSTAINED_SECONDS = 3;
 
-  private record QueuedEvent(long time, long order, Runnable action) implements Comparable<QueuedEvent> {
+  private record QueuedEvent(long time, long order, Runnable action)
+      implements Comparable<QueuedEvent> {
     @Override
     public int compareTo(QueuedEvent other) {
       return time != other.time ? Long.compare(time, other.time) : Long.compare(order, other.order);
@@ -46,16 +52,25 @@ public final class Roofline {
 
   private static long sink;
 
-  public static void main(String[] arguments) throws IOException {
-    JsonNode summary = new ObjectMapper().readTree(new File(arguments[0]));
-    double runCount = summary.at("/runs/full_size").asDouble();
-    if (!summary.get("verdict").asText().equals("pass") || runCount != summary.at("/runs/planned").asDouble()) {
-      throw new IllegalStateException("expected every planned run to pass and be full-size: " + summary.get("runs"));
+  public static void main(String[] arguments) throws Exception {
+    if (arguments[0].equals("scaling")) {
+      printScaling();
+    } else {
+      printRatio(new ObjectMapper().readTree(new File(arguments[0])));
     }
-    byte[][] buffers = new byte[BUFFER_COUNT][SNAPSHOT_BYTES];
-    Arrays.stream(buffers).forEach(new SplittableRandom(1)::nextBytes);
-    double copyMillis = measureMillis(index -> System.arraycopy(buffers[2 * index % BUFFER_COUNT], 0, buffers[(2 * index + 1) % BUFFER_COUNT], 0, SNAPSHOT_BYTES));
-    double checksumMillis = measureMillis(index -> computeChecksum(buffers[index % BUFFER_COUNT]));
+  }
+
+  private static void printRatio(JsonNode summary) {
+    double runCount = summary.at("/runs/full_size").asDouble();
+    if (!summary.get("verdict").asText().equals("pass")
+        || runCount != summary.at("/runs/planned").asDouble()) {
+      throw new IllegalStateException(
+          "expected every planned run to pass and be full-size: " + summary.get("runs"));
+    }
+    byte[][] buffers = createBuffers();
+    double copyMillis = measureMillis(index -> copyBuffer(buffers, index));
+    double checksumMillis =
+        measureMillis(index -> computeChecksum(buffers[index % BUFFER_COUNT]));
     double eventMillis = measureMillis(Roofline::runEvents);
 
     double probeCount = summary.at("/crash_points/recoveries").asDouble() / runCount;
@@ -70,10 +85,58 @@ public final class Roofline {
     printFigure("million_events_per_second", EVENT_COUNT / eventMillis / 1e3);
     printFigure("probes_per_schedule", probeCount);
     printFigure("floor_ms_per_schedule", floorMillis);
-    printFigure("thread_ms_per_schedule", 1e3 * summary.get("run_cpu_seconds").asDouble() / runCount);
+    printFigure(
+        "thread_ms_per_schedule", 1e3 * summary.get("run_cpu_seconds").asDouble() / runCount);
     printFigure("cpu_ms_per_schedule", scheduleMillis);
     printFigure("schedules_per_core_hour", 3.6e6 / scheduleMillis);
     printFigure("roofline_ratio", scheduleMillis / floorMillis);
+  }
+
+  private static void printScaling() throws Exception {
+    for (int threadCount : new int[] {1, Runtime.getRuntime().availableProcessors()}) {
+      List<IntConsumer> copies = new ArrayList<>();
+      for (int thread = 0; thread < threadCount; thread++) {
+        byte[][] buffers = createBuffers();
+        copies.add(index -> copyBuffer(buffers, index));
+      }
+      List<IntConsumer> events = Collections.nCopies(threadCount, Roofline::runEvents);
+      String prefix = "threads_" + threadCount;
+      printFigure(prefix + "_copy_gb_per_second", measureRate(copies) * SNAPSHOT_BYTES / 1e9);
+      printFigure(prefix + "_million_events_per_second", measureRate(events) * EVENT_COUNT / 1e6);
+    }
+  }
+
+  /** Repeats each of {@code operations} on a thread of its own; returns their calls a second. */
+  private static double measureRate(List<IntConsumer> operations) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + SUSTAINED_SECONDS * 1_000_000_000L;
+    LongAdder callCount = new LongAdder();
+    List<Thread> threads = new ArrayList<>();
+    for (IntConsumer operation : operations) {
+      Runnable loop =
+          () -> {
+            for (int index = 0; System.nanoTime() < deadlineNanos; index++) {
+              operation.accept(index);
+              callCount.increment();
+            }
+          };
+      threads.add(new Thread(loop));
+    }
+    threads.forEach(Thread::start);
+    for (Thread thread : threads) {
+      thread.join();
+    }
+    return callCount.doubleValue() / SUSTAINED_SECONDS;
+  }
+
+  private static byte[][] createBuffers() {
+    byte[][] buffers = new byte[BUFFER_COUNT][SNAPSHOT_BYTES];
+    Arrays.stream(buffers).forEach(new SplittableRandom(1)::nextBytes);
+    return buffers;
+  }
+
+  private static void copyBuffer(byte[][] buffers, int index) {
+    int source = 2 * index % BUFFER_COUNT;
+    System.arraycopy(buffers[source], 0, buffers[source + 1], 0, SNAPSHOT_BYTES);
   }
 
   /** Returns the 10th percentile, because a busy neighbour must not raise the floor. */
@@ -102,15 +165,17 @@ public final class Roofline {
     SplittableRandom random = new SplittableRandom(seed);
     PriorityQueue<QueuedEvent> queue = new PriorityQueue<>();
     long now = 0;
+    long[] sum = new long[1];
     for (int order = 0; order < EVENT_COUNT; order++) {
       long value = order;
-      queue.add(new QueuedEvent(now + random.nextInt(1024), order, () -> sink += value));
+      queue.add(new QueuedEvent(now + random.nextInt(1024), order, () -> sum[0] += value));
       if (queue.size() > QUEUED_EVENT_COUNT) {
         QueuedEvent next = queue.remove();
         now = next.time();
         next.action().run();
       }
     }
+    sink += sum[0];
   }
 
   private static void printFigure(String name, double value) {
