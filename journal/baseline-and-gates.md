@@ -12,7 +12,7 @@ that adds one storage call moves the crash off the window.
 | Sweep the node's whole phase | Rejected untried: unbounded for a scenario that did not shrink, and a sweep has no I/O errors. |
 | Own scenario, then 8 disk-changing calls on each side | Chosen: 12 to 59 runs for each of the three saved example findings. |
 
-"Fixed" also needs every fault of the scenario to strike. The price is that a fix that removes the
+"Fixed" also needs every fault of the scenario to be injected. The price is that a fix that removes the
 storage call gives `not-reproduced`, which fails nothing.
 
 Running the catalogue against the merge check showed a limit of ids. `overlap-truncated-then-rewritten`

@@ -13,7 +13,7 @@ idle all the others. The plan must not depend on the number of workers, or the d
 Every coordinator runs the planner over the ledger's results, and a compare-and-set on the count of planned rounds picks
 whose batches are queued. A single elected planner would decode each result once, but needs an election and a cold
 rebuild on failover. Duplicated planning was cheap: 0.4 to 0.7 cores a coordinator at 5,600 results a second, serving
-included. The client runs the planner too, so its tally comes from the code that a local campaign uses.
+included. The client runs the planner too, so its totals come from the code that a local campaign uses.
 
 A coordinator commits all waiting completions in one transaction, and leases for all waiting workers in one statement.
 A transaction for each request was not built: a round trip was 2 ms and the synchronous commit adds one more.

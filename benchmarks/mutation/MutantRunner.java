@@ -3,7 +3,7 @@ import io.crashpoint.explorer.LocalRunner;
 import io.crashpoint.explorer.ResultStore;
 import io.crashpoint.explorer.RunExecutor;
 import io.crashpoint.explorer.RunResult;
-import io.crashpoint.explorer.Tally;
+import io.crashpoint.explorer.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.simulator.config.CampaignConfig;
 import io.crashpoint.simulator.config.ConfigReader;
@@ -50,7 +50,7 @@ public final class MutantRunner {
     }
   }
 
-  private static Tally runCampaign(Path home, CampaignConfig config, Path jar)
+  private static CampaignTotals runCampaign(Path home, CampaignConfig config, Path jar)
       throws InterruptedException {
     TargetBundle bundle = TargetBundle.locate(home, "raft", List.of(jar));
     try (LoadedTarget target = LoadedTarget.load(bundle)) {
@@ -59,23 +59,23 @@ public final class MutantRunner {
           .runCampaign(
               1,
               TIME_LIMIT,
-              (tally, round, results) ->
-                  tally.getRunCount(Verdict.VIOLATION) == 0
-                      && tally.getRunCount(Verdict.PASS) > 0);
+              (totals, round, results) ->
+                  totals.getRunCount(Verdict.VIOLATION) == 0
+                      && totals.getRunCount(Verdict.PASS) > 0);
     }
   }
 
-  private static void printResult(Path jar, Tally tally) {
+  private static void printResult(Path jar, CampaignTotals totals) {
     String detail =
-        tally.getFindingGroups().isEmpty()
-            ? tally.getUndecidedExamples().stream().map(RunResult::message).findFirst().orElse("")
-            : tally.getFindingGroups().get(0).id();
+        totals.getFindingGroups().isEmpty()
+            ? totals.getUndecidedExamples().stream().map(RunResult::message).findFirst().orElse("")
+            : totals.getFindingGroups().get(0).id();
     System.out.println(
         String.join(
             "\t",
             jar.getFileName().toString().replaceFirst("\\.jar$", ""),
-            tally.getVerdict().name().toLowerCase(Locale.ROOT),
-            Long.toString(tally.getCompletedCount()),
+            totals.getVerdict().name().toLowerCase(Locale.ROOT),
+            Long.toString(totals.getCompletedCount()),
             detail.replaceAll("\\s+", " ")));
   }
 }

@@ -8,8 +8,8 @@
 @import static io.crashpoint.report.Formats.*
 @import static io.crashpoint.simulator.scenario.ValueType.formatName
 @param CampaignReport report
-!{Tally tally = report.tally();}
-@for(Map.Entry<String, List<SweepRow>> sweep : SweepTable.groupRows(tally.getSweepRows()).entrySet())
+!{CampaignTotals totals = report.totals();}
+@for(Map.Entry<String, List<SweepRow>> sweep : SweepTable.groupRows(totals.getSweepRows()).entrySet())
   <h2>Sweep of ${sweep.getKey()}</h2>
   !{List<List<String>> cells = SweepTable.createCells(sweep.getValue());}
   <section class="card scroll"><table class="rows sweep">
@@ -19,12 +19,12 @@
     @endfor
   </table></section>
 @endfor
-@if(tally.getRecoveredStateCount() > 0)
-  !{GrowthPlot plot = GrowthPlot.createPlot(tally);}
+@if(totals.getRecoveredStateCount() > 0)
+  !{GrowthPlot plot = GrowthPlot.createPlot(totals);}
   <h2>Recovered states over runs</h2>
   <section class="card">
-    <p>${formatCount(tally.getRecoveredStateCount(), "distinct state")}, of which the last tenth of the runs found ${formatNumber(GrowthPlot.countRecentStates(tally))}.
-      <span class="note">Probed ${formatNumber(tally.getCrashPoints().probed())} of ${formatCount(tally.getCrashPoints().seen(), "crash point")}.</span></p>
+    <p>${formatCount(totals.getRecoveredStateCount(), "distinct state")}, of which the last tenth of the runs found ${formatNumber(GrowthPlot.countRecentStates(totals))}.
+      <span class="note">Probed ${formatNumber(totals.getCrashPoints().probed())} of ${formatCount(totals.getCrashPoints().seen(), "crash point")}.</span></p>
     <svg id="growth" viewBox="-70 -12 ${GrowthPlot.WIDTH + 120} ${GrowthPlot.HEIGHT + 40}" role="img" aria-label="Known recovered states over runs">
       @for(int tick = 0; tick <= GrowthPlot.TICK_COUNT; tick++)
         !{int y = GrowthPlot.HEIGHT - tick * GrowthPlot.HEIGHT / GrowthPlot.TICK_COUNT;}
@@ -39,11 +39,11 @@
 <h2>Situations <span class="note">${Situation.values().length - report.listUnreachedSituations().size()} of ${Situation.values().length} reached</span></h2>
 <section id="situations">
   @for(Situation situation : Situation.values())
-    !{long count = tally.getReachCount(situation);}
-    !{long minimum = TallyChecks.computeMinimum(report.campaign().config(), tally, situation);}
+    !{long count = totals.getReachCount(situation);}
+    !{long minimum = TotalsChecks.computeMinimum(report.campaign().config(), totals, situation);}
     <div class="${count < minimum ? "required" : count == 0 ? "unreached" : "reached"}">${formatName(situation)}
       <b>${count == 0 ? "never reached" : formatCount(count, "run")}@if(minimum > 0) <span class="note">${formatNumber(minimum)} required</span>@endif</b>
-      @if(count > 0)<span class="share" style="width: ${100 * count / tally.getCompletedCount()}%"></span>@endif</div>
+      @if(count > 0)<span class="share" style="width: ${100 * count / totals.getCompletedCount()}%"></span>@endif</div>
   @endfor
 </section>
 <h2>Profiles</h2>
@@ -52,7 +52,7 @@
   !{List<Profile> profiles = report.campaign().config().profiles();}
   @for(int index = 0; index < profiles.size(); index++)
     <tr><td>${profiles.get(index).name()}</td><td class="number">${profiles.get(index).weight()}</td>
-      <td class="number">${formatNumber(tally.getProfileRunCount(index))}</td>
+      <td class="number">${formatNumber(totals.getProfileRunCount(index))}</td>
       <td>@for(ReportedFinding finding : report.findings())
         @if(finding.finding().group().profiles().contains(profiles.get(index).name()))<a href="#${finding.getId()}"><code>${finding.getId()}</code></a> @endif
       @endfor</td></tr>

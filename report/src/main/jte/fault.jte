@@ -16,11 +16,11 @@
         <li><details open="${index == calls.size() - 1}"><summary><code>${calls.get(index).formatCall()}</code></summary>
           @template.frames(calls.get(index).frames())</details></li>
       @endfor
-      <li class="strike">${fault.formatFault()}</li>
-      @if(fault.struckCall() != null)
-        <li class="omitted"><details open><summary><code>${fault.struckCall().formatCall()}</code>
+      <li class="injection">${fault.formatFault()}</li>
+      @if(fault.faultedCall() != null)
+        <li class="omitted"><details open><summary><code>${fault.faultedCall().formatCall()}</code>
           <span class="note">${fault.isCrash() ? "never ran" : "failed"}</span></summary>
-          @template.frames(fault.struckCall().frames())</details></li>
+          @template.frames(fault.faultedCall().frames())</details></li>
       @endif
     </ol>
     @for(TracedCall write : fault.unsyncedWrites())

@@ -1,5 +1,5 @@
 @import io.crashpoint.explorer.FindingGroup
-@import io.crashpoint.explorer.Tally
+@import io.crashpoint.explorer.CampaignTotals
 @import io.crashpoint.explorer.RunResult
 @import io.crashpoint.model.Verdict
 @import io.crashpoint.report.*
@@ -7,8 +7,8 @@
 @import static io.crashpoint.simulator.scenario.ValueType.formatName
 @param CampaignReport report
 @param boolean live
-!{Tally tally = report.tally();}
-!{String verdict = live ? (tally.listGaps().isEmpty() ? "finished" : "running") : formatName(report.getVerdict());}
+!{CampaignTotals totals = report.totals();}
+!{String verdict = live ? (totals.listGaps().isEmpty() ? "finished" : "running") : formatName(report.getVerdict());}
 <!DOCTYPE html>
 <html lang="en">
 <head>
@@ -24,16 +24,16 @@
   <p class="context">Crashpoint · target <b>${report.campaign().target()}</b> · build <code>${report.campaign().buildId()}</code>
     · ${report.time().toString().substring(0, 16).replace('T', ' ')} UTC</p>
   <h1><span id="verdict">${verdict}</span>
-    <span class="headline">@if(live)${formatCount(tally.getFindingGroups().size(), "unconfirmed group")} of violations in ${formatCount(tally.getCompletedCount(), "run")}@else${report.formatHeadline()}@endif</span></h1>
+    <span class="headline">@if(live)${formatCount(totals.getFindingGroups().size(), "unconfirmed group")} of violations in ${formatCount(totals.getCompletedCount(), "run")}@else${report.formatHeadline()}@endif</span></h1>
   <dl class="counts">
     @template.count("planned", report.getPlannedCount(), false)
-    @template.count("run", tally.getCompletedCount(), false)
-    @template.count("full-size", tally.getFullSizeCount(), false)
+    @template.count("run", totals.getCompletedCount(), false)
+    @template.count("full-size", totals.getFullSizeCount(), false)
     @template.count(live ? "outstanding" : "skipped", report.getSkippedCount(), !live)
     @template.count("retried", report.usage().retriedRunCount(), false)
-    @template.count("violated", tally.getRunCount(Verdict.VIOLATION), true)
-    @template.count("inconclusive", tally.getRunCount(Verdict.INCONCLUSIVE), true)
-    @template.count("errors", tally.getRunCount(Verdict.ERROR), true)
+    @template.count("violated", totals.getRunCount(Verdict.VIOLATION), true)
+    @template.count("inconclusive", totals.getRunCount(Verdict.INCONCLUSIVE), true)
+    @template.count("errors", totals.getRunCount(Verdict.ERROR), true)
   </dl>
   <table id="checks">
     @for(Check check : report.checks())
@@ -42,13 +42,13 @@
   </table>
 </header>
 <main>
-@if(live && !tally.getFindingGroups().isEmpty())
+@if(live && !totals.getFindingGroups().isEmpty())
   <h2>Violations so far</h2>
   <section class="card">
     <p class="note">The check command shrinks these and replays them in a fresh JVM before it reports them as findings.</p>
     <table class="rows">
       <tr><th>group</th><th>example</th><th class="number">runs</th><th>profiles</th></tr>
-      @for(FindingGroup group : tally.getFindingGroups())
+      @for(FindingGroup group : totals.getFindingGroups())
         <tr><td><code>${group.id()}</code></td><td>${group.violation().message()}<br><code class="note">${group.example().seed()}</code></td>
           <td class="number">${formatNumber(group.runCount())}</td><td>${String.join(", ", group.profiles())}</td></tr>
       @endfor
@@ -77,10 +77,10 @@
     @template.finding(report, finding)
   @endfor
 @endif
-@if(!tally.getUndecidedExamples().isEmpty())
+@if(!totals.getUndecidedExamples().isEmpty())
   <h2>Undecided runs</h2>
   <section class="card"><table class="rows">
-    @for(RunResult run : tally.getUndecidedExamples())
+    @for(RunResult run : totals.getUndecidedExamples())
       <tr><td><span class="badge ${formatName(run.verdict())}">${formatName(run.verdict())}</span></td>
         <td>${run.message()}<br><code class="note">${live ? run.seed() : report.commands().formatSeedCommand(run.seed())}</code></td></tr>
     @endfor
@@ -88,8 +88,8 @@
 @endif
 @template.coverage(report)
 </main>
-<footer>Campaign digest <code>${RunResult.formatDigest(tally.getCampaignDigest())}</code> · ${formatCount(tally.getEventCount(), "event")}
-  · ${formatDecimal(tally.getRunCpuNanos() / 1e9)} CPU seconds in runs
+<footer>Campaign digest <code>${RunResult.formatDigest(totals.getCampaignDigest())}</code> · ${formatCount(totals.getEventCount(), "event")}
+  · ${formatDecimal(totals.getRunCpuNanos() / 1e9)} CPU seconds in runs
   @if(!live) · ${formatDecimal(report.usage().elapsedSeconds())} s elapsed@endif</footer>
 </body>
 </html>

@@ -64,7 +64,7 @@ summary { cursor: pointer; }
 .steps { max-height: 260px; margin: 0; padding-left: 32px; overflow-y: auto; }
 .calls { margin: 0; padding: 0; list-style: none; }
 .calls li { padding: 3px 0 3px 10px; border-left: 3px solid var(--rule); }
-.calls .strike { margin: 3px 0; border-color: var(--red); background: var(--red-tint); color: var(--red); font-weight: 600; }
+.calls .injection { margin: 3px 0; border-color: var(--red); background: var(--red-tint); color: var(--red); font-weight: 600; }
 .calls .omitted { border-left-style: dotted; }
 .calls [open] code { font-weight: 600; }
 .frames { padding-left: 16px; color: var(--dim); }

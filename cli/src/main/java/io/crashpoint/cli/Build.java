@@ -1,10 +1,10 @@
 package io.crashpoint.cli;
 
 import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.CampaignTotals;
 import io.crashpoint.explorer.LocalRunner;
 import io.crashpoint.explorer.ResultStore;
 import io.crashpoint.explorer.RunExecutor;
-import io.crashpoint.explorer.Tally;
 import io.crashpoint.report.evidence.Evidence;
 import io.crashpoint.simulator.config.CampaignConfig;
 import io.crashpoint.simulator.loading.LoadedTarget;
@@ -32,11 +32,12 @@ record Build(TargetBundle bundle, List<Path> libraryOverrides, String id, Loaded
   }
 
   /** Runs {@code config} in this process, without a ledger, while {@code shouldContinue} holds. */
-  Tally runLocally(CampaignConfig config, int threadCount, Predicate<Tally> shouldContinue)
+  CampaignTotals runLocally(
+      CampaignConfig config, int threadCount, Predicate<CampaignTotals> shouldContinue)
       throws InterruptedException {
     Campaign campaign = createCampaign(config);
     return new LocalRunner(campaign, new RunExecutor(campaign, target), ResultStore.NONE)
-        .runCampaign(threadCount, null, (tally, round, results) -> shouldContinue.test(tally));
+        .runCampaign(threadCount, null, (totals, round, results) -> shouldContinue.test(totals));
   }
 
   Evidence collectEvidence(Scenario scenario, EventSink sink) {

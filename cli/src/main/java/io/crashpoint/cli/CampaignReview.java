@@ -1,16 +1,16 @@
 package io.crashpoint.cli;
 
 import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.CampaignTotals;
 import io.crashpoint.explorer.RunExecutor;
 import io.crashpoint.explorer.RunResult;
-import io.crashpoint.explorer.Tally;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.Check;
 import io.crashpoint.report.EarlierFinding;
 import io.crashpoint.report.FindingStatus;
 import io.crashpoint.report.ReplayCommands;
-import io.crashpoint.report.TallyChecks;
+import io.crashpoint.report.TotalsChecks;
 import io.crashpoint.report.Usage;
 import io.crashpoint.simulator.config.CampaignConfig;
 import java.time.Instant;
@@ -63,16 +63,16 @@ final class CampaignReview {
     sample.addResults(results);
   }
 
-  /** Returns whether a campaign goes on after the rounds in {@code tally}. */
-  boolean shouldContinue(Tally tally) {
-    return !failFast || tally.getFindingGroups().stream().allMatch(group -> isMuted(group.id()));
+  /** Returns whether a campaign goes on after the rounds in {@code totals}. */
+  boolean shouldContinue(CampaignTotals totals) {
+    return !failFast || totals.getFindingGroups().stream().allMatch(group -> isMuted(group.id()));
   }
 
   /** With --fail-fast, everything after the first confirmed finding is left out. */
-  void reviewTally(Tally tally, RunExecutor executor) throws InterruptedException {
-    checks.addAll(TallyChecks.listChecks(campaign.config(), tally));
+  void reviewTotals(CampaignTotals totals, RunExecutor executor) throws InterruptedException {
+    checks.addAll(TotalsChecks.listChecks(campaign.config(), totals));
     confirmGroups(
-        tally.getFindingGroups().stream()
+        totals.getFindingGroups().stream()
             .map(group -> new FindingConfirmer.Suspect(group, campaign, true))
             .toList());
     if (inputs.earlierFindings() != null) {
@@ -84,14 +84,14 @@ final class CampaignReview {
       }
     }
     if (!isStopped()) {
-      sample.repeatRuns(executor, tally.getCompletedCount(), threadCount).ifPresent(checks::add);
+      sample.repeatRuns(executor, totals.getCompletedCount(), threadCount).ifPresent(checks::add);
       if (inputs.canary() != null) {
         checks.add(inputs.canary().checkCampaign(campaign, threadCount));
       }
     }
   }
 
-  CampaignReport createReport(Tally tally, ReplayCommands commands, Usage usage) {
+  CampaignReport createReport(CampaignTotals totals, ReplayCommands commands, Usage usage) {
     List<EarlierFinding> earlier =
         earlierById.values().stream()
             .map(
@@ -105,7 +105,7 @@ final class CampaignReview {
             .toList();
     return new CampaignReport(
         campaign,
-        tally,
+        totals,
         confirmer.getFindings(),
         inputs.earlierFindings() == null ? null : earlier,
         Stream.concat(checks.stream(), confirmer.getFailures().stream()).toList(),
@@ -115,13 +115,13 @@ final class CampaignReview {
   }
 
   private void runInclude(String name, CampaignConfig config) throws InterruptedException {
-    Tally tally = build.runLocally(config, threadCount, this::shouldContinue);
+    CampaignTotals totals = build.runLocally(config, threadCount, this::shouldContinue);
     checks.addAll(
-        TallyChecks.listChecks(config, tally).stream()
+        TotalsChecks.listChecks(config, totals).stream()
             .map(check -> new Check(check.name() + " of " + name, check.verdict(), check.detail()))
             .toList());
     confirmGroups(
-        tally.getFindingGroups().stream()
+        totals.getFindingGroups().stream()
             .map(group -> new FindingConfirmer.Suspect(group, build.createCampaign(config), false))
             .toList());
   }

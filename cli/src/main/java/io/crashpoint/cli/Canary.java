@@ -1,8 +1,8 @@
 package io.crashpoint.cli;
 
 import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.CampaignTotals;
 import io.crashpoint.explorer.FindingGroup;
-import io.crashpoint.explorer.Tally;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.Check;
 import io.crashpoint.report.Formats;
@@ -48,15 +48,15 @@ record Canary(String name, Path source) {
             .withOption(Option.MIN_ROUND_SIZE, 1)
             .withOption(Option.RUNS, MAX_RUN_COUNT);
     try (Build build = Build.loadBuild(campaign.target(), List.of(buildJar()))) {
-      Tally tally =
+      CampaignTotals totals =
           build.runLocally(config, threadCount, current -> current.getFindingGroups().isEmpty());
-      if (tally.getFindingGroups().isEmpty()) {
+      if (totals.getFindingGroups().isEmpty()) {
         return Check.createRequirement(
             "canary",
             false,
-            name + " was not caught in " + Formats.formatCount(tally.getCompletedCount(), "run"));
+            name + " was not caught in " + Formats.formatCount(totals.getCompletedCount(), "run"));
       }
-      FindingGroup group = tally.getFindingGroups().get(0);
+      FindingGroup group = totals.getFindingGroups().get(0);
       return Check.createRequirement(
           "canary",
           true,

@@ -1,8 +1,8 @@
 package io.crashpoint.cli;
 
 import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.CampaignTotals;
 import io.crashpoint.explorer.RunExecutor;
-import io.crashpoint.explorer.Tally;
 import io.crashpoint.ledger.CampaignRunner;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.ReplayCommands;
@@ -114,20 +114,20 @@ final class CheckCommand implements Callable<Integer> {
               runnerOptions.createRunner(build, campaign, executor, threadCount, outputDirectory);
           OutputDirectory output = new OutputDirectory(outputDirectory, configFile)) {
         double startCpuSeconds = Main.getCpuSeconds();
-        Tally tally;
+        CampaignTotals totals;
         try (Progress progress = new Progress(config, Boolean.getBoolean("crashpoint.terminal"))) {
-          tally =
+          totals =
               runner.runCampaign(
                   limit,
                   (current, round, results) -> {
                     output.appendRuns(results);
                     review.addResults(results);
-                    progress.showTally(current);
+                    progress.showTotals(current);
                     return review.shouldContinue(current);
                   });
         }
         double searchCpuSeconds = Main.getCpuSeconds() - startCpuSeconds;
-        review.reviewTally(tally, executor);
+        review.reviewTotals(totals, executor);
         Usage usage =
             new Usage(
                 (System.nanoTime() - startNanos) / 1e9,
@@ -136,7 +136,7 @@ final class CheckCommand implements Callable<Integer> {
                     + runner.getRemoteCpuSeconds(),
                 searchCpuSeconds + runner.getRemoteCpuSeconds(),
                 runner.getRetriedRunCount());
-        CampaignReport report = review.createReport(tally, commands, usage);
+        CampaignReport report = review.createReport(totals, commands, usage);
         output.writeReports(report);
         runner.markReported();
         specification

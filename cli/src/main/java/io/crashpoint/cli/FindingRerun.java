@@ -17,9 +17,9 @@ import io.crashpoint.simulator.config.Option;
 import io.crashpoint.simulator.config.Profile;
 import io.crashpoint.simulator.config.Strategy;
 import io.crashpoint.simulator.engine.CrashPoint;
+import io.crashpoint.simulator.engine.InjectedFault;
 import io.crashpoint.simulator.engine.RunObserver;
 import io.crashpoint.simulator.engine.Simulation;
-import io.crashpoint.simulator.engine.StruckFault;
 import io.crashpoint.simulator.scenario.Action;
 import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Fault;
@@ -120,7 +120,7 @@ final class FindingRerun {
               ? own.message()
               : "its scenario ends at the violation " + own.findingId());
     }
-    if (undecidedCount > 0 || !isEveryArmedStepStruck()) {
+    if (undecidedCount > 0 || !isEveryArmedFaultInjected()) {
       return earlier.withStatus(
           FindingStatus.NOT_REPRODUCED,
           undecidedCount > 0
@@ -155,7 +155,7 @@ final class FindingRerun {
   /**
    * An unreached addressed fault makes a run inconclusive, but an unreached at_call step does not.
    */
-  private boolean isEveryArmedStepStruck() {
+  private boolean isEveryArmedFaultInjected() {
     Scenario scenario = executor.getScenarioFactory().createScenario(recorded);
     Set<Integer> pendingSteps = new HashSet<>();
     for (int index = 0; index < scenario.steps().size(); index++) {
@@ -169,7 +169,7 @@ final class FindingRerun {
         scenario,
         new RunObserver() {
           @Override
-          public void onFault(StruckFault fault) {
+          public void onFault(InjectedFault fault) {
             pendingSteps.remove(fault.armingStep());
           }
         });

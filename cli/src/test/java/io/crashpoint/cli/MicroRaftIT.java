@@ -3,11 +3,11 @@ package io.crashpoint.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.CampaignTotals;
 import io.crashpoint.explorer.LocalRunner;
 import io.crashpoint.explorer.ResultStore;
 import io.crashpoint.explorer.RunExecutor;
 import io.crashpoint.explorer.RunResult;
-import io.crashpoint.explorer.Tally;
 import io.crashpoint.simulator.config.CampaignConfig;
 import io.crashpoint.simulator.config.ConfigReader;
 import io.crashpoint.simulator.config.Option;
@@ -37,7 +37,7 @@ class MicroRaftIT {
     List<String> messages = new ArrayList<>();
     try (Build build = Build.loadBuild(target, List.of())) {
       Campaign campaign = build.createCampaign(config.withOption(Option.RUNS, runCount));
-      Tally tally =
+      CampaignTotals totals =
           new LocalRunner(campaign, new RunExecutor(campaign, build.target()), ResultStore.NONE)
               .runCampaign(
                   2,
@@ -49,7 +49,7 @@ class MicroRaftIT {
                         .forEach(violation -> messages.add(violation.message()));
                     return messages.stream().noneMatch(message -> message.contains(text));
                   });
-      assertThat(tally.getUndecidedExamples()).isEmpty();
+      assertThat(totals.getUndecidedExamples()).isEmpty();
     }
     return messages;
   }

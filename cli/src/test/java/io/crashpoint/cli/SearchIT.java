@@ -3,6 +3,7 @@ package io.crashpoint.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.CampaignTotals;
 import io.crashpoint.explorer.FindingGroup;
 import io.crashpoint.explorer.Knowledge;
 import io.crashpoint.explorer.LocalRunner;
@@ -10,7 +11,6 @@ import io.crashpoint.explorer.ResultStore;
 import io.crashpoint.explorer.RunExecutor;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
-import io.crashpoint.explorer.Tally;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.simulator.config.ConfigReader;
 import io.crashpoint.simulator.config.ScenarioWriter;
@@ -62,11 +62,11 @@ class SearchIT {
         new Campaign("raft", "build", ConfigReader.parse("test", config)), library);
   }
 
-  private static Tally runCampaign(LoadedTarget library, String config)
+  private static CampaignTotals runCampaign(LoadedTarget library, String config)
       throws InterruptedException {
     Campaign campaign = new Campaign("raft", "build", ConfigReader.parse("test", config));
     return new LocalRunner(campaign, new RunExecutor(campaign, library), ResultStore.NONE)
-        .runCampaign(2, null, (tally, round, results) -> true);
+        .runCampaign(2, null, (totals, round, results) -> true);
   }
 
   private static Set<Long> collectSignatures(
@@ -133,10 +133,10 @@ class SearchIT {
 
   @Test
   void fullSizeRunsAreFullSizeAndPass() throws InterruptedException {
-    Tally tally = runCampaign(target, "runs: 12\nfull_size: true");
-    assertThat(tally.getVerdict()).isEqualTo(Verdict.PASS);
-    assertThat(tally.getFullSizeCount()).isEqualTo(12);
-    assertThat(tally.getEventCount()).isGreaterThanOrEqualTo(12 * 50_000);
+    CampaignTotals totals = runCampaign(target, "runs: 12\nfull_size: true");
+    assertThat(totals.getVerdict()).isEqualTo(Verdict.PASS);
+    assertThat(totals.getFullSizeCount()).isEqualTo(12);
+    assertThat(totals.getEventCount()).isGreaterThanOrEqualTo(12 * 50_000);
   }
 
   @Test

@@ -6,7 +6,7 @@ import io.crashpoint.simulator.config.CampaignConfig;
 import io.crashpoint.simulator.config.Option;
 import io.crashpoint.simulator.config.ScenarioWriter;
 import io.crashpoint.simulator.engine.CrashPoint;
-import io.crashpoint.simulator.engine.StruckFault;
+import io.crashpoint.simulator.engine.InjectedFault;
 import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Fault;
 import io.crashpoint.simulator.scenario.FaultEffect;
@@ -32,7 +32,7 @@ final class ExhaustiveSurvey extends Survey {
   private final RandomStream sample;
   private final List<Discovery> discoveries = new ArrayList<>();
   private long lastDiskVersion = -1;
-  private boolean lastFaultStruck;
+  private boolean lastFaultInjected;
   private @Nullable RecoveryAnswer recovery;
 
   ExhaustiveSurvey(CampaignConfig config, Schedule schedule, Scenario scenario) {
@@ -87,16 +87,16 @@ final class ExhaustiveSurvey extends Survey {
   }
 
   @Override
-  public void onFault(StruckFault fault) {
+  public void onFault(InjectedFault fault) {
     super.onFault(fault);
-    lastFaultStruck |=
+    lastFaultInjected |=
         !faults.isEmpty() && faults.get(faults.size() - 1).address().equals(fault.address());
   }
 
   @Override
   public void onRecovery(int node, RecoveredState state, RecoveryCheck check) {
     if (config.isSweep()
-        && lastFaultStruck
+        && lastFaultInjected
         && recovery == null
         && node == faults.get(0).address().node()) {
       recovery =

@@ -7,7 +7,7 @@ import io.crashpoint.simulator.config.CampaignConfig;
 import io.crashpoint.simulator.config.Option;
 import io.crashpoint.simulator.config.Profile;
 import io.crashpoint.simulator.engine.CrashPoint;
-import io.crashpoint.simulator.engine.StruckFault;
+import io.crashpoint.simulator.engine.InjectedFault;
 import io.crashpoint.simulator.loading.LoadedTarget;
 import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Fault;
@@ -119,7 +119,7 @@ final class GuidedSurvey extends Survey {
   }
 
   @Override
-  public void onFault(StruckFault fault) {
+  public void onFault(InjectedFault fault) {
     super.onFault(fault);
     ioErrors.noteFault(fault);
   }

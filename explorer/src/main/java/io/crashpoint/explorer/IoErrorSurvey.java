@@ -3,7 +3,7 @@ package io.crashpoint.explorer;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.simulator.engine.CrashPoint;
-import io.crashpoint.simulator.engine.StruckFault;
+import io.crashpoint.simulator.engine.InjectedFault;
 import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Fault;
 import io.crashpoint.simulator.scenario.FaultEffect;
@@ -91,7 +91,7 @@ final class IoErrorSurvey {
             lastStepIndex));
   }
 
-  void noteFault(StruckFault fault) {
+  void noteFault(InjectedFault fault) {
     if (fault.effect().kind() == FaultKind.EIO || fault.effect().kind() == FaultKind.ENOSPC) {
       lastError = fault.address();
       callsSinceError = 0;

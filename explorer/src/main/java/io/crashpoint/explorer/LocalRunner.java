@@ -25,7 +25,7 @@ public final class LocalRunner {
   /** Is told of each closed round, in order, on the calling thread. */
   public interface RoundListener {
     /** Returns whether the campaign goes on. */
-    boolean onRoundClosed(Tally tally, Round round, List<RunResult> results);
+    boolean onRoundClosed(CampaignTotals totals, Round round, List<RunResult> results);
   }
 
   private record OpenRound(
@@ -43,9 +43,10 @@ public final class LocalRunner {
 
   /**
    * Runs until the campaign is finished, {@code listener} stops it or {@code timeLimit} has passed;
-   * returns the tally of its closed rounds.
+   * returns the totals of its closed rounds.
    */
-  public Tally runCampaign(int threadCount, @Nullable Duration timeLimit, RoundListener listener)
+  public CampaignTotals runCampaign(
+      int threadCount, @Nullable Duration timeLimit, RoundListener listener)
       throws InterruptedException {
     long deadlineNanos =
         System.nanoTime() + (timeLimit == null ? Long.MAX_VALUE / 2 : timeLimit.toNanos());
@@ -74,7 +75,7 @@ public final class LocalRunner {
                 .filter(result -> !oldest.stored().containsKey(result.runId()))
                 .toList());
         openRounds.add(startRound(planner.closeRound(results), planner, pool));
-        if (!listener.onRoundClosed(planner.getTally(), oldest.round(), results)) {
+        if (!listener.onRoundClosed(planner.getTotals(), oldest.round(), results)) {
           break;
         }
       }
@@ -83,7 +84,7 @@ public final class LocalRunner {
       openRounds.forEach(open -> open.futures().forEach(future -> future.cancel(false)));
       pool.shutdown();
     }
-    return planner.getTally();
+    return planner.getTotals();
   }
 
   private OpenRound startRound(Round round, Planner planner, ExecutorService pool) {

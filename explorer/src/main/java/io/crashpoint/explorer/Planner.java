@@ -22,7 +22,7 @@ public final class Planner {
 
   private final CampaignConfig config;
   private final Knowledge knowledge = new Knowledge();
-  private final Tally tally;
+  private final CampaignTotals totals;
   private final ArrayDeque<Round> openRounds = new ArrayDeque<>();
   private final List<ProfileQueue> queues;
   private final long[] profileCredits;
@@ -31,7 +31,7 @@ public final class Planner {
 
   public Planner(Campaign campaign) {
     config = campaign.config();
-    tally = new Tally(config);
+    totals = new CampaignTotals(config);
     queues =
         IntStream.range(0, config.profiles().size())
             .mapToObj(index -> new ProfileQueue(campaign.config(), index))
@@ -57,9 +57,9 @@ public final class Planner {
     return knowledge;
   }
 
-  /** Returns the tally of the closed rounds. */
-  public Tally getTally() {
-    return tally;
+  /** Returns the totals of the closed rounds. */
+  public CampaignTotals getTotals() {
+    return totals;
   }
 
   /**
@@ -94,10 +94,10 @@ public final class Planner {
       for (Discovery discovery : result.discoveries()) {
         newStateCount += addDiscovery(task.schedule(), discovery, newKeys) ? 1 : 0;
       }
-      tally.addResult(task, result, newStateCount);
+      totals.addResult(task, result, newStateCount);
     }
     Round planned = planRound(newKeys.build().toArray());
-    tally.setProgress(
+    totals.setProgress(
         plannedCount,
         isFinished() && (!config.isSweep() || queues.stream().allMatch(ProfileQueue::isCovered)));
     return planned;

@@ -2,10 +2,10 @@ package io.crashpoint.explorer;
 
 import io.crashpoint.model.Violation;
 import io.crashpoint.simulator.engine.CrashPoint;
+import io.crashpoint.simulator.engine.InjectedFault;
 import io.crashpoint.simulator.engine.RunOutcome;
 import io.crashpoint.simulator.engine.RunStatistics;
 import io.crashpoint.simulator.engine.Simulation;
-import io.crashpoint.simulator.engine.StruckFault;
 import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Fault;
 import io.crashpoint.simulator.scenario.FaultEffect;
@@ -40,11 +40,11 @@ final class Reproducer {
       Schedule schedule,
       Scenario scenario,
       RunOutcome outcome,
-      List<Strike> struckFaults,
+      List<Injection> injectedFaults,
       int lastStepIndex) {}
 
-  /** A {@link StruckFault} without its disk, which would keep the run's snapshots in memory. */
-  record Strike(@Nullable CallAddress address, FaultEffect effect) {}
+  /** A {@link InjectedFault} without its disk, which would keep the run's snapshots in memory. */
+  record Injection(@Nullable CallAddress address, FaultEffect effect) {}
 
   private final RunExecutor executor;
   private final String findingId;
@@ -141,7 +141,7 @@ final class Reproducer {
   private Trial runSchedule(
       Schedule schedule, @Nullable CallAddress site, List<Candidate> candidates) {
     Scenario scenario = executor.getScenarioFactory().createScenario(schedule);
-    List<Strike> struckFaults = new ArrayList<>();
+    List<Injection> injectedFaults = new ArrayList<>();
     Survey survey =
         new Survey() {
           @Override
@@ -156,8 +156,8 @@ final class Reproducer {
           }
 
           @Override
-          public void onFault(StruckFault fault) {
-            struckFaults.add(new Strike(fault.address(), fault.effect()));
+          public void onFault(InjectedFault fault) {
+            injectedFaults.add(new Injection(fault.address(), fault.effect()));
           }
         };
     RunOutcome outcome = Simulation.runScenario(executor.getTarget(), scenario, survey);
@@ -166,7 +166,7 @@ final class Reproducer {
         statistics.getEventCount()
             + (statistics.getSavedSnapshotCount() + statistics.getRestoreCount())
                 * getSnapshotWork(scenario);
-    return new Trial(schedule, scenario, outcome, struckFaults, survey.getStepIndex());
+    return new Trial(schedule, scenario, outcome, injectedFaults, survey.getStepIndex());
   }
 
   private static long getSnapshotWork(Scenario scenario) {

@@ -93,7 +93,7 @@ public final class RunExecutor {
             .counts()
             .add(
                 new CrashPointCounts(
-                    survey.getCrashPointCount(), survey.getStruckCount(), 0, 0, 0, 0));
+                    survey.getCrashPointCount(), survey.getInjectedFaultCount(), 0, 0, 0, 0));
     // A violation in a probe becomes an explicit schedule, whose trace replaces this run's unless
     // that shows something new itself.
     if (report.violatingFault() != null

@@ -58,7 +58,7 @@ public final class Shrinker {
     }
     Reproducer.Trial shrunk = new Shrinker(reproducer, original).shrinkTrial();
     boolean powerLost =
-        shrunk.struckFaults().stream()
+        shrunk.injectedFaults().stream()
             .anyMatch(fault -> fault.effect().kind() == FaultKind.POWER_LOSS);
     return new Finding(
         group,
@@ -67,7 +67,7 @@ public final class Shrinker {
         Objects.requireNonNull(shrunk.outcome().violation()),
         shrunk.outcome().traceDigest(),
         powerLost ? shrunk.scenario().settings().getDiskModel() : DiskModel.PROCESS,
-        shrunk.struckFaults().size());
+        shrunk.injectedFaults().size());
   }
 
   private Reproducer.Trial shrinkTrial() {
@@ -96,11 +96,11 @@ public final class Shrinker {
             .faults()
             .subList(0, best.scenario().faults().size() - best.schedule().faults().size());
     List<Fault> faults = new ArrayList<>();
-    for (Reproducer.Strike struck : best.struckFaults()) {
-      CallAddress address = struck.address();
+    for (Reproducer.Injection injection : best.injectedFaults()) {
+      CallAddress address = injection.address();
       if (address != null
           && scripted.stream().noneMatch(fault -> fault.address().equals(address))) {
-        faults.add(new Fault(address, struck.effect()));
+        faults.add(new Fault(address, injection.effect()));
       }
     }
     List<Reduction.KeptStep> steps = new ArrayList<>();

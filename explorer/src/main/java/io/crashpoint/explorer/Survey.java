@@ -4,8 +4,8 @@ import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.DiskState;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.simulator.engine.CrashPoint;
+import io.crashpoint.simulator.engine.InjectedFault;
 import io.crashpoint.simulator.engine.RunObserver;
-import io.crashpoint.simulator.engine.StruckFault;
 import io.crashpoint.simulator.scenario.Fault;
 import io.crashpoint.simulator.scenario.FaultEffect;
 import io.crashpoint.simulator.scenario.FaultKind;
@@ -33,7 +33,7 @@ class Survey implements RunObserver {
 
   private int stepIndex;
   private long crashPointCount;
-  private long struckCount;
+  private long injectedFaultCount;
 
   @Override
   public final void onStep(int index, long timeMicros) {
@@ -44,14 +44,14 @@ class Survey implements RunObserver {
   public final void onCrashPoint(CrashPoint point) {
     crashPointCount++;
     // The points before the last addressed fault repeat the parent's run.
-    if (point.allFaultsStruck()) {
+    if (point.allFaultsInjected()) {
       surveyPoint(point);
     }
   }
 
   @Override
-  public void onFault(StruckFault fault) {
-    struckCount += fault.address() == null ? 0 : 1;
+  public void onFault(InjectedFault fault) {
+    injectedFaultCount += fault.address() == null ? 0 : 1;
   }
 
   void surveyPoint(CrashPoint point) {}
@@ -84,7 +84,7 @@ class Survey implements RunObserver {
     return crashPointCount;
   }
 
-  final long getStruckCount() {
-    return struckCount;
+  final long getInjectedFaultCount() {
+    return injectedFaultCount;
   }
 }

@@ -49,17 +49,17 @@ public record SweepRow(
         address,
         runCount + other.runCount,
         violationCount + other.violationCount,
-        chooseWorse(data, other.data),
-        chooseWorse(voters, other.voters),
-        unite(histories, other.histories),
-        unite(configurations, other.configurations));
+        mergeAnswers(data, other.data),
+        mergeAnswers(voters, other.voters),
+        mergeSets(histories, other.histories),
+        mergeSets(configurations, other.configurations));
   }
 
-  private static Answer chooseWorse(Answer first, Answer second) {
+  private static Answer mergeAnswers(Answer first, Answer second) {
     return first == Answer.INCORRECT || second == Answer.CORRECT ? first : second;
   }
 
-  private static SortedSet<String> unite(SortedSet<String> first, SortedSet<String> second) {
+  private static SortedSet<String> mergeSets(SortedSet<String> first, SortedSet<String> second) {
     SortedSet<String> union = new TreeSet<>(first);
     union.addAll(second);
     return union;

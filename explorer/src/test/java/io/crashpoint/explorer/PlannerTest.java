@@ -66,17 +66,17 @@ class PlannerTest {
             planner,
             task -> createResult(task, Verdict.PASS, task.runId() % 7, task.runId() + 100));
     assertThat(tasks.stream().map(RunTask::schedule)).hasSize(1000).doesNotHaveDuplicates();
-    assertThat(planner.getTally().getProfileRunCount(1)).isEqualTo(100);
-    assertThat(planner.getTally().getGuidedCount()).isBetween(300L, 600L);
-    assertThat(planner.getTally().getVerdict()).isEqualTo(Verdict.PASS);
+    assertThat(planner.getTotals().getProfileRunCount(1)).isEqualTo(100);
+    assertThat(planner.getTotals().getGuidedCount()).isBetween(300L, 600L);
+    assertThat(planner.getTotals().getVerdict()).isEqualTo(Verdict.PASS);
   }
 
   @Test
   void givesARepeatedSignatureOneRun() {
     Planner planner = createPlanner("runs: 500");
     runCampaign(planner, task -> createResult(task, Verdict.PASS, 5, 6));
-    assertThat(planner.getTally().getGuidedCount()).isEqualTo(1);
-    assertThat(planner.getTally().getRecoveredStateCount()).isEqualTo(1);
+    assertThat(planner.getTotals().getGuidedCount()).isEqualTo(1);
+    assertThat(planner.getTotals().getRecoveredStateCount()).isEqualTo(1);
   }
 
   @Test
@@ -100,7 +100,7 @@ class PlannerTest {
   void doesNotRepeatAFixedScenario() {
     Planner planner = createPlanner("scenario_seed: 1\nsteps: [settle]");
     assertThat(runCampaign(planner, task -> createResult(task, Verdict.PASS))).hasSize(1);
-    assertThat(planner.getTally().getVerdict()).isEqualTo(Verdict.PASS);
+    assertThat(planner.getTotals().getVerdict()).isEqualTo(Verdict.PASS);
   }
 
   @Test
@@ -109,11 +109,11 @@ class PlannerTest {
     runCampaign(
         undecided,
         task -> createResult(task, task.runId() == 7 ? Verdict.INCONCLUSIVE : Verdict.PASS));
-    assertThat(undecided.getTally().getVerdict()).isEqualTo(Verdict.INCONCLUSIVE);
-    assertThat(createPlanner("runs: 50").getTally().getVerdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(undecided.getTotals().getVerdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(createPlanner("runs: 50").getTotals().getVerdict()).isEqualTo(Verdict.INCONCLUSIVE);
     Planner sweep = createPlanner("sweep: {nodes: B}\nsteps: [settle]");
     runCampaign(sweep, task -> createResult(task, Verdict.PASS));
-    assertThat(sweep.getTally().listGaps()).singleElement().asString().contains("no crash point");
+    assertThat(sweep.getTotals().listGaps()).singleElement().asString().contains("no crash point");
   }
 
   @Test

@@ -1,13 +1,13 @@
 package io.crashpoint.junit;
 
 import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.CampaignTotals;
 import io.crashpoint.explorer.Finding;
 import io.crashpoint.explorer.LocalRunner;
 import io.crashpoint.explorer.ResultStore;
 import io.crashpoint.explorer.RunExecutor;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.Shrinker;
-import io.crashpoint.explorer.Tally;
 import io.crashpoint.explorer.verification.CheckResult;
 import io.crashpoint.explorer.verification.TargetVerifier;
 import io.crashpoint.model.Verdict;
@@ -61,7 +61,7 @@ public final class Crashpoint implements AutoCloseable {
   }
 
   /** Runs the built-in campaign until its first violation, for at most {@code runCount} runs. */
-  public Tally checkCampaign(int runCount) throws IOException, InterruptedException {
+  public CampaignTotals checkCampaign(int runCount) throws IOException, InterruptedException {
     if (runCount < 1) {
       throw new IllegalArgumentException("runCount is " + runCount + "; expected at least 1");
     }
@@ -69,34 +69,35 @@ public final class Crashpoint implements AutoCloseable {
   }
 
   /** Runs the campaign in {@code configFile} until its first violation. */
-  public Tally checkCampaign(Path configFile) throws IOException, InterruptedException {
+  public CampaignTotals checkCampaign(Path configFile) throws IOException, InterruptedException {
     return checkCampaign(ConfigReader.read(configFile));
   }
 
-  private Tally checkCampaign(CampaignConfig config) throws IOException, InterruptedException {
+  private CampaignTotals checkCampaign(CampaignConfig config)
+      throws IOException, InterruptedException {
     Campaign campaign = new Campaign(bundle.name(), buildId, config);
     RunExecutor executor = new RunExecutor(campaign, target);
-    Tally tally =
+    CampaignTotals totals =
         new LocalRunner(campaign, executor, ResultStore.NONE)
             .runCampaign(
                 Runtime.getRuntime().availableProcessors(),
                 null,
                 (progress, round, results) -> progress.getRunCount(Verdict.VIOLATION) == 0);
-    if (tally.getVerdict() == Verdict.VIOLATION) {
-      Finding finding = Shrinker.shrinkGroup(executor, tally.getFindingGroups().get(0));
+    if (totals.getVerdict() == Verdict.VIOLATION) {
+      Finding finding = Shrinker.shrinkGroup(executor, totals.getFindingGroups().get(0));
       Path file = Files.createDirectories(outputDirectory).resolve(finding.group().id() + ".yaml");
       Files.writeString(file, finding.formatFile(campaign));
       confirmFinding(finding, file);
       throw new ViolationError(finding.violation(), file);
-    } else if (tally.getVerdict() != Verdict.PASS) {
+    } else if (totals.getVerdict() != Verdict.PASS) {
       throw new IllegalStateException(
           "the campaign is undecided: "
               + Stream.concat(
-                      tally.getUndecidedExamples().stream().limit(1).map(RunResult::message),
-                      tally.listGaps().stream())
+                      totals.getUndecidedExamples().stream().limit(1).map(RunResult::message),
+                      totals.listGaps().stream())
                   .collect(Collectors.joining("; ")));
     }
-    return tally;
+    return totals;
   }
 
   /** A violation that does not replay in a fresh class loader is an error, not an alarm. */

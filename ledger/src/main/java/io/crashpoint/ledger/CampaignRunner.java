@@ -1,7 +1,7 @@
 package io.crashpoint.ledger;
 
+import io.crashpoint.explorer.CampaignTotals;
 import io.crashpoint.explorer.LocalRunner;
-import io.crashpoint.explorer.Tally;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 public interface CampaignRunner extends Closeable {
   /**
    * Runs until the campaign is finished, {@code listener} stops it or {@code timeLimit} has passed;
-   * returns the tally of its closed rounds.
+   * returns the totals of its closed rounds.
    */
-  Tally runCampaign(@Nullable Duration timeLimit, LocalRunner.RoundListener listener)
+  CampaignTotals runCampaign(@Nullable Duration timeLimit, LocalRunner.RoundListener listener)
       throws IOException, InterruptedException;
 
   /** Returns the CPU time that other machines spent in the runs of the closed rounds. */

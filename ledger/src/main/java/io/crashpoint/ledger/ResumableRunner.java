@@ -1,9 +1,9 @@
 package io.crashpoint.ledger;
 
 import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.CampaignTotals;
 import io.crashpoint.explorer.LocalRunner;
 import io.crashpoint.explorer.RunExecutor;
-import io.crashpoint.explorer.Tally;
 import io.crashpoint.model.Verdict;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,11 +27,12 @@ public final class ResumableRunner implements CampaignRunner {
   }
 
   @Override
-  public Tally runCampaign(@Nullable Duration timeLimit, LocalRunner.RoundListener listener)
+  public CampaignTotals runCampaign(
+      @Nullable Duration timeLimit, LocalRunner.RoundListener listener)
       throws InterruptedException {
-    Tally tally = runner.runCampaign(threadCount, timeLimit, listener);
-    runsLeft = !tally.listGaps().isEmpty() && tally.getVerdict() != Verdict.VIOLATION;
-    return tally;
+    CampaignTotals totals = runner.runCampaign(threadCount, timeLimit, listener);
+    runsLeft = !totals.listGaps().isEmpty() && totals.getVerdict() != Verdict.VIOLATION;
+    return totals;
   }
 
   @Override

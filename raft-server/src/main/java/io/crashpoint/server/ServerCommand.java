@@ -2,7 +2,7 @@ package io.crashpoint.server;
 
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.launcher.ProcessSupervisor;
-import io.crashpoint.server.config.AddressBook;
+import io.crashpoint.server.config.AddressResolver;
 import io.crashpoint.server.config.ClusterConfig;
 import io.crashpoint.server.config.ClusterDirectory;
 import io.crashpoint.server.config.NodeAddress;
@@ -110,7 +110,7 @@ final class ServerCommand implements Callable<Integer> {
     EventLoopGroup eventLoops =
         new MultiThreadIoEventLoopGroup(
             Math.min(4, Runtime.getRuntime().availableProcessors()), NioIoHandler.newFactory());
-    AddressBook addresses = new AddressBook(directory, config);
+    AddressResolver addresses = new AddressResolver(directory, config);
     PeerConnections peers = new PeerConnections(nodeId, peerKey, addresses, eventLoops);
     KeyValueNode node = new KeyValueNode(nodeId, nodeDirectory, config.settings(), recorder, peers);
     HttpApi api = new HttpApi(nodeId, node, addresses, token);

@@ -64,7 +64,7 @@ class ClusterFaultIT {
 
     // B is retained by the change, misses it, and returns with an empty disk.
     cluster.killNodes(1);
-    cluster.wipeNode(1);
+    cluster.deleteNodeData(1);
     cluster.retryRequest(0, "PUT", "/v1/voters", "A,B,C,D,F");
     cluster.startNodes(1);
     cluster.waitForStatus(

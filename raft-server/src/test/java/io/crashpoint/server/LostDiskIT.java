@@ -18,7 +18,7 @@ class LostDiskIT {
       cluster.startNodes(0, 1);
       cluster.retryRequest(0, "PUT", "/v1/keys/key", "saved on A and B");
       cluster.killNodes(0, 1);
-      cluster.wipeNode(1);
+      cluster.deleteNodeData(1);
 
       cluster.startNodes(1, 2);
       cluster.waitForStatus(1, "it abstains", status -> status.get("catching_up").asBoolean());

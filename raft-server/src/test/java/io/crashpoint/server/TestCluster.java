@@ -108,7 +108,7 @@ final class TestCluster implements AutoCloseable {
     assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
   }
 
-  void wipeNode(int nodeId) throws IOException {
+  void deleteNodeData(int nodeId) throws IOException {
     try (Stream<Path> paths = Files.walk(directory.getNodeDirectory(nodeId))) {
       for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
         Files.delete(path);

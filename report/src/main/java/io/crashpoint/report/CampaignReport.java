@@ -1,7 +1,7 @@
 package io.crashpoint.report;
 
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.Tally;
+import io.crashpoint.explorer.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.simulator.config.CampaignConfig;
 import io.crashpoint.simulator.config.Option;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record CampaignReport(
     Campaign campaign,
-    Tally tally,
+    CampaignTotals totals,
     List<ReportedFinding> findings,
     @Nullable List<EarlierFinding> earlierFindings,
     List<Check> checks,
@@ -66,7 +66,7 @@ public record CampaignReport(
     }
     return Formats.formatCount(findings.size(), "finding")
         + " in "
-        + Formats.formatCount(tally.getCompletedCount(), "run")
+        + Formats.formatCount(totals.getCompletedCount(), "run")
         + (labels.isEmpty() ? "" : "; " + String.join(", ", labels));
   }
 
@@ -121,21 +121,21 @@ public record CampaignReport(
    */
   public long getPlannedCount() {
     CampaignConfig config = campaign.config();
-    if (config.isOpenEnded() || tally.listGaps().isEmpty()) {
-      return tally.getCompletedCount();
+    if (config.isOpenEnded() || totals.listGaps().isEmpty()) {
+      return totals.getCompletedCount();
     }
-    return config.isSweep() ? tally.getPlannedCount() : config.getLong(Option.RUNS);
+    return config.isSweep() ? totals.getPlannedCount() : config.getLong(Option.RUNS);
   }
 
   /** Returns the number of planned runs that have no result. */
   public long getSkippedCount() {
-    return getPlannedCount() - tally.getCompletedCount();
+    return getPlannedCount() - totals.getCompletedCount();
   }
 
   /** Returns the names of the situations that no run reached. */
   public List<String> listUnreachedSituations() {
     return Arrays.stream(Situation.values())
-        .filter(situation -> tally.getReachCount(situation) == 0)
+        .filter(situation -> totals.getReachCount(situation) == 0)
         .map(ValueType::formatName)
         .toList();
   }

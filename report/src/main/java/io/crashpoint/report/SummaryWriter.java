@@ -3,10 +3,10 @@ package io.crashpoint.report;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crashpoint.explorer.CampaignTotals;
 import io.crashpoint.explorer.CrashPointCounts;
 import io.crashpoint.explorer.Finding;
 import io.crashpoint.explorer.RunResult;
-import io.crashpoint.explorer.Tally;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.simulator.engine.Situation;
@@ -35,32 +35,32 @@ public final class SummaryWriter {
   }
 
   public static String formatSummary(CampaignReport report) {
-    Tally tally = report.tally();
+    CampaignTotals totals = report.totals();
     ObjectNode summary =
         JsonNodeFactory.instance
             .objectNode()
             .put("version", FORMAT_VERSION)
             .put("verdict", ValueType.formatName(report.getVerdict()))
-            .put("campaign_digest", RunResult.formatDigest(tally.getCampaignDigest()))
+            .put("campaign_digest", RunResult.formatDigest(totals.getCampaignDigest()))
             .put("target", report.campaign().target())
             .put("build", report.campaign().buildId())
             .put("cpu_seconds", report.usage().cpuSeconds())
             .put("search_cpu_seconds", report.usage().searchCpuSeconds())
-            .put("run_cpu_seconds", tally.getRunCpuNanos() / 1e9)
+            .put("run_cpu_seconds", totals.getRunCpuNanos() / 1e9)
             .put("elapsed_seconds", report.usage().elapsedSeconds());
     summary
         .putObject("runs")
         .put("planned", report.getPlannedCount())
         .put("skipped", report.getSkippedCount())
         .put("retried", report.usage().retriedRunCount())
-        .put("completed", tally.getCompletedCount())
-        .put("full_size", tally.getFullSizeCount())
-        .put("guided", tally.getGuidedCount())
-        .put("passed", tally.getRunCount(Verdict.PASS))
-        .put("violated", tally.getRunCount(Verdict.VIOLATION))
-        .put("inconclusive", tally.getRunCount(Verdict.INCONCLUSIVE))
-        .put("errors", tally.getRunCount(Verdict.ERROR));
-    CrashPointCounts points = tally.getCrashPoints();
+        .put("completed", totals.getCompletedCount())
+        .put("full_size", totals.getFullSizeCount())
+        .put("guided", totals.getGuidedCount())
+        .put("passed", totals.getRunCount(Verdict.PASS))
+        .put("violated", totals.getRunCount(Verdict.VIOLATION))
+        .put("inconclusive", totals.getRunCount(Verdict.INCONCLUSIVE))
+        .put("errors", totals.getRunCount(Verdict.ERROR));
+    CrashPointCounts points = totals.getCrashPoints();
     summary
         .putObject("crash_points")
         .put("seen", points.seen())
@@ -71,14 +71,14 @@ public final class SummaryWriter {
         .put("audited", points.audited())
         .put("audit_differences", points.auditDifferences());
     summary
-        .put("event_count", tally.getEventCount())
-        .put("recovered_state_count", tally.getRecoveredStateCount());
+        .put("event_count", totals.getEventCount())
+        .put("recovered_state_count", totals.getRecoveredStateCount());
     ObjectNode reached = summary.putObject("situations");
     for (Situation situation : Situation.values()) {
-      reached.put(ValueType.formatName(situation), tally.getReachCount(situation));
+      reached.put(ValueType.formatName(situation), totals.getReachCount(situation));
     }
     ArrayNode growth = summary.putArray("growth");
-    for (Tally.GrowthPoint point : tally.getGrowth()) {
+    for (CampaignTotals.GrowthPoint point : totals.getGrowth()) {
       growth
           .addObject()
           .put("runs", point.runCount())

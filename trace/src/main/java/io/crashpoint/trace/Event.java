@@ -1,8 +1,8 @@
 package io.crashpoint.trace;
 
 /**
- * One thing that happened on one node. A fact is observed by the harness. A {@link Claim} is
- * reported by the library and is never evidence for itself.
+ * One event of one node. A fact is observed by the harness. A {@link Claim} is reported by the
+ * library and is never evidence for itself.
  */
 public sealed interface Event {
   /** Fact: the first event of an incarnation. Recovery begins. */

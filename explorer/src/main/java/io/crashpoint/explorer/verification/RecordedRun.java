@@ -5,10 +5,10 @@ import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
+import io.crashpoint.simulator.engine.InjectedFault;
 import io.crashpoint.simulator.engine.RunObserver;
 import io.crashpoint.simulator.engine.RunOutcome;
 import io.crashpoint.simulator.engine.Simulation;
-import io.crashpoint.simulator.engine.StruckFault;
 import io.crashpoint.simulator.loading.LoadedTarget;
 import io.crashpoint.simulator.scenario.FaultKind;
 import io.crashpoint.simulator.scenario.Scenario;
@@ -42,7 +42,7 @@ record RecordedRun(RunOutcome outcome, List<NodeEvent> events, List<Restart> res
             scenario,
             new RunObserver() {
               @Override
-              public void onFault(StruckFault fault) {
+              public void onFault(InjectedFault fault) {
                 if (fault.effect().kind() == FaultKind.PROCESS_KILL) {
                   images.put(fault.node(), fault.disk().createImage(DiskModel.PROCESS, Loss.NONE));
                 } else {

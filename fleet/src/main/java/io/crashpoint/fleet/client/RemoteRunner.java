@@ -1,11 +1,11 @@
 package io.crashpoint.fleet.client;
 
 import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.CampaignTotals;
 import io.crashpoint.explorer.LocalRunner;
 import io.crashpoint.explorer.Planner;
 import io.crashpoint.explorer.Round;
 import io.crashpoint.explorer.RunResult;
-import io.crashpoint.explorer.Tally;
 import io.crashpoint.fleet.protocol.CampaignSpecification;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.fleet.protocol.Messages;
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Submits a campaign to a fleet, or attaches to it, and feeds its closed rounds to a planner of its
- * own. So the tally comes from the same code as that of a campaign in one process.
+ * own. So the totals come from the same code as those of a campaign in one process.
  */
 public final class RemoteRunner implements CampaignRunner {
   private static final long POLL_MILLIS = 100;
@@ -83,7 +83,8 @@ public final class RemoteRunner implements CampaignRunner {
   }
 
   @Override
-  public Tally runCampaign(@Nullable Duration timeLimit, LocalRunner.RoundListener listener)
+  public CampaignTotals runCampaign(
+      @Nullable Duration timeLimit, LocalRunner.RoundListener listener)
       throws IOException, InterruptedException {
     Duration timeout =
         timeLimit == null || timeLimit.compareTo(settings.contactTimeout()) > 0
@@ -103,10 +104,10 @@ public final class RemoteRunner implements CampaignRunner {
         stoppedCampaignId = campaignId;
       }
     } catch (IOException exception) {
-      planner.getTally().addGap(String.valueOf(exception.getMessage()));
+      planner.getTotals().addGap(String.valueOf(exception.getMessage()));
     }
-    runCpuNanos = planner.getTally().getRunCpuNanos();
-    return planner.getTally();
+    runCpuNanos = planner.getTotals().getRunCpuNanos();
+    return planner.getTotals();
   }
 
   @Override
@@ -175,7 +176,7 @@ public final class RemoteRunner implements CampaignRunner {
       @Nullable Duration timeLimit)
       throws IOException, InterruptedException {
     String fingerprint = Fingerprints.computeFingerprint(campaign, client.getCheckerId());
-    Tally tally = planner.getTally();
+    CampaignTotals totals = planner.getTotals();
     Set<ResultTable.Conflict> conflicts = new HashSet<>();
     long contactStamp = 0;
     long startNanos = System.nanoTime();
@@ -196,7 +197,7 @@ public final class RemoteRunner implements CampaignRunner {
           .filter(conflicts::add)
           .forEach(
               conflict ->
-                  tally.addGap(
+                  totals.addGap(
                       "run "
                           + conflict.runId()
                           + " with seed "
@@ -206,7 +207,7 @@ public final class RemoteRunner implements CampaignRunner {
         Round round = planner.getOpenRounds().get(0);
         List<RunResult> results = closed.unpackResults();
         planner.closeRound(results);
-        if (!listener.onRoundClosed(tally, round, results)) {
+        if (!listener.onRoundClosed(totals, round, results)) {
           changeCampaign(campaignId, "cancel");
           return true;
         }
@@ -224,7 +225,7 @@ public final class RemoteRunner implements CampaignRunner {
         CampaignState state = progress.status().state();
         if (state != CampaignState.RUNNING) {
           if (state != CampaignState.EXPIRED) {
-            tally.addGap(
+            totals.addGap(
                 "campaign "
                     + campaignId
                     + (state == CampaignState.FAILED
@@ -234,7 +235,7 @@ public final class RemoteRunner implements CampaignRunner {
           return true;
         }
         if (System.nanoTime() - contactNanos > settings.contactTimeout().toNanos()) {
-          tally.addGap(
+          totals.addGap(
               "no worker contacted a coordinator for "
                   + settings.contactTimeout().toSeconds()
                   + " s; campaign "

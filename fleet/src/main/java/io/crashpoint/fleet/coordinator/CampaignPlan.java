@@ -68,12 +68,12 @@ final class CampaignPlan {
       addRound(planned);
       closedRoundCount = planned.index() + 1 - openRounds.size();
     }
-    long errorCount = planner.getTally().getRunCount(Verdict.ERROR);
+    long errorCount = planner.getTotals().getRunCount(Verdict.ERROR);
     if (planner.isFinished()) {
       ledger.campaigns().stopCampaign(campaignId, CampaignState.FINISHED);
       return false;
     }
-    if (errorCount >= MAX_ERROR_COUNT && 2 * errorCount > planner.getTally().getCompletedCount()) {
+    if (errorCount >= MAX_ERROR_COUNT && 2 * errorCount > planner.getTotals().getCompletedCount()) {
       ledger.campaigns().stopCampaign(campaignId, CampaignState.FAILED);
       return false;
     }
@@ -86,7 +86,7 @@ final class CampaignPlan {
 
   /** Returns the HTML report of the closed rounds. */
   synchronized String renderPage(long retriedRunCount) {
-    return HtmlReport.renderLive(campaign, planner.getTally(), retriedRunCount);
+    return HtmlReport.renderLive(campaign, planner.getTotals(), retriedRunCount);
   }
 
   private void addRound(Round round) {

@@ -5,7 +5,7 @@ import io.crashpoint.raft.Configuration;
 import io.crashpoint.raft.NodeSet;
 import io.crashpoint.raft.NodeStatus;
 import io.crashpoint.raft.RaftNode;
-import io.crashpoint.server.config.AddressBook;
+import io.crashpoint.server.config.AddressResolver;
 import io.crashpoint.server.config.NodeNames;
 import io.crashpoint.server.node.KeyValueNode;
 import java.nio.charset.StandardCharsets;
@@ -16,9 +16,9 @@ import java.util.concurrent.CompletableFuture;
 /** {@code /v1/status}, {@code /v1/voters} and {@code /v1/snapshot}. */
 final class ClusterEndpoints {
   private final KeyValueNode node;
-  private final AddressBook addresses;
+  private final AddressResolver addresses;
 
-  ClusterEndpoints(KeyValueNode node, AddressBook addresses) {
+  ClusterEndpoints(KeyValueNode node, AddressResolver addresses) {
     this.node = node;
     this.addresses = addresses;
   }

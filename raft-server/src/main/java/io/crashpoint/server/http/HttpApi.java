@@ -2,7 +2,7 @@ package io.crashpoint.server.http;
 
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.raft.RaftException;
-import io.crashpoint.server.config.AddressBook;
+import io.crashpoint.server.config.AddressResolver;
 import io.crashpoint.server.node.KeyValueNode;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
@@ -35,7 +35,7 @@ public final class HttpApi {
   private final ClusterEndpoints cluster;
   private final LeaderForwarder forwarder;
 
-  public HttpApi(int nodeId, KeyValueNode node, AddressBook addresses, AccessToken token) {
+  public HttpApi(int nodeId, KeyValueNode node, AddressResolver addresses, AccessToken token) {
     keys = new KeyEndpoints(node);
     cluster = new ClusterEndpoints(node, addresses);
     forwarder = new LeaderForwarder(nodeId, addresses, token);

@@ -1,7 +1,7 @@
 package io.crashpoint.server.http;
 
 import io.crashpoint.launcher.AccessToken;
-import io.crashpoint.server.config.AddressBook;
+import io.crashpoint.server.config.AddressResolver;
 import io.crashpoint.server.config.NodeAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -20,11 +20,11 @@ final class LeaderForwarder {
   static final String FORWARDED_HEADER = "Crashpoint-Forwarded";
 
   private final int nodeId;
-  private final AddressBook addresses;
+  private final AddressResolver addresses;
   private final AccessToken token;
   private final HttpClient client = ApiClient.createHttpClient();
 
-  LeaderForwarder(int nodeId, AddressBook addresses, AccessToken token) {
+  LeaderForwarder(int nodeId, AddressResolver addresses, AccessToken token) {
     this.nodeId = nodeId;
     this.addresses = addresses;
     this.token = token;

@@ -102,7 +102,7 @@ final class LoadClient {
       if (status != 503 && status != 504) {
         Operation request =
             new Operation(kind, key, expected, value, startNanos, System.nanoTime());
-        Operation result = interpretResponse(request, response);
+        Operation result = parseResponse(request, response);
         history.add(result);
         lastSeenValues.put(key, result.value());
         url = response.headers().firstValue(HttpConnection.LEADER_HEADER).orElse(url);
@@ -122,7 +122,7 @@ final class LoadClient {
     return false;
   }
 
-  private static Operation interpretResponse(Operation request, HttpResponse<String> response) {
+  private static Operation parseResponse(Operation request, HttpResponse<String> response) {
     int status = response.statusCode();
     if (status == 200 && request.isWrite()) {
       return request;

@@ -3,7 +3,7 @@ package io.crashpoint.server.network;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.raft.Message;
 import io.crashpoint.raft.MessageCodec;
-import io.crashpoint.server.config.AddressBook;
+import io.crashpoint.server.config.AddressResolver;
 import io.crashpoint.server.config.NodeAddress;
 import io.crashpoint.server.node.PeerSender;
 import io.netty.bootstrap.Bootstrap;
@@ -34,13 +34,13 @@ public final class PeerConnections implements PeerSender {
 
   private final int nodeId;
   private final AccessToken peerKey;
-  private final AddressBook addresses;
+  private final AddressResolver addresses;
   private final Bootstrap bootstrap;
   private final Map<Integer, Channel> openChannels = new ConcurrentHashMap<>();
   private final Map<Integer, Channel> authenticatedChannels = new ConcurrentHashMap<>();
 
   public PeerConnections(
-      int nodeId, AccessToken peerKey, AddressBook addresses, EventLoopGroup eventLoops) {
+      int nodeId, AccessToken peerKey, AddressResolver addresses, EventLoopGroup eventLoops) {
     this.nodeId = nodeId;
     this.peerKey = peerKey;
     this.addresses = addresses;

@@ -24,7 +24,7 @@ import javax.crypto.spec.SecretKeySpec;
  * is 0, which no HTTP request starts with.
  *
  * <ol>
- *   <li>The sender greets with the protocol version and its id.
+ *   <li>The sender sends a hello frame with the protocol version and its id.
  *   <li>The receiver answers with a random challenge.
  *   <li>The sender proves that it has the peer key: an HMAC of the challenge and both ids.
  *   <li>The sender sends frames of a message id and an encoded message.

@@ -30,7 +30,7 @@ public final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private enum Stage {
-    GREETING,
+    HELLO,
     PROOF,
     MESSAGES,
     CLOSED
@@ -41,7 +41,7 @@ public final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
   private final MessageConsumer consumer;
   private final Future<?> handshakeTimer;
   private final byte[] challenge = new byte[PeerProtocol.CHALLENGE_BYTES];
-  private Stage stage = Stage.GREETING;
+  private Stage stage = Stage.HELLO;
   private int senderId;
 
   private PeerReceiver(
@@ -65,7 +65,7 @@ public final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
     switch (stage) {
-      case GREETING -> answerGreeting(context, frame);
+      case HELLO -> handleHello(context, frame);
       case PROOF -> verifyProof(context.pipeline(), ByteBufUtil.getBytes(frame));
       case MESSAGES -> deliverMessage(frame);
       case CLOSED -> {}
@@ -82,7 +82,7 @@ public final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
     context.close();
   }
 
-  private void answerGreeting(ChannelHandlerContext context, ByteBuf frame) {
+  private void handleHello(ChannelHandlerContext context, ByteBuf frame) {
     int version = frame.readInt();
     if (version != PeerProtocol.VERSION) {
       throw new IllegalArgumentException(

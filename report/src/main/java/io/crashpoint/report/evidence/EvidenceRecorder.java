@@ -7,9 +7,9 @@ import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.model.TraceValidator;
 import io.crashpoint.model.Violation;
 import io.crashpoint.simulator.engine.CrashPoint;
+import io.crashpoint.simulator.engine.InjectedFault;
 import io.crashpoint.simulator.engine.RunObserver;
 import io.crashpoint.simulator.engine.RunOutcome;
-import io.crashpoint.simulator.engine.StruckFault;
 import io.crashpoint.simulator.scenario.FaultKind;
 import io.crashpoint.simulator.scenario.Scenario;
 import io.crashpoint.trace.Event;
@@ -70,7 +70,7 @@ final class EvidenceRecorder implements RunObserver {
   }
 
   @Override
-  public void onFault(StruckFault fault) {
+  public void onFault(InjectedFault fault) {
     boolean powerLoss = fault.effect().kind() == FaultKind.POWER_LOSS;
     faults.add(
         new FaultEvidence(
@@ -150,7 +150,7 @@ final class EvidenceRecorder implements RunObserver {
     }
   }
 
-  private List<TracedCall> listUnsyncedWrites(StruckFault fault) {
+  private List<TracedCall> listUnsyncedWrites(InjectedFault fault) {
     return fault.disk().listFiles().stream()
         .filter(file -> file.unsyncedBytes() > 0)
         .flatMap(file -> Stream.ofNullable(lastWrites.get(new NodeFile(fault.node(), file.path()))))

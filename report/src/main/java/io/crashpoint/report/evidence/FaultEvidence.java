@@ -3,7 +3,7 @@ package io.crashpoint.report.evidence;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.FileSummary;
 import io.crashpoint.model.NodeView;
-import io.crashpoint.simulator.engine.StruckFault;
+import io.crashpoint.simulator.engine.InjectedFault;
 import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.ValueType;
 import io.crashpoint.trace.NodeSet;
@@ -17,16 +17,16 @@ import org.jspecify.annotations.Nullable;
  * One crash or I/O error, and what it did to the disk.
  *
  * @param precedingCalls the incarnation's last completed calls that change the disk, oldest first
- * @param struckCall the call that did not happen or that failed; null for a crash between tasks
+ * @param faultedCall the call that did not happen or that failed; null for a crash between tasks
  * @param unsyncedWrites for a power loss, the last write to each file that held unsynced data
  * @param viewBefore the node as the model knew it at that instant, or null during a recovery
  * @param recovered what the node's next finished recovery returned, or null
  */
 public record FaultEvidence(
-    StruckFault fault,
+    InjectedFault fault,
     DiskModel model,
     List<TracedCall> precedingCalls,
-    @Nullable TracedCall struckCall,
+    @Nullable TracedCall faultedCall,
     List<TracedCall> unsyncedWrites,
     @Nullable NodeView viewBefore,
     @Nullable RecoveredState recovered) {
@@ -78,6 +78,6 @@ public record FaultEvidence(
 
   FaultEvidence withRecovered(RecoveredState state) {
     return new FaultEvidence(
-        fault, model, precedingCalls, struckCall, unsyncedWrites, viewBefore, state);
+        fault, model, precedingCalls, faultedCall, unsyncedWrites, viewBefore, state);
   }
 }

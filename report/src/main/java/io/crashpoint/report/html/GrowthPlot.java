@@ -1,6 +1,6 @@
 package io.crashpoint.report.html;
 
-import io.crashpoint.explorer.Tally;
+import io.crashpoint.explorer.CampaignTotals;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -16,13 +16,14 @@ public record GrowthPlot(String points, long runLimit, long stateLimit) {
   public static final int HEIGHT = 180;
   public static final int TICK_COUNT = 4;
 
-  public static GrowthPlot createPlot(Tally tally) {
-    long runLimit = roundUp(tally.getCompletedCount());
-    long stateLimit = roundUp(tally.getRecoveredStateCount());
-    Tally.GrowthPoint last =
-        new Tally.GrowthPoint(tally.getCompletedCount(), tally.getRecoveredStateCount(), 0);
+  public static GrowthPlot createPlot(CampaignTotals totals) {
+    long runLimit = roundUp(totals.getCompletedCount());
+    long stateLimit = roundUp(totals.getRecoveredStateCount());
+    CampaignTotals.GrowthPoint last =
+        new CampaignTotals.GrowthPoint(
+            totals.getCompletedCount(), totals.getRecoveredStateCount(), 0);
     String points =
-        Stream.concat(tally.getGrowth().stream(), Stream.of(last))
+        Stream.concat(totals.getGrowth().stream(), Stream.of(last))
             .map(
                 point ->
                     point.runCount() * WIDTH / runLimit
@@ -33,11 +34,11 @@ public record GrowthPlot(String points, long runLimit, long stateLimit) {
   }
 
   /** Returns the number of states that were first seen in about the last tenth of the runs. */
-  public static long countRecentStates(Tally tally) {
-    return tally.getRecoveredStateCount()
-        - tally.getGrowth().stream()
-            .filter(point -> 10 * point.runCount() <= 9 * tally.getCompletedCount())
-            .mapToLong(Tally.GrowthPoint::recoveredStateCount)
+  public static long countRecentStates(CampaignTotals totals) {
+    return totals.getRecoveredStateCount()
+        - totals.getGrowth().stream()
+            .filter(point -> 10 * point.runCount() <= 9 * totals.getCompletedCount())
+            .mapToLong(CampaignTotals.GrowthPoint::recoveredStateCount)
             .max()
             .orElse(0);
   }

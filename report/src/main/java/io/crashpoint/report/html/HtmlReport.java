@@ -4,10 +4,10 @@ import gg.jte.ContentType;
 import gg.jte.TemplateEngine;
 import gg.jte.output.StringOutput;
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.Tally;
+import io.crashpoint.explorer.CampaignTotals;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.ReplayCommands;
-import io.crashpoint.report.TallyChecks;
+import io.crashpoint.report.TotalsChecks;
 import io.crashpoint.report.Usage;
 import java.time.Instant;
 import java.util.List;
@@ -25,17 +25,17 @@ public final class HtmlReport {
   }
 
   /**
-   * Renders a page that reloads itself, from a {@code tally} whose violations are not yet shrunk or
+   * Renders a page that reloads itself, from {@code totals} whose violations are not yet shrunk or
    * confirmed.
    */
-  public static String renderLive(Campaign campaign, Tally tally, long retriedRunCount) {
+  public static String renderLive(Campaign campaign, CampaignTotals totals, long retriedRunCount) {
     return renderPage(
         new CampaignReport(
             campaign,
-            tally,
+            totals,
             List.of(),
             null,
-            TallyChecks.listChecks(campaign.config(), tally),
+            TotalsChecks.listChecks(campaign.config(), totals),
             new ReplayCommands("crashpoint", null, List.of()),
             new Usage(0, 0, 0, retriedRunCount),
             Instant.now()),

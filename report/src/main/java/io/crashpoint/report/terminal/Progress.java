@@ -1,6 +1,6 @@
 package io.crashpoint.report.terminal;
 
-import io.crashpoint.explorer.Tally;
+import io.crashpoint.explorer.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.Formats;
 import io.crashpoint.simulator.config.CampaignConfig;
@@ -36,19 +36,19 @@ public final class Progress implements AutoCloseable {
             : null;
   }
 
-  public void showTally(Tally tally) {
-    String violated = Formats.formatNumber(tally.getRunCount(Verdict.VIOLATION)) + " violated";
+  public void showTotals(CampaignTotals totals) {
+    String violated = Formats.formatNumber(totals.getRunCount(Verdict.VIOLATION)) + " violated";
     if (bar != null) {
-      bar.stepTo(tally.getCompletedCount()).setExtraMessage(violated);
+      bar.stepTo(totals.getCompletedCount()).setExtraMessage(violated);
     } else if (System.nanoTime() - lastLineNanos >= LINE_INTERVAL_NANOS) {
       lastLineNanos = System.nanoTime();
       System.err.println(
-          Formats.formatNumber(tally.getCompletedCount())
+          Formats.formatNumber(totals.getCompletedCount())
               + (isTotalKnown() ? " of " + Formats.formatNumber(config.getLong(Option.RUNS)) : "")
               + " runs, "
               + violated
               + ", "
-              + Formats.formatCount(tally.getRecoveredStateCount(), "recovered state"));
+              + Formats.formatCount(totals.getRecoveredStateCount(), "recovered state"));
     }
   }
 

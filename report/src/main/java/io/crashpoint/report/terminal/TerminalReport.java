@@ -1,6 +1,6 @@
 package io.crashpoint.report.terminal;
 
-import io.crashpoint.explorer.Tally;
+import io.crashpoint.explorer.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.Check;
@@ -23,14 +23,14 @@ public final class TerminalReport {
 
   public static String formatCampaign(CampaignReport report, Path reportFile) {
     List<String> paragraphs = new ArrayList<>();
-    SweepTable.groupRows(report.tally().getSweepRows())
+    SweepTable.groupRows(report.totals().getSweepRows())
         .forEach(
             (profile, rows) ->
                 paragraphs.add("profile " + profile + "\n" + SweepTable.formatTable(rows)));
     report
         .findings()
         .forEach(finding -> paragraphs.add(ViolationText.formatFinding(report, finding)));
-    report.tally().getUndecidedExamples().stream()
+    report.totals().getUndecidedExamples().stream()
         .limit(MAX_UNDECIDED_RUN_COUNT)
         .forEach(
             run ->
@@ -48,30 +48,30 @@ public final class TerminalReport {
   }
 
   private static String formatSummary(CampaignReport report, Path reportFile) {
-    Tally tally = report.tally();
+    CampaignTotals totals = report.totals();
     List<String> lines = new ArrayList<>();
     lines.add("build         " + report.campaign().target() + " " + report.campaign().buildId());
     lines.add(
         "runs          "
-            + Formats.formatNumber(tally.getCompletedCount())
+            + Formats.formatNumber(totals.getCompletedCount())
             + " ("
-            + Formats.formatNumber(tally.getFullSizeCount())
+            + Formats.formatNumber(totals.getFullSizeCount())
             + " full-size): "
-            + Formats.formatNumber(tally.getRunCount(Verdict.PASS))
+            + Formats.formatNumber(totals.getRunCount(Verdict.PASS))
             + " passed, "
-            + Formats.formatNumber(tally.getRunCount(Verdict.VIOLATION))
+            + Formats.formatNumber(totals.getRunCount(Verdict.VIOLATION))
             + " violated, "
-            + Formats.formatNumber(tally.getRunCount(Verdict.INCONCLUSIVE))
+            + Formats.formatNumber(totals.getRunCount(Verdict.INCONCLUSIVE))
             + " inconclusive, "
-            + Formats.formatCount(tally.getRunCount(Verdict.ERROR), "error"));
+            + Formats.formatCount(totals.getRunCount(Verdict.ERROR), "error"));
     lines.add(
         "crash points  "
-            + Formats.formatNumber(tally.getCrashPoints().seen())
+            + Formats.formatNumber(totals.getCrashPoints().seen())
             + " seen, "
-            + Formats.formatNumber(tally.getCrashPoints().probed())
+            + Formats.formatNumber(totals.getCrashPoints().probed())
             + " probed"
             + (report.campaign().config().getStrategy() == Strategy.RECOVERED_STATE
-                ? "; " + Formats.formatCount(tally.getRecoveredStateCount(), "recovered state")
+                ? "; " + Formats.formatCount(totals.getRecoveredStateCount(), "recovered state")
                 : ""));
     // A script reaches only what it was written for, and a campaign that found a bug may have
     // stopped early.

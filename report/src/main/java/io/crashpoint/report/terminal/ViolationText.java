@@ -89,7 +89,7 @@ public final class ViolationText {
     List<TracedCall> preceding = fault.precedingCalls();
     TracedCall last = preceding.isEmpty() ? null : preceding.get(preceding.size() - 1);
     appendCall("  after", last);
-    appendCall(fault.isCrash() ? "  before" : "  failed", fault.struckCall());
+    appendCall(fault.isCrash() ? "  before" : "  failed", fault.faultedCall());
     appendList("  lost", fault.describeLoss(), MAX_LOSS_COUNT);
     fault.unsyncedWrites().stream()
         .filter(write -> !write.equals(last))

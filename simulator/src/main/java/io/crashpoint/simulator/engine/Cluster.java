@@ -114,7 +114,7 @@ final class Cluster {
     }
   }
 
-  void reportFault(StruckFault fault) {
+  void reportFault(InjectedFault fault) {
     recorder
         .getStatistics()
         .noteSituation(

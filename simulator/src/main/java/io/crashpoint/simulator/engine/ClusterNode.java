@@ -100,7 +100,7 @@ final class ClusterNode implements IncarnationHost {
         .noteCrash(
             id, address == null ? getPhase() : address.phase(), effect.kind(), previousFault);
     DiskState state = incarnation.end();
-    cluster.reportFault(new StruckFault(id, address, effect, armingStep, state));
+    cluster.reportFault(new InjectedFault(id, address, effect, armingStep, state));
     recordEvent(new Event.Crashed(powerLoss));
     previousFault = effect.kind();
     // Damage may legally stop a quorum for good; before the first saved entry, the run would then
@@ -171,8 +171,8 @@ final class ClusterNode implements IncarnationHost {
             FileRoles.countCall(role, phase, call.kind()));
     long callHash = (long) role.hash() << 8 | call.kind().ordinal();
     FaultInjector injector = cluster.getFaultInjector();
-    boolean allFaultsStruck = injector.getPendingFaultCount() == 0;
-    FaultInjector.Strike strike = injector.findStrike(address);
+    boolean allFaultsInjected = injector.getPendingFaultCount() == 0;
+    FaultInjector.Injection injection = injector.findInjection(address);
     recorder.reportCrashPoint(
         new CrashPoint(
             address,
@@ -180,24 +180,28 @@ final class ClusterNode implements IncarnationHost {
             callHash,
             current.getCurrentExecutor().exchangeLastCallHash(callHash),
             previousFault,
-            allFaultsStruck && strike == null,
+            allFaultsInjected && injection == null,
             current.getDisk(),
             roles,
             recorder.getValidator()));
-    IoFault error = strike == null ? null : strike.effect().kind().getIoFault();
-    if (strike != null && error == null) {
-      crash(strike.effect(), address, strike.armingStep());
-      cluster.crashNodes(strike.effect().peers(), strike.effect());
+    IoFault error = injection == null ? null : injection.effect().kind().getIoFault();
+    if (injection != null && error == null) {
+      crash(injection.effect(), address, injection.armingStep());
+      cluster.crashNodes(injection.effect().peers(), injection.effect());
       return null;
     }
     boolean failed = error != null && error.isApplicableTo(call.kind());
-    if (strike != null && failed) {
+    if (injection != null && failed) {
       ioErrorInjected = true;
-      previousFault = strike.effect().kind();
+      previousFault = injection.effect().kind();
       recorder.getStatistics().noteSituation(Situation.IO_ERROR, true);
       cluster.reportFault(
-          new StruckFault(
-              id, address, strike.effect(), strike.armingStep(), current.getDisk().captureState()));
+          new InjectedFault(
+              id,
+              address,
+              injection.effect(),
+              injection.armingStep(),
+              current.getDisk().captureState()));
     }
     // How many reads a Files method makes depends on the JDK, so only failed ones enter the trace.
     if (failed || call.kind().isMutation()) {

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param callHash a hash of the call's kind and file role
  * @param previousCallHash the same for the executor's previous call
- * @param previousFault what ended the node's previous incarnation, or struck this one; null for
- *     nothing
- * @param allFaultsStruck whether every addressed fault of the scenario lies before this point
+ * @param previousFault what ended the node's previous incarnation, or was injected into this one;
+ *     null for nothing
+ * @param allFaultsInjected whether every addressed fault of the scenario lies before this point
  */
 public record CrashPoint(
     CallAddress address,
@@ -23,7 +23,7 @@ public record CrashPoint(
     long callHash,
     long previousCallHash,
     @Nullable FaultKind previousFault,
-    boolean allFaultsStruck,
+    boolean allFaultsInjected,
     SimulatedDisk disk,
     FileRoles roles,
     TraceValidator validator) {}

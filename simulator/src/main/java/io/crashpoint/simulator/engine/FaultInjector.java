@@ -12,23 +12,23 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which storage calls a fault strikes: those that a scenario addresses, and those that a
- * step counts down to.
+ * Decides at which storage calls a fault is injected: those that a scenario addresses, and those
+ * that a step counts down to.
  */
 final class FaultInjector {
-  /** A fault that strikes, and the index of the step that armed it, or -1. */
-  record Strike(FaultEffect effect, int armingStep) {}
+  /** A fault to inject, and the index of the step that armed it, or -1. */
+  record Injection(FaultEffect effect, int armingStep) {}
 
   private static final class Countdown {
     final long nodes;
     final long phase;
-    final Strike strike;
+    final Injection injection;
     long remainingCalls;
 
     Countdown(long nodes, Step step, int stepIndex) {
       this.nodes = nodes;
       phase = step.getArgument(Parameter.PHASE);
-      strike = new Strike(step.getFaultEffect(), stepIndex);
+      injection = new Injection(step.getFaultEffect(), stepIndex);
       remainingCalls = step.getArgument(Parameter.AT_CALL);
     }
   }
@@ -57,14 +57,14 @@ final class FaultInjector {
     return pendingFaults.size();
   }
 
-  /** Counts the call at {@code address}; returns the fault that strikes it, or null. */
-  @Nullable Strike findStrike(CallAddress address) {
+  /** Counts the call at {@code address}; returns the fault to inject at it, or null. */
+  @Nullable Injection findInjection(CallAddress address) {
     for (int index = 0; index < pendingFaults.size(); index++) {
       CallAddress expected = pendingFaults.get(index).address();
       if (expected.occurrence() == address.occurrence()
           && expected.incarnation() == address.incarnation()
           && expected.isSameSite(address)) {
-        return new Strike(pendingFaults.remove(index).effect(), -1);
+        return new Injection(pendingFaults.remove(index).effect(), -1);
       }
     }
     // A crash before a read repeats the disk of the crash before the next mutation.
@@ -73,7 +73,7 @@ final class FaultInjector {
     }
     Countdown due = null;
     for (Countdown countdown : countdowns) {
-      IoFault error = countdown.strike.effect().kind().getIoFault();
+      IoFault error = countdown.injection.effect().kind().getIoFault();
       if (NodeSet.contains(countdown.nodes, address.node())
           && address.phase().matchesFilter(countdown.phase)
           && --countdown.remainingCalls <= 0
@@ -86,6 +86,6 @@ final class FaultInjector {
       return null;
     }
     countdowns.remove(due);
-    return due.strike;
+    return due.injection;
   }
 }

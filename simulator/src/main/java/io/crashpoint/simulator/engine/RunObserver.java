@@ -15,7 +15,7 @@ public interface RunObserver {
 
   default void onCrashPoint(CrashPoint point) {}
 
-  default void onFault(StruckFault fault) {}
+  default void onFault(InjectedFault fault) {}
 
   /** Called with the model's judgement of a finished recovery, before its event. */
   default void onRecovery(int node, RecoveredState state, RecoveryCheck check) {}

@@ -22,7 +22,6 @@ public final class RunStatistics {
   private final TraceValidator validator;
   private long eventCount;
   private long idleEventCount;
-  private long storageCallCount;
   private long crashCount;
   private long savedSnapshotCount;
   private long installCount;
@@ -43,11 +42,10 @@ public final class RunStatistics {
           incarnation > 1 && sent.message().kind() == Message.Kind.SNAPSHOT_CHUNK);
     } else if (event instanceof Event.MessageReceived received) {
       countMessage(received.message());
-    } else if (event instanceof Event.StorageCalled) {
-      storageCallCount++;
     } else if (event instanceof Event.TimerFired) {
       idleEventCount++;
-    } else if (!(event instanceof Event.EntryAppended
+    } else if (!(event instanceof Event.StorageCalled
+        || event instanceof Event.EntryAppended
         || event instanceof Event.Applied
         || event instanceof Event.Committed
         || event instanceof Event.LogDurable)) {
@@ -162,10 +160,6 @@ public final class RunStatistics {
 
   public long getEventCount() {
     return eventCount;
-  }
-
-  public long getStorageCallCount() {
-    return storageCallCount;
   }
 
   public long getCrashCount() {

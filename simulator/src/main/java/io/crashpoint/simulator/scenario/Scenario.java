@@ -9,7 +9,7 @@ import java.util.SortedMap;
  * @param seed drives delays, message loss, client commands and the library's randomness
  * @param library a value for each of the target's library settings
  * @param steps run in order; the last is {@link Action#SETTLE}
- * @param faults strike whenever their storage call is reached
+ * @param faults injected whenever their storage call is reached
  */
 public record Scenario(
     long seed,

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Loss} resolved against one state: the lost operations, writes and damaged bytes. */
 final class CrashPlan {
-  private static final int RANDOM_PIECE_COUNT = 64;
+  private static final int RANDOM_BLOCK_COUNT = 64;
   private static final List<LossKind> RANDOM_FILE_KINDS =
       List.of(
           LossKind.NONE,
@@ -190,13 +190,13 @@ final class CrashPlan {
 
   private FileLoss chooseSubset(Change change, Random random) {
     int unit = work.getAtomicSize();
-    long pieceSize = unit * (1 + change.countBoundaries(unit) / RANDOM_PIECE_COUNT);
+    long blockSize = unit * (1 + change.countBoundaries(unit) / RANDOM_BLOCK_COUNT);
     List<Range> ranges = new ArrayList<>();
     for (long start = Range.alignDown(change.lowestOffset, unit);
         start < change.highestOffset;
-        start += pieceSize) {
+        start += blockSize) {
       if (random.nextInt(3) != 0) {
-        Range.appendRange(ranges, start, start + pieceSize);
+        Range.appendRange(ranges, start, start + blockSize);
       }
     }
     // Writes are selected in at most 64 groups, so that building the image stays cheap.

@@ -8,14 +8,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The nodes' addresses. They follow edits of {@code cluster.json} without a restart. */
-public final class AddressBook {
-  private static final Logger LOG = LoggerFactory.getLogger(AddressBook.class);
+public final class AddressResolver {
+  private static final Logger LOG = LoggerFactory.getLogger(AddressResolver.class);
 
   private final ClusterDirectory directory;
   private volatile SortedMap<Integer, NodeAddress> addresses;
   private String lastError = "";
 
-  public AddressBook(ClusterDirectory directory, ClusterConfig config) {
+  public AddressResolver(ClusterDirectory directory, ClusterConfig config) {
     this.directory = directory;
     addresses = config.getAddresses();
   }

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.TreeSet;
 
 /** The totals of a campaign's closed rounds. Every count derives from results, in run id order. */
-public final class Tally {
+public final class CampaignTotals {
   private static final int MAX_UNDECIDED_EXAMPLE_COUNT = 20;
   private static final int GROWTH_POINT_COUNT = 200;
 
@@ -47,7 +47,7 @@ public final class Tally {
   private long runCpuNanos;
   private boolean finished;
 
-  Tally(CampaignConfig config) {
+  CampaignTotals(CampaignConfig config) {
     this.config = config;
     profileRunCounts = new long[config.profiles().size()];
   }
