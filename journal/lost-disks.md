@@ -54,3 +54,15 @@ node. A quorum then holds an entry that no earlier candidate has, so no such can
 price is that a group of two voters cannot repair a lost disk.
 
 What stays undetectable is listed in `docs/raft-library.md`.
+
+## What three million runs found
+
+A soak of the good library, a quarter of it with a lost disk in every run, raised four kinds of alarm.
+All involved a lost disk, and the default campaign hit them about once in 200,000 runs.
+
+| Alarm | Wrong side | Cause and fix |
+|---|---|---|
+| `no-progress`, no leader | Library | B held an uncommitted joint configuration that needed D's vote. D, still a learner in its own log, had the newer log, so it refused B and never campaigned; the third voter was catching up. A node that refuses a candidate for its log now campaigns even as a learner, and retires after it has committed |
+| `double-vote` | Model | A node caught up under a leader of a lower term than it had voted in, and later voted in that term again. The no-op argument above makes the old vote useless. The model now holds a lost vote against the node until an entry created after the loss is saved |
+| `vote-for-stale-log` | Model | Such a node campaigned in one term twice, and the model judged the grant by the first request. It now uses the newer log |
+| `no-progress`, no quorum | Simulator | The final check wrote once a heartbeat, faster than a disk with 20 ms syncs could follow. It now backs off exponentially |

@@ -25,6 +25,9 @@ final class Entry {
 
   long commandCount;
 
+  /** The value of {@link History#definedCount} when {@link #content} became known. */
+  long definitionOrder;
+
   Entry(Term term, long index) {
     this.term = term;
     this.index = index;

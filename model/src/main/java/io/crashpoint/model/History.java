@@ -31,6 +31,9 @@ final class History {
   private final NavigableMap<Long, Term> committingTerms = new TreeMap<>();
   private Term recentTerm = new Term(0);
 
+  /** The number of entries whose content is known. */
+  long definedCount;
+
   History(Configuration initialConfiguration) {
     terms.put(0L, recentTerm);
     root = recentTerm.getEntry(0);
@@ -80,6 +83,7 @@ final class History {
     }
     if (entry.content == null) {
       entry.content = content;
+      entry.definitionOrder = ++definedCount;
       entry.deriveFrom(parent);
     }
     return content.equals(entry.content) ? entry : null;

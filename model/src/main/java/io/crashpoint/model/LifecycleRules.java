@@ -32,6 +32,9 @@ final class LifecycleRules {
     node.promises.requestedVotes = null;
     // A vote for itself died with the incarnation that would have counted it.
     node.votes.values().removeIf(candidate -> candidate == node.id);
+    node.lostVotes.putAll(node.votes);
+    node.votes.clear();
+    node.definedCountAtDiskLoss = model.history.definedCount;
     node.diskReplaced = true;
     node.joining = true;
     node.everReplaced = true;

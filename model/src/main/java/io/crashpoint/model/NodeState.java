@@ -57,6 +57,12 @@ final class NodeState {
   /** The candidate that the node voted for in each term. */
   final Map<Long, Integer> votes = new HashMap<>();
 
+  /** The same for disks that were replaced. */
+  final Map<Long, Integer> lostVotes = new HashMap<>();
+
+  /** The value of {@link History#definedCount} when this node's disk was last replaced. */
+  long definedCountAtDiskLoss;
+
   /** The highest term in which the incarnation was seen to act. */
   long term;
 

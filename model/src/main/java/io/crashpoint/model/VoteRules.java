@@ -37,7 +37,16 @@ final class VoteRules {
     Vote requested = new Vote(message.term(), candidate);
     node.promises.addRequestedVote(requested);
     NodeState.VoteRequest previous = node.voteRequests[candidate];
-    if (previous != null && previous.message().term() >= message.term()) {
+    // A candidate whose disk was replaced may campaign in one term twice; a grant may answer either
+    // request.
+    if (previous != null
+        && (previous.message().term() > message.term()
+            || (previous.message().term() == message.term()
+                && !isBehind(
+                    previous.message().logTerm(),
+                    previous.message().index(),
+                    message.logTerm(),
+                    message.index())))) {
       return;
     }
     // A vote that may have been cast earlier is repeated without a comparison of logs. It is then
@@ -92,6 +101,9 @@ final class VoteRules {
    */
   static void castVote(Model model, NodeState node, Vote vote, String action) {
     Integer earlier = node.votes.putIfAbsent(vote.term(), vote.candidate());
+    if (earlier == null && node.lostVotes.containsKey(vote.term()) && canLostVoteWin(model, node)) {
+      earlier = node.lostVotes.get(vote.term());
+    }
     if (earlier != null && earlier != vote.candidate()) {
       model.reject(
           node,
@@ -112,6 +124,14 @@ final class VoteRules {
           "acted on " + vote + ", but its last durability notice is for " + node.durableVote);
     }
     node.promises.raiseVote(vote);
+  }
+
+  /**
+   * A vote on a lost disk elects nobody once an entry that was created after the loss is saved: its
+   * candidate lacks that entry, or its term has a leader.
+   */
+  private static boolean canLostVoteWin(Model model, NodeState node) {
+    return model.complete && model.history.saved.definitionOrder <= node.definedCountAtDiskLoss;
   }
 
   /** A replaced disk does not release a node from the saved entries that it acknowledged. */

@@ -15,6 +15,7 @@ import static io.crashpoint.model.Script.E;
 import static io.crashpoint.model.Script.JOINT;
 import static io.crashpoint.model.Script.createCluster;
 
+import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.LogEntry;
 import io.crashpoint.trace.Message;
@@ -226,6 +227,23 @@ final class ProtocolCases {
             Rule.DOUBLE_VOTE,
             "two-candidates",
             bad -> createCluster().elect(B, 2, C).send(C, bad ? A : B, GRANT)),
+        new RuleCase(
+            Rule.DOUBLE_VOTE,
+            "two-candidates",
+            bad -> {
+              // C voted for B in term 2 on a lost disk. Only an entry saved after the loss voids
+              // that vote.
+              Script script =
+                  createCluster()
+                      .storeVote(C, 2, B)
+                      .send(C, B, GRANT)
+                      .crash(C)
+                      .start(C, Event.DiskOrigin.REPLACED)
+                      .recover(C, List.of(), 0, state -> state.configuration = Configuration.EMPTY);
+              return (bad ? script : script.write(A).save(A, B))
+                  .storeVote(C, 2, A)
+                  .send(C, A, GRANT);
+            }),
         new RuleCase(
             Rule.DOUBLE_VOTE,
             "vote-replaced",

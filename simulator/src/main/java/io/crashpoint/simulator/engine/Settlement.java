@@ -22,11 +22,14 @@ final class Settlement {
   private static final int QUORUM_ATTEMPT_COUNT = 10;
 
   private static final int SYNCS_PER_ENTRY = 10;
+  private static final int MAX_RETRY_INTERVAL_HEARTBEATS = 64;
 
   private final RunContext context;
   private final Cluster cluster;
   private final TraceValidator validator;
   private long previousIndex;
+  private long retryTerm;
+  private long retryCount;
 
   Settlement(RunContext context, Cluster cluster, TraceValidator validator) {
     this.context = context;
@@ -126,6 +129,7 @@ final class Settlement {
       long minority = selectMinority(voters, node);
       cluster.getNetwork().isolateNodes(minority);
       previousIndex = validator.getSavedIndex();
+      retryCount = 0;
       boolean saved = waitUntil(this::isWriteSaved, this::addWrite, timeoutMicros);
       cluster.getNetwork().healNodes(minority);
       if (saved) {
@@ -156,8 +160,21 @@ final class Settlement {
     return cluster.getNodes().stream().anyMatch(ClusterNode::isCorrupted);
   }
 
+  /**
+   * Retries with exponential backoff for each leader, because a steady stream of writes would keep
+   * a slow disk behind for ever.
+   */
   private void addWrite() {
-    if (!isWriteSaved()) {
+    ClusterNode leader = cluster.getLeader();
+    if (leader == null || isWriteSaved()) {
+      return;
+    }
+    if (leader.getLeaderTerm() != retryTerm) {
+      retryTerm = leader.getLeaderTerm();
+      retryCount = 0;
+    }
+    retryCount++;
+    if (Long.bitCount(retryCount) == 1 || retryCount % MAX_RETRY_INTERVAL_HEARTBEATS == 0) {
       cluster.getClients().callLeader(false);
     }
   }

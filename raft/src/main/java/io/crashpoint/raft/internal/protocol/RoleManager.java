@@ -24,6 +24,9 @@ final class RoleManager {
   private @Nullable Campaign campaign;
   private @Nullable Leader leader;
 
+  /** Whether this node refused a candidate for its older log since it last knew a leader. */
+  private boolean blocksCandidate;
+
   RoleManager(Replica replica, SnapshotInstaller installer) {
     this.replica = replica;
     this.installer = installer;
@@ -77,6 +80,7 @@ final class RoleManager {
       changeRole(Role.FOLLOWER, senderId);
     }
     stampAccepted = true;
+    blocksCandidate = false;
     leaderContactMillis = context.getTimeMillis();
     timer.restartTimer();
     if (follower == null) {
@@ -92,6 +96,7 @@ final class RoleManager {
             || (request.lastTerm() == log.getLastTerm()
                 && request.lastIndex() >= log.getLastIndex());
     boolean granted = logUpToDate && !isAbstaining();
+    blocksCandidate |= !logUpToDate;
     if (!request.preVote()) {
       int votedFor = hardState.getVotedFor();
       granted &= votedFor == RaftNode.NO_NODE || votedFor == candidateId;
@@ -141,7 +146,7 @@ final class RoleManager {
       return;
     }
     // A node that runs on an old copy of its disk learns of it from the pre-vote.
-    if (context.settings().preVote() || !stampAccepted) {
+    if (context.settings().preVote() || !stampAccepted || !isRecentVoter()) {
       changeRole(Role.PRE_CANDIDATE, RaftNode.NO_NODE);
       startCampaign(true, false);
     } else {
@@ -153,12 +158,18 @@ final class RoleManager {
     return hardState.isCatchingUp() || installer.isInstalling();
   }
 
-  /** A node whose removal is not committed may hold the only log that can win (4.2.2). */
+  /**
+   * A learner's newer log can block a candidate whose configuration needs its vote. It then leads
+   * until it has replicated that log, and retires.
+   */
   private boolean canCampaign() {
-    return role != Role.LEADER
-        && !isAbstaining()
-        && (log.getConfiguration().isVoter(context.nodeId())
-            || log.getConfigurationAt(log.getCommitIndex()).isVoter(context.nodeId()));
+    return role != Role.LEADER && !isAbstaining() && (isRecentVoter() || blocksCandidate);
+  }
+
+  /** A node whose removal is not committed may hold the only log that can win (4.2.2). */
+  private boolean isRecentVoter() {
+    return log.getConfiguration().isVoter(context.nodeId())
+        || log.getConfigurationAt(log.getCommitIndex()).isVoter(context.nodeId());
   }
 
   private void startCampaign(boolean preVote, boolean leadershipTransfer) {
@@ -175,6 +186,7 @@ final class RoleManager {
     if (campaign.isPreVote()) {
       startElection(false);
     } else {
+      blocksCandidate = false;
       changeRole(Role.LEADER, context.nodeId());
       leader = new Leader(replica, this::stepDown);
       leader.startLeading();
