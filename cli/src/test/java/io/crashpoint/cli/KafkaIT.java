@@ -56,7 +56,9 @@ class KafkaIT {
     "k14-unknown-leader-resigns, Unknown leader endpoints",
     "k15-reply-from-removed-voter, acknowledgement from non-voter",
     "k16-snapshot-drops-voters, uses the voters none",
-    "k17-truncation-leaves-hole, recovered a log that holds index"
+    "k17-truncation-leaves-hole, recovered a log that holds index",
+    "k18-failed-listing-hides-log, but it had acknowledged",
+    "k19-truncated-epoch-returns, and reports its end as"
   })
   void showsEachBug(String name, String text) {
     ScenarioFactory factory =

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.trace.LogEntry;
+import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
@@ -235,5 +236,36 @@ class LogDefectsTest {
 
     assertThatThrownBy(disk.log::lastFetchedEpoch)
         .hasMessageContaining("doesn't have a last fetch epoch");
+  }
+
+  @Test
+  void k18FailedListingHidesTheLog() throws IOException {
+    disk.appendBatch(1, 2);
+    disk.expireSegment();
+    disk.appendBatch(1, 3);
+    disk.log.flush(false);
+    disk.reopenLog(
+        new File(disk.directory.toString()) {
+          /** Returns what the JDK returns when opendir(3) fails. */
+          @Override
+          public File[] listFiles() {
+            return null;
+          }
+        });
+
+    assertThat(disk.log.endOffset().offset()).as("five records were synced").isEqualTo(2);
+  }
+
+  @Test
+  void k19TruncatedEpochReturnsAfterARestart() throws IOException {
+    disk.appendBatch(1, 2);
+    disk.appendBatch(2, 1);
+    // The process is killed before the background task saves the shortened list of epochs.
+    disk.log.truncateTo(2);
+    disk.appendBatch(1, 3);
+    disk.log.flush(false);
+    disk.reopenLog();
+
+    assertThat(disk.log.lastFetchedEpoch()).as("every record has epoch 1").isEqualTo(2);
   }
 }

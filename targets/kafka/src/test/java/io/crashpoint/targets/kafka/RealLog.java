@@ -1,6 +1,7 @@
 package io.crashpoint.targets.kafka;
 
 import io.crashpoint.target.TaskExecutor;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,6 +59,10 @@ final class RealLog {
 
   /** Abandons the open log and its tasks, as a process kill does, and recovers from the files. */
   void reopenLog() throws IOException {
+    reopenLog(directory.toFile());
+  }
+
+  void reopenLog(File logDirectory) throws IOException {
     backgroundTasks.clear();
     TaskExecutor executor =
         new TaskExecutor() {
@@ -77,7 +82,7 @@ final class RealLog {
         KafkaRaftLog.createLog(
             new TopicPartition("__cluster_metadata", 0),
             Uuid.METADATA_TOPIC_ID,
-            directory.toFile(),
+            logDirectory,
             time,
             new LogScheduler(executor),
             new MetadataLogConfig(new AbstractConfig(MetadataLogConfig.CONFIG_DEF, properties)),
