@@ -27,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -229,36 +230,45 @@ public final class ValidationBenchmark {
     counts.forEach((pattern, verdicts) -> System.out.println(pattern + " " + verdicts));
   }
 
-  /** Counts only traces that keep the event which the complete model rejected. */
+  /**
+   * Prints "CAUSE PATTERN OUTCOME COUNT" for the traces that keep the event which the complete model
+   * rejected. Full-size runs are left out, because a search validates a trace thousands of times.
+   */
   private void measureDetection() throws IOException {
     var random = new SplittableRandom(1);
-    Map<String, long[]> counts = new TreeMap<>();
-    List<GapPattern> patterns =
-        List.of(GapPattern.NONE, GapPattern.DROP_1_PERCENT, GapPattern.LOST_TAILS);
-    for (Trace trace : replayRuns(run -> run.get("verdict").asText().equals("violation"), 50)) {
+    Map<String, Integer> counts = new TreeMap<>();
+    Predicate<JsonNode> filter =
+        run -> run.get("verdict").asText().equals("violation") && !run.get("full_size").asBoolean();
+    for (Trace trace : replayRuns(filter, 20)) {
       if (trace.violation() == null) {
         continue;
       }
+      String cause = trace.violation().rule().getId() + "/" + trace.violation().cause();
       List<TraceRecord> records = trace.sortByNode();
-      TraceRecord witness = trace.records().get(trace.records().size() - 1);
-      long[] row =
-          counts.computeIfAbsent(
-              trace.violation().rule().getId() + "/" + trace.violation().cause(),
-              key -> new long[2 * patterns.size()]);
-      for (int attempt = 0; attempt < 10 * patterns.size(); attempt++) {
-        int column = attempt % patterns.size();
-        List<TraceRecord> kept = patterns.get(column).removeEvents(records, random);
-        if (kept.contains(witness)) {
-          row[2 * column] += trace.validate(kept).verdict() == Verdict.VIOLATION ? 1 : 0;
-          row[2 * column + 1]++;
+      for (GapPattern pattern :
+          List.of(GapPattern.NONE, GapPattern.DROP_1_PERCENT, GapPattern.LOST_TAILS)) {
+        for (int attempt = 0; attempt < (pattern == GapPattern.NONE ? 1 : 10); attempt++) {
+          List<TraceRecord> kept = pattern.removeEvents(records, random);
+          BitSet dropped = new BitSet();
+          dropped.set(0, records.size());
+          kept.forEach(record -> dropped.clear((int) record.step()));
+          if (!dropped.get(records.size() - 1)) {
+            String outcome = classifyTrace(trace, kept, dropped);
+            counts.merge(cause + " " + pattern + " " + outcome, 1, Integer::sum);
+          }
         }
       }
     }
-    counts.forEach(
-        (cause, row) ->
-            System.out.printf(
-                "%s complete %d %d drops %d %d tails %d %d%n",
-                cause, row[0], row[1], row[2], row[3], row[4], row[5]));
+    counts.forEach((key, count) -> System.out.println(key + " " + count));
+  }
+
+  private static String classifyTrace(Trace trace, List<TraceRecord> kept, BitSet dropped)
+      throws IOException {
+    if (trace.validate(kept).verdict() == Verdict.VIOLATION) {
+      return "rejected";
+    }
+    String filling = new FillingSearch(trace.manifest(), trace.records(), dropped).findFilling();
+    return filling == null ? "missed" : "explained:" + filling.replace(' ', '-');
   }
 
   private void measureSpeed() throws Exception {

@@ -16,6 +16,10 @@ final class CommitRules {
     if (index <= node.commit.index) {
       return;
     }
+    Term uncommitted = node.uncommittedTerm;
+    if (uncommitted != null && (uncommitted.base == null || index > uncommitted.base.index)) {
+      node.uncommittedTerm = null;
+    }
     Entry entry = node.findEntry(index);
     if (entry == null) {
       if (node.tip != null && index > node.tip.index && !node.gapSeen) {
@@ -102,6 +106,23 @@ final class CommitRules {
     if (NodeSet.contains(holders, node.id)) {
       node.promises.raiseAcknowledged(entry, term.number);
     }
+  }
+
+  /** Returns whether the next event of {@code node} may commit an entry of the term it leads. */
+  static boolean mayCommitNow(Model model, NodeState node) {
+    Term term = node.leadership;
+    Membership membership = node.tip == null ? null : node.tip.membership;
+    Configuration configuration =
+        model.isEffectiveOnAppend() && membership != null
+            ? membership.configuration()
+            : node.configuration;
+    return term == null
+        || term.base == null
+        || node.tip == null
+        || configuration == null
+        || node.install != null
+        || node.gapIndex > term.base.index
+        || isQuorum(model, node, configuration, getHolders(node, term.base.index + 1));
   }
 
   private static long getHolders(NodeState node, long index) {

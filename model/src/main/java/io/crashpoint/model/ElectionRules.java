@@ -64,7 +64,7 @@ final class ElectionRules {
     }
     node.raiseTerm(termNumber);
     node.leadership = term;
-    node.leadershipObserved = true;
+    node.uncommittedTerm = term;
     Arrays.fill(node.matchIndexes, 0);
     Defect defect = findMissingEntry(term, model.history.getCommittedThrough(termNumber - 1));
     if (defect != null) {

@@ -114,7 +114,10 @@ final class EventDispatcher {
   private static void dispatchReceived(NodeState node, int sender, Message message) {
     if (message.kind() == Message.Kind.VOTE_REQUEST) {
       VoteRules.recordRequest(node, sender, message);
-    } else if (message.kind() == Message.Kind.VOTE_RESPONSE) {
+      return;
+    }
+    node.leaderMessageTerm = Math.max(node.leaderMessageTerm, message.term());
+    if (message.kind() == Message.Kind.VOTE_RESPONSE) {
       if (message.success()) {
         ElectionRules.recordGrant(node, sender, message.term());
       }

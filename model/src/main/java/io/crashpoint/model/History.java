@@ -4,6 +4,7 @@ import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.LogEntry;
 import io.crashpoint.trace.StateDigest;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -24,8 +25,11 @@ final class History {
   /** The last index that formatting wrote; no leader created these entries. */
   long formattedIndex;
 
-  /** The restarts that a message reached before the node acknowledged anything, by message id. */
+  /** The restarts that a message reached before the node promised anything, by message id. */
   final Map<Long, LostTailRules.Restart> restartsByMessageId = new HashMap<>();
+
+  /** The entries that single missing events appended, by node, incarnation and sequence. */
+  final Map<List<Long>, Entry> hiddenAppendsByPosition = new HashMap<>();
 
   private final NavigableMap<Long, Term> savedTermsByFirstIndex = new TreeMap<>();
   private final NavigableMap<Long, Term> committingTerms = new TreeMap<>();

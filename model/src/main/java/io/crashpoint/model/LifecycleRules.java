@@ -19,6 +19,9 @@ final class LifecycleRules {
     node.readBounds.clear();
     node.receivedTerm = 0;
     node.restart = null;
+    node.boundsBeforeGap = null;
+    node.uncommittedTerm = null;
+    node.singleGap = null;
     Arrays.fill(node.voteRequests, null);
     if (origin == Event.DiskOrigin.RETAINED || node.incarnation == 1) {
       node.restart = model.complete || node.everReplaced ? null : new LostTailRules.Restart();
@@ -43,6 +46,7 @@ final class LifecycleRules {
   /** Checks an action that needs a finished recovery; {@code action} is its past tense. */
   static void requireRecovered(Model model, NodeState node, String action) {
     if (node.phase == NodeState.Phase.RECOVERING) {
+      node.restart = null;
       model.reject(
           node, Rule.ACTIVE_BEFORE_RECOVERY, action, action + " before its recovery finished");
     } else if (node.phase == NodeState.Phase.UNKNOWN) {
@@ -55,11 +59,19 @@ final class LifecycleRules {
       node.adoptedSnapshot = model.history.root;
       node.appliedIndex = 0;
       node.verifiedConfiguration = null;
+      node.boundsBeforeGap = null;
+      node.restart = null;
     }
   }
 
   static void checkRecovered(Model model, NodeState node, RecoveredState state) {
     History history = model.history;
+    if (node.boundsBeforeGap != null) {
+      // An incarnation recovers once, so the gap hid no step of a serving node.
+      node.promises = node.boundsBeforeGap.promises();
+      node.tip = node.boundsBeforeGap.tip();
+      node.boundsBeforeGap = null;
+    }
     RecoveredHistory recovered =
         RecoveredHistory.locate(history, state, node.formatted || !model.complete);
     Entry tip = recovered.tip();
@@ -120,6 +132,8 @@ final class LifecycleRules {
     node.verifiedConfiguration = null;
     node.captures.clear();
     node.hiddenCaptureIndex = -1;
+    node.singleHiddenCaptureIndexes.clear();
+    node.appliedIndexKnown = true;
     node.appliedIndex = state.state().lastCommandIndex();
   }
 

@@ -62,9 +62,10 @@ final class LogRules {
     }
     if (content.configuration() != null) {
       node.verifiedConfiguration = null;
-      MembershipRules.checkChange(model, node, parent, content.configuration());
+      MembershipRules.checkChange(model, node, parent, entry.term, content.configuration());
       node.configurationJustAppended = true;
     }
+    SingleGapRules.recordAppend(model, node, parent);
     node.setTip(entry, parent);
     node.installMayBeAdopted = false;
     if (node.install != null
@@ -81,7 +82,7 @@ final class LogRules {
     }
     Entry kept = tip == null ? null : tip.findAncestor(Math.max(0, firstRemovedIndex - 1));
     if (tip == null || kept == null) {
-      node.forgetState(model.history);
+      node.forgetLog(model.history);
       return;
     }
     checkLeaderKeepsLog(model, node, kept);
@@ -196,6 +197,7 @@ final class LogRules {
       return;
     }
     if (node.tip == null) {
+      SingleGapRules.recordDurable(node, entry);
       return;
     }
     Entry covered = entry.findCommonPrefix(node.tip);

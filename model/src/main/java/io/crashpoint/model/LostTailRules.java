@@ -7,16 +7,16 @@ import io.crashpoint.trace.RecoveredState;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds an acknowledged entry that a recovery lost when the crash also took the acknowledgement out
- * of the node's trace. The leader recorded it too. If the leader then sent a message that reached
- * the restarted node before that node acknowledged anything, the acknowledgement came from an
- * earlier incarnation, and the recovery owed it.
+ * Finds a promise that a recovery broke when the crash also took the promise out of the node's
+ * trace. The peer that received the acknowledgement or vote recorded it too. If that peer then sent
+ * a message that reached the restarted node before that node promised anything, the promise came
+ * from an earlier incarnation, and the recovery owed it.
  */
 final class LostTailRules {
   /** The messages of one restart that are remembered; the first few are enough. */
   private static final int MAX_MESSAGE_COUNT = 100;
 
-  /** An incarnation that has had no gap and has sent no acknowledgement so far. */
+  /** An incarnation that is known to have sent no acknowledgement and no vote so far. */
   static final class Restart {
     private int messageCount;
     private @Nullable Recovery recovery;
@@ -41,6 +41,11 @@ final class LostTailRules {
       model.history.restartsByMessageId.put(received.messageId(), restart);
     }
     Message message = received.message();
+    Vote vote = findPromisedVote(model, received.sender(), node.id, message);
+    Vote previousVote = node.receivedVotes[received.sender()];
+    if (vote != null && (previousVote == null || previousVote.term() < vote.term())) {
+      node.receivedVotes[received.sender()] = vote;
+    }
     Message previous = node.receivedAcknowledgements[received.sender()];
     if (AcknowledgementRules.isAcknowledgement(message)
         && model.history.getTerm(message.term()).leader == node.id
@@ -55,21 +60,63 @@ final class LostTailRules {
     if (model.complete) {
       return;
     }
-    if (AcknowledgementRules.isAcknowledgement(sent.message())) {
+    if (AcknowledgementRules.isAcknowledgement(sent.message())
+        || findPromisedVote(model, node.id, sent.receiver(), sent.message()) != null) {
       node.restart = null;
     }
     Message acknowledgement = node.receivedAcknowledgements[sent.receiver()];
+    Vote vote = node.receivedVotes[sent.receiver()];
     Restart restart =
-        acknowledgement == null ? null : model.history.restartsByMessageId.get(sent.messageId());
-    if (acknowledgement != null
-        && restart != null
-        && restart.recovery != null
-        && restart.recovery.obligation().node == sent.receiver()) {
-      checkRecovery(model, node.id, acknowledgement, restart.recovery);
+        acknowledgement == null && vote == null
+            ? null
+            : model.history.restartsByMessageId.get(sent.messageId());
+    Recovery recovery = restart == null ? null : restart.recovery;
+    if (recovery == null || recovery.obligation().node != sent.receiver()) {
+      return;
+    }
+    if (acknowledgement != null) {
+      checkEntries(model, node.id, acknowledgement, recovery);
+    }
+    if (vote != null) {
+      checkVote(model, node.id, vote, recovery);
     }
   }
 
-  private static void checkRecovery(
+  /** Returns the vote that must be durable before {@code sender} sends {@code message}, if any. */
+  private static @Nullable Vote findPromisedVote(
+      Model model, int sender, int receiver, Message message) {
+    if (message.kind() == Message.Kind.VOTE_RESPONSE && message.success()) {
+      return new Vote(message.term(), receiver);
+    }
+    return message.kind() == Message.Kind.VOTE_REQUEST && model.profile.durableVoteRequests()
+        ? new Vote(message.term(), sender)
+        : null;
+  }
+
+  private static void checkVote(Model model, int peer, Vote promised, Recovery recovery) {
+    Vote recovered = new Vote(recovery.state().term(), recovery.state().votedFor());
+    if (!recovered.covers(promised)) {
+      RecoveryObligation obligation = recovery.obligation();
+      model.reject(
+          new Defect(
+                  Rule.WRONG_RECOVERED_VOTE,
+                  recovered.term() < promised.term() ? "term-lost" : "vote-lost",
+                  "recovered "
+                      + recovered
+                      + ", but "
+                      + NodeSet.formatNode(peer)
+                      + " had received its promise of "
+                      + promised)
+              .createViolation(
+                  obligation.node,
+                  obligation.incarnation,
+                  obligation.sequence,
+                  Comparison.UNKNOWN,
+                  Comparison.UNKNOWN));
+    }
+  }
+
+  private static void checkEntries(
       Model model, int leader, Message acknowledgement, Recovery recovery) {
     History history = model.history;
     Entry entry =

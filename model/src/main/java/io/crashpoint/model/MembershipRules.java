@@ -2,6 +2,7 @@ package io.crashpoint.model;
 
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.ProtocolProfile;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class MembershipRules {
   private MembershipRules() {}
 
-  /** Checks a configuration entry that follows {@code parent}. */
-  static void checkChange(Model model, NodeState node, Entry parent, Configuration next) {
+  /** Checks a configuration entry of {@code term} that follows {@code parent}. */
+  static void checkChange(
+      Model model, NodeState node, Entry parent, Term term, Configuration next) {
     Membership current = parent.membership;
     if (current == null || Membership.hasSameVoters(current.configuration(), next)) {
       return;
@@ -29,10 +31,7 @@ final class MembershipRules {
       model.reject(
           node, Rule.UNSAFE_MEMBERSHIP_CHANGE, "quorums-do-not-overlap", change + " in one step");
     }
-    if (node.leadership == null) {
-      return;
-    }
-    Entry pending = findPendingChange(model, node, parent);
+    Entry pending = node.leadership == null ? null : findPendingChange(model, node, parent);
     if (pending != null) {
       model.reject(
           node,
@@ -40,14 +39,16 @@ final class MembershipRules {
           "previous-change-uncommitted",
           change + " before the change at " + pending + " was committed");
     }
-    if (current.configuration().outgoingVoters() == 0
-        && (node.commitKnown || node.leadershipObserved)
-        && node.commit.term != node.leadership) {
+    // Only the leader creates entries of its term, so one of them shows that it still led.
+    boolean uncommitted =
+        (node.leadership != null && node.commitKnown && node.commit.term != node.leadership)
+            || (!model.complete && node.uncommittedTerm == term);
+    if (current.configuration().outgoingVoters() == 0 && uncommitted) {
       model.reject(
           node,
           Rule.UNSAFE_MEMBERSHIP_CHANGE,
           "no-commit-in-own-term",
-          change + " before it committed an entry of term " + node.term);
+          change + " before it committed an entry of term " + term.number);
     }
   }
 
@@ -108,14 +109,13 @@ final class MembershipRules {
       return;
     }
     Membership expected = last.membership;
-    boolean determined =
-        model.isEffectiveOnAppend()
-            && node.install == null
-            && !(node.joining && expected.entry().index == 0);
-    if (determined && (actual == null || actual.equals(expected.configuration()))) {
-      // However a gap is filled, any other claim would break this rule now.
-      node.configuration = expected.configuration();
-      node.verifiedConfiguration = node.configuration;
+    if (model.isEffectiveOnAppend()
+        && node.install == null
+        && (actual == null || expected.matches(actual, node.joining))) {
+      // However a gap is filled, any other claim would break this rule now. A joining node's empty
+      // configuration is legal only where the initial one is, so the initial one can stand for it.
+      node.configuration = Objects.requireNonNullElse(actual, expected.configuration());
+      node.verifiedConfiguration = expected.configuration();
       node.eventMissingSinceVerified = false;
       return;
     } else if (actual == null) {

@@ -26,12 +26,18 @@ final class NodeState {
   /** A peer's first vote request of a term, and what this node owed when it arrived. */
   record VoteRequest(Message message, Entry owed) {}
 
+  /** What a node's disk may return: its promises and the tip of its log. */
+  record Bounds(Promises promises, @Nullable Entry tip) {}
+
   final int id;
   int incarnation;
   long sequence = -1;
   Phase phase = Phase.DOWN;
 
   Promises promises;
+
+  /** The bounds before a gap in a recovery; they hold again if that recovery's end is observed. */
+  @Nullable Bounds boundsBeforeGap;
 
   /** Whether the disk is as formatting left it. */
   boolean formatted = true;
@@ -45,11 +51,17 @@ final class NodeState {
   /** Whether any disk of the node may have been replaced. */
   boolean everReplaced;
 
-  /** Set while the incarnation is known not to have acknowledged anything. */
+  /** Set while the incarnation is known not to have acknowledged or voted. */
   LostTailRules.@Nullable Restart restart;
 
   /** For each peer, the last acknowledgement that this node received as its leader. */
   final @Nullable Message[] receivedAcknowledgements = new Message[NodeSet.MAX_NODE_COUNT];
+
+  /** For each peer, the highest vote that a message received from it promises. */
+  final @Nullable Vote[] receivedVotes = new Vote[NodeSet.MAX_NODE_COUNT];
+
+  /** The highest term in a received message that may name a leader, in any incarnation. */
+  long leaderMessageTerm;
 
   /** Whether the node may be unaware of the initial configuration. */
   boolean joining;
@@ -88,14 +100,17 @@ final class NodeState {
   /** The term that the node is known to lead now. */
   @Nullable Term leadership;
 
-  /** Whether the election that began {@link #leadership} and every event since were observed. */
-  boolean leadershipObserved;
+  /** The term that the node won, while it is known to have committed no entry of that term. */
+  @Nullable Term uncommittedTerm;
 
   /** The last index that each peer acknowledged to this leader. */
   final long[] matchIndexes = new long[NodeSet.MAX_NODE_COUNT];
 
   /** The last entry of the log in memory. */
   @Nullable Entry tip;
+
+  /** The only missing event since the tip was known, until an observed event changes the log. */
+  SingleGapRules.@Nullable Gap singleGap;
 
   /** The last index that a gap may have affected; 0 without a gap. */
   long gapIndex;
@@ -150,8 +165,13 @@ final class NodeState {
   /** A gap may hide the capture of a state whose last command is at or before this index. */
   long hiddenCaptureIndex = -1;
 
-  /** The index of the last command in the state machine, for error messages and their causes. */
+  /** The last command indexes of the states whose capture a single missing event may be. */
+  final Set<Long> singleHiddenCaptureIndexes = new HashSet<>();
+
+  /** The index of the last command in the state machine; exact if {@link #appliedIndexKnown}. */
   long appliedIndex;
+
+  boolean appliedIndexKnown;
 
   /** The last command index that a reply of this node has revealed. */
   long revealedIndex;
@@ -200,6 +220,7 @@ final class NodeState {
   /** Records a history beside the log that a notice may name and a recovery may return. */
   void addHistory(@Nullable Entry history) {
     verifiedConfiguration = null;
+    singleGap = null;
     promises.addHistory(history);
     if (history != null) {
       heldHistories.add(history);
@@ -221,35 +242,40 @@ final class NodeState {
     return last == null ? null : last.findAncestor(index);
   }
 
-  /** One event cannot both change the history and claim the configuration that results. */
-  void skipOneEvent(History history) {
-    Configuration verified = eventMissingSinceVerified ? null : verifiedConfiguration;
-    forgetState(history);
-    verifiedConfiguration = verified;
-    eventMissingSinceVerified = true;
-  }
-
   /** Makes unknown everything that unobserved events may have changed. */
   void forgetState(History history) {
-    verifiedConfiguration = null;
-    restart = null;
-    leadershipObserved = false;
-    configurationJustAppended = true;
-    if (phase != Phase.SERVING) {
+    if (phase == Phase.RECOVERING) {
       phase = Phase.UNKNOWN;
+      boundsBeforeGap = new Bounds(new Promises(promises), tip);
+      boundsBeforeGap.promises().requestedVotes = null;
+    } else if (phase == Phase.DOWN) {
+      phase = Phase.UNKNOWN;
+    } else if (phase == Phase.SERVING) {
+      restart = null;
     }
-    promises.weakenForGap(history);
+    forgetLog(history);
+    configurationJustAppended = true;
+    promises.requestedVotes = null;
     receivedTerm = Long.MAX_VALUE;
-    highestIndex = Long.MAX_VALUE;
     highestIndexInEarlierTerms = Long.MAX_VALUE;
     hiddenGrantTerm = Long.MAX_VALUE;
     durableVote = null;
+    configuration = null;
+    appliedIndexKnown = false;
+    hiddenCaptureIndex = Long.MAX_VALUE;
+  }
+
+  /** Makes the log unknown, also after an observed change whose result is unknown. */
+  void forgetLog(History history) {
+    verifiedConfiguration = null;
+    uncommittedTerm = null;
+    singleGap = null;
+    promises.weakenForGap(history);
+    highestIndex = Long.MAX_VALUE;
     leadership = null;
     tip = null;
     commitKnown = false;
     install = null;
     gapSeen = true;
-    configuration = null;
-    hiddenCaptureIndex = Long.MAX_VALUE;
   }
 }

@@ -31,6 +31,15 @@ final class Promises {
     acknowledged = root;
   }
 
+  Promises(Promises original) {
+    owed = original.owed;
+    acknowledged = original.acknowledged;
+    acknowledgedTerm = original.acknowledgedTerm;
+    vote = original.vote;
+    otherHistories = original.otherHistories;
+    requestedVotes = original.requestedVotes;
+  }
+
   void raiseOwed(Entry entry) {
     if (entry.index >= owed.index) {
       owed = entry;
@@ -62,7 +71,6 @@ final class Promises {
         history.getCommonPrefix(acknowledged, history.getCommittedThrough(acknowledgedTerm));
     owed = acknowledged;
     otherHistories = null;
-    requestedVotes = null;
   }
 
   /** Releases the node from the entries that are not in {@code kept}. */

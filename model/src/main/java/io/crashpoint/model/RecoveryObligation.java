@@ -24,6 +24,9 @@ public final class RecoveryObligation {
   final @Nullable List<Entry> otherHistories;
   final @Nullable List<Vote> requestedVotes;
 
+  /** The highest term in a received message that may name a leader. */
+  final long leaderMessageTerm;
+
   /** The last saved entry; null if the trace is incomplete. */
   final @Nullable Entry saved;
 
@@ -48,6 +51,7 @@ public final class RecoveryObligation {
     tip = state.tip;
     otherHistories = promises.otherHistories;
     requestedVotes = promises.requestedVotes;
+    leaderMessageTerm = state.leaderMessageTerm;
     saved = model.complete ? history.saved : null;
     durable = state.durable;
     snapshot = state.snapshot;

@@ -220,14 +220,21 @@ final class RecoveryRules {
     }
     // A library may record the term's leader as its vote, which can no longer affect the election.
     Term term = model.history.terms.get(vote.term());
-    boolean leaderHidden = !model.complete && (term == null || term.leader == NodeSet.NO_NODE);
+    boolean mayBeCandidate =
+        vote.candidate() == NodeSet.NO_NODE
+            || term == null
+            || !NodeSet.contains(term.nonCandidates, vote.candidate());
+    // It can learn of that leader from any peer, but not from a vote request.
+    boolean leaderHidden =
+        !model.complete
+            && (term == null || term.leader == NodeSet.NO_NODE)
+            && obligation.leaderMessageTerm >= vote.term();
     boolean plausible =
         vote.candidate() == NodeSet.NO_NODE
             || vote.candidate() == obligation.node
             || vote.equals(obligation.vote)
-            || obligation.requestedVotes == null
-            || obligation.requestedVotes.contains(vote)
-            || leaderHidden
+            || (obligation.requestedVotes != null && obligation.requestedVotes.contains(vote))
+            || (mayBeCandidate && (obligation.requestedVotes == null || leaderHidden))
             || (term != null && term.leader == vote.candidate());
     return plausible
         ? null

@@ -24,6 +24,7 @@ final class SnapshotRules {
     if (!captures.isEmpty()
         && entry.state != null
         && entry.state.lastCommandIndex() > node.hiddenCaptureIndex
+        && !node.singleHiddenCaptureIndexes.contains(entry.state.lastCommandIndex())
         && !captures.contains(entry.state)) {
       StateDigest captured =
           Collections.max(captures, Comparator.comparingLong(StateDigest::lastCommandIndex));
@@ -89,7 +90,7 @@ final class SnapshotRules {
       kept = tip == null ? null : tip.findAncestor(event.lastIndex());
     }
     if (kept == null) {
-      node.forgetState(model.history);
+      node.forgetLog(model.history);
     } else {
       if (kept.isPrefixOf(node.promises.acknowledged) || kept.index < node.commit.index) {
         LogRules.checkDiscard(model, node, kept, "install");

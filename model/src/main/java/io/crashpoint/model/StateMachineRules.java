@@ -36,6 +36,7 @@ final class StateMachineRules {
       node.hiddenCaptureIndex = Math.max(node.appliedIndex, event.index() - 1);
     }
     node.appliedIndex = event.index();
+    node.appliedIndexKnown = true;
   }
 
   private static void rejectApply(

@@ -19,6 +19,9 @@ final class Term {
   /** The entries of this term through this index are saved. */
   long savedIndex = -1;
 
+  /** The nodes that granted their vote to a peer, and so were never candidates of this term. */
+  long nonCandidates;
+
   int leader = NodeSet.NO_NODE;
   int leaderIncarnation;
   long leaderSequence;

@@ -108,11 +108,19 @@ public final class TraceValidator implements EventSink {
     if (sequence != node.sequence + 1) {
       node.missingEventCount += sequence - node.sequence - 1;
       if (node.phase == NodeState.Phase.SERVING && sequence == node.sequence + 2) {
-        model.complete = false;
-        node.skipOneEvent(model.history);
+        skipOneEvent(node);
       } else if (node.phase != NodeState.Phase.DOWN) {
         skipEvents(node);
       }
+    }
+  }
+
+  private void skipOneEvent(NodeState node) {
+    try {
+      SingleGapRules.skipEvent(model, node);
+    } catch (Model.Rejection rejection) {
+      addViolation(rejection.violation);
+      skipEvents(node);
     }
   }
 

@@ -62,6 +62,12 @@ final class VoteRules {
   static void checkGrant(Model model, NodeState node, int candidate, Message message) {
     Vote vote = new Vote(message.term(), candidate);
     castVote(model, node, vote, "granted");
+    if (!model.complete
+        && model.profile.durableVoteRequests()
+        && !node.everReplaced
+        && candidate != node.id) {
+      model.history.getTerm(vote.term()).nonCandidates |= NodeSet.createSingleton(node.id);
+    }
     NodeState.VoteRequest request = node.voteRequests[candidate];
     if (request == null || request.message().term() != vote.term()) {
       return;

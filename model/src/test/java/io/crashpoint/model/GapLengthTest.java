@@ -1,0 +1,140 @@
+package io.crashpoint.model;
+
+import static io.crashpoint.model.Script.A;
+import static io.crashpoint.model.Script.B;
+import static io.crashpoint.model.Script.C;
+import static io.crashpoint.model.Script.D;
+import static io.crashpoint.model.Script.JOINT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
+import io.crashpoint.trace.Message.Kind;
+import io.crashpoint.trace.codec.TraceRecord;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Pairs of traces in which a gap is too short, or long enough, to explain the last event. */
+class GapLengthTest {
+  private static final Message OTHER = new Message(Kind.OTHER, 1, 0, 0, false);
+
+  private static Script skipEvents(Script script, int node, int eventCount) {
+    script.nodes[node].sequence += eventCount;
+    return script;
+  }
+
+  private static void assertCause(Script script, String expectedCause) {
+    assertCause(script, record -> false, expectedCause);
+  }
+
+  /** {@code expectedCause} is null if no violation is expected. */
+  private static void assertCause(
+      Script script, Predicate<TraceRecord> dropped, String expectedCause) {
+    List<TraceRecord> kept = script.records.stream().filter(dropped.negate()).toList();
+    assertThat(script.validateByNode(kept).violations())
+        .extracting(Violation::cause)
+        .isEqualTo(expectedCause == null ? List.of() : List.of(expectedCause));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,configuration-not-in-history", "2,"})
+  void keepsTheConfigurationThroughAnObservedTruncation(int missingCount, String expectedCause) {
+    Script script = Scenarios.createDivergedLogs(JOINT).send(A, C, OTHER);
+    skipEvents(script, A, missingCount).send(A, C, OTHER).copyEntries(B, A, 2).send(A, C, OTHER);
+    assertCause(script, expectedCause);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,snapshot-configuration-ignored", "2,"})
+  void keepsTheConfigurationOfAJoiningNode(int missingCount, String expectedCause) {
+    Script script =
+        Script.createCluster().change(A, JOINT).save(A, B).saveSnapshot(A).send(D, A, OTHER);
+    skipEvents(script, D, missingCount)
+        .send(D, A, OTHER)
+        .startInstall(A, D)
+        .finishInstall(D, true)
+        .send(D, A, OTHER);
+    assertCause(script, expectedCause);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,false,no-commit-in-own-term", "1,true,", "2,false,"})
+  void hidesACommitOnlyAfterAQuorum(int missingCount, boolean replicated, String expectedCause) {
+    Script script = Script.createCluster().elect(B, 2, C);
+    skipEvents(replicated ? script.replicate(B, C) : script, B, missingCount).change(B, JOINT);
+    assertCause(script, expectedCause);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,", "3,index-disagrees-with-content"})
+  void hidesOnlyACaptureOfTheCurrentState(int indexAtGap, String expectedCause) {
+    Script script = Script.createCluster();
+    for (int index = 2; index <= 4; index++) {
+      skipEvents(script.write(A).save(A, B), B, index == indexAtGap ? 1 : 0);
+    }
+    script
+        .emit(B, new Event.SnapshotCaptured(script.getState(B, 4)))
+        .emit(B, new Event.SnapshotSaved(script.getMetadata(script.nodes[B].log.subList(0, 2))));
+    assertCause(script, expectedCause);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,durable-entries-missing", "2,"})
+  void keepsALeadersEntries(int missingCount, String expectedCause) {
+    Script script = skipEvents(Script.createCluster().write(A), A, missingCount);
+    assertCause(script.sync(A).crash(A).start(A).recover(A, 1), expectedCause);
+  }
+
+  @Test
+  void replaysAMissingAppend() {
+    Script script = Script.createCluster();
+    long missingSequence = script.nodes[A].sequence;
+    script.write(A).write(A).replicate(A, B).commit(A, 2);
+    assertCause(
+        script,
+        record -> record.node() == A && record.sequence() == missingSequence,
+        "leader-copy-not-durable");
+  }
+
+  @Test
+  void keepsPromisesThroughAGapInAnObservedRecovery() {
+    Script script = Script.createCluster().write(A).replicate(A, B).crash(B).start(B);
+    assertCause(skipEvents(script, B, 9).recover(B, 1), "acknowledged-entries-missing");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,0,term-lost", "2,-1,vote-lost", "2,2,"})
+  void usesThePeersRecordOfAVoteInALostTail(long term, int votedFor, String expectedCause) {
+    Script script = Script.createCluster();
+    long tailStart = script.nodes[B].sequence;
+    recoverVote(script.storeVote(C, 2, C).grantVote(B, C), term, votedFor).deliver(C, B, OTHER);
+    assertCause(
+        script,
+        record -> record.node() == B && record.incarnation() == 1 && record.sequence() >= tailStart,
+        expectedCause);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"VOTE_REQUEST,vote-never-cast", "OTHER,"})
+  void learnsOfAHiddenLeaderOnlyFromAMessageOfItsTerm(Kind kind, String expectedCause) {
+    Script script =
+        Script.createCluster().storeVote(C, 2, C).deliver(C, B, new Message(kind, 2, 1, 1, false));
+    assertCause(recoverVote(script, 2, A), expectedCause);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,vote-never-cast", "2,"})
+  void hidesNoRequestOfANodeThatVotedForAnother(int votedFor, String expectedCause) {
+    Script script = skipEvents(Script.createCluster().storeVote(C, 2, C).grantVote(A, C), B, 9);
+    assertCause(recoverVote(script, 2, votedFor), expectedCause);
+  }
+
+  private static Script recoverVote(Script script, long term, int votedFor) {
+    script.nodes[B].term = term;
+    script.nodes[B].votedFor = votedFor;
+    return script.restart(B);
+  }
+}
