@@ -22,6 +22,7 @@ final class LifecycleRules {
     node.boundsBeforeGap = null;
     node.uncommittedTerm = null;
     node.singleGap = null;
+    node.actionImplyingRecovery = null;
     Arrays.fill(node.voteRequests, null);
     if (origin == Event.DiskOrigin.RETAINED || node.incarnation == 1) {
       node.restart = model.complete || node.everReplaced ? null : new LostTailRules.Restart();
@@ -47,8 +48,7 @@ final class LifecycleRules {
   static void requireRecovered(Model model, NodeState node, String action) {
     if (node.phase == NodeState.Phase.RECOVERING) {
       node.restart = null;
-      model.reject(
-          node, Rule.ACTIVE_BEFORE_RECOVERY, action, action + " before its recovery finished");
+      rejectEarlyAction(model, node, action);
     } else if (node.phase == NodeState.Phase.UNKNOWN) {
       // The recovery was not observed; only the lower bounds that a restart keeps are known.
       node.phase = NodeState.Phase.SERVING;
@@ -61,7 +61,13 @@ final class LifecycleRules {
       node.verifiedConfiguration = null;
       node.boundsBeforeGap = null;
       node.restart = null;
+      node.actionImplyingRecovery = action;
     }
+  }
+
+  private static void rejectEarlyAction(Model model, NodeState node, String action) {
+    model.reject(
+        node, Rule.ACTIVE_BEFORE_RECOVERY, action, action + " before its recovery finished");
   }
 
   static void checkRecovered(Model model, NodeState node, RecoveredState state) {
@@ -96,6 +102,9 @@ final class LifecycleRules {
     CommitRules.acceptSaved(model, node, node.commit);
     adoptState(node, state, snapshot, tip);
     LostTailRules.recordRecovery(model, node, state, tip);
+    if (node.actionImplyingRecovery != null) {
+      rejectEarlyAction(model, node, node.actionImplyingRecovery);
+    }
   }
 
   /**

@@ -39,6 +39,9 @@ final class NodeState {
   /** The bounds before a gap in a recovery; they hold again if that recovery's end is observed. */
   @Nullable Bounds boundsBeforeGap;
 
+  /** The action that implied the end of this incarnation's recovery, which a gap may hide. */
+  @Nullable String actionImplyingRecovery;
+
   /** Whether the disk is as formatting left it. */
   boolean formatted = true;
 

@@ -105,6 +105,13 @@ class GapLengthTest {
     assertCause(skipEvents(script, B, 9).recover(B, 1), "acknowledged-entries-missing");
   }
 
+  @Test
+  void hidesNoRecoveryThatIsObservedLater() {
+    Script script = skipEvents(Script.createCluster().crash(B).start(B), B, 9).acknowledge(B, A, 1);
+    assertCause(script, null);
+    assertCause(script.recover(B, 1), "acknowledged");
+  }
+
   @ParameterizedTest
   @CsvSource({"1,0,term-lost", "2,-1,vote-lost", "2,2,"})
   void usesThePeersRecordOfAVoteInALostTail(long term, int votedFor, String expectedCause) {
