@@ -68,3 +68,19 @@ is never delayed tests the repair, but not the guard that holds until the repair
 - The three slowest hits all need something to happen *to a node that is in a particular state*: a
   truncation of what it has just recovered, an install during its own snapshot, a segment that
   fills behind a torn batch. Each ingredient is common, and the conjunction is left to chance.
+
+## After the fix
+
+The generator got an episode for each kind of gap (cf548b7): a lost disk that no leader can repair,
+a node's own snapshot across an install, and follow-ups that truncate or extend a recovered log. At
+a83da3c, with seed 1 again, all 15 are found. These figures are not blind, and other changes to the
+search landed in between.
+
+| Mutant | Runs before | Runs after |
+|---|---|---|
+| `catch-up-forgotten-at-restart` | missed in 10,000 | 96 |
+| `superseded-local-snapshot-adopted` | 4,559 | 279 |
+| `appends-go-to-replaced-segment` | 2,914 | 1,904 |
+| `torn-tail-left-in-place` | 2,477 | 569 |
+| `directory-sync-skipped-on-clean-start` | 831 | 354 |
+| The other ten | at most 168 | at most 68 |
