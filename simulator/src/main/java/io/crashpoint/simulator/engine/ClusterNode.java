@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.engine;
 
+import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.DiskImage;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.DiskState;
@@ -39,6 +40,12 @@ final class ClusterNode implements IncarnationHost {
   private long sequence;
   private @Nullable FaultKind previousFault;
   private boolean ioErrorInjected;
+
+  /**
+   * The file of a short write whose remainder has not been written; stopping is legal until it is.
+   */
+  private @Nullable String shortWritePath;
+
   private boolean corrupted;
   private boolean diskReplaced;
   private boolean retired;
@@ -71,6 +78,7 @@ final class ClusterNode implements IncarnationHost {
     incarnationNumber++;
     sequence = 0;
     ioErrorInjected = false;
+    shortWritePath = null;
     recovered = false;
     installing = false;
     installEnding = false;
@@ -143,9 +151,10 @@ final class ClusterNode implements IncarnationHost {
   public void handleFailure(Event.FailureKind kind, FailureCause cause) {
     DiskState state = Objects.requireNonNull(incarnation).end();
     cluster.reportFailure(cause);
-    recordEvent(new Event.Failed(kind, cause.reason(), ioErrorInjected || corrupted));
+    boolean ioFault = ioErrorInjected || shortWritePath != null;
+    recordEvent(new Event.Failed(kind, cause.reason(), ioFault || corrupted));
     // A node that stopped on damaged data needs an operator.
-    retired = corrupted && !ioErrorInjected;
+    retired = corrupted && !ioFault;
     scheduleRestart(
         state.createImage(DiskModel.PROCESS, Loss.NONE), FaultEffect.DEFAULT_DOWNTIME_MICROS);
   }
@@ -191,8 +200,14 @@ final class ClusterNode implements IncarnationHost {
       return null;
     }
     boolean failed = error != null && error.isApplicableTo(call.kind());
+    if (shortWritePath != null
+        && call.kind() == CallKind.WRITE
+        && call.path().equals(shortWritePath)) {
+      shortWritePath = null;
+    }
     if (injection != null && failed) {
-      ioErrorInjected = true;
+      ioErrorInjected |= error != IoFault.SHORT_WRITE;
+      shortWritePath = error == IoFault.SHORT_WRITE ? call.path() : shortWritePath;
       previousFault = injection.effect().kind();
       recorder.getStatistics().noteSituation(Situation.IO_ERROR, true);
       cluster.reportFault(

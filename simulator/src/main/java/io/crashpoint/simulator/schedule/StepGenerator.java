@@ -153,6 +153,9 @@ final class StepGenerator {
           random.drawElement(List.of(Action.SNAPSHOT, Action.ELECT)),
           random.nextBoolean() ? first : ALL);
     }
+    if (!fullSize && random.drawPercent(15)) {
+      addInterruptedTransfer(first);
+    }
     steps.addStep(Action.CATCH_UP, first);
     if (second != 0) {
       steps.addStepSometimes(70, Action.ELECT, first);
@@ -162,6 +165,19 @@ final class StepGenerator {
       steps.addWrites(6, random.nextBoolean());
       steps.addStep(Action.REDELIVER, first, random.nextInt(8));
     }
+  }
+
+  /** A stalled disk holds the transfer open; it is cut off, and resumes with a newer snapshot. */
+  private void addInterruptedTransfer(long node) {
+    long stallMicros = random.drawBetween(2, 4) * settings.getLong(Setting.HEARTBEAT_INTERVAL);
+    steps.addStep(Action.STALL_DISK, node, stallMicros, random.nextInt(4));
+    steps.addStep(Action.WAIT, stallMicros);
+    steps.addStep(Action.ISOLATE, node);
+    steps.addStep(Action.WRITE, random.drawBetween(1, 12));
+    steps.addStep(
+        Action.WAIT, random.drawBetween(1, 4) * settings.getLong(Setting.ELECTION_TIMEOUT));
+    steps.addStep(Action.SNAPSHOT, LEADER);
+    steps.addStep(Action.HEAL, node);
   }
 
   /**
