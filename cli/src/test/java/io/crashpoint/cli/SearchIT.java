@@ -140,7 +140,7 @@ class SearchIT {
   }
 
   @Test
-  void aLoudBugHidesNoOther() throws IOException, InterruptedException {
+  void aFrequentBugHidesNoOther() throws IOException, InterruptedException {
     try (LoadedTarget mutant =
         loadTarget(
             Launcher.buildMutant(

@@ -12,7 +12,7 @@ class LostDiskIT {
   @TempDir Path directory;
 
   @Test
-  void wipedNodeElectsNoLeaderThatLacksSavedWrite() throws Exception {
+  void nodeWithLostDiskElectsNoLeaderThatLacksSavedWrite() throws Exception {
     var settings = new ServerSettings(20, 200, 0, 0, 0, TraceEncoding.NDJSON, 0);
     try (TestCluster cluster = new TestCluster(directory, 3, settings)) {
       cluster.startNodes(0, 1);

@@ -128,13 +128,7 @@ final class CoordinatorTest {
 
   @Test
   void servesHealthOpenlyAndPagesWithToken() throws Exception {
-    coordinator.close();
-    coordinator =
-        new Coordinator(
-            new CoordinatorSettings(
-                "127.0.0.1", 0, null, settings.submitterToken(), settings.workerToken()),
-            ledger,
-            CHECKER_ID);
+    restartWithoutTls();
     assertThat(fetchPage("/health", "none").statusCode()).isEqualTo(200);
     assertThat(fetchPage("/metrics", "none").statusCode()).isEqualTo(401);
     assertThat(fetchPage("/metrics", settings.workerToken().formatHeader()).body())
@@ -161,6 +155,7 @@ final class CoordinatorTest {
 
   @Test
   void leasesMergeCheckBeforeRunningNight() throws Exception {
+    restartWithoutTls();
     CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
     submitCampaign(client, 100_000, 0);
     leaseAssignment(client);
@@ -175,7 +170,11 @@ final class CoordinatorTest {
       Thread.sleep(20);
     }
     // The plan queues its first rounds just before it joins the order of campaigns.
-    Thread.sleep(1_000);
+    while (!fetchPage("/metrics", settings.workerToken().formatHeader())
+        .body()
+        .contains("crashpoint_campaigns_running 2")) {
+      Thread.sleep(20);
+    }
     assertThat(leaseAssignment(client).batch().campaignId()).isEqualTo(mergeCheckId);
   }
 
@@ -208,6 +207,16 @@ final class CoordinatorTest {
         .appendTo(log);
     assertThat(LedgerAudit.auditCampaign(client, campaignId, List.of(log), Duration.ZERO))
         .isEqualTo(new LedgerAudit(1, 2, 1, 1, 0, 0));
+  }
+
+  private void restartWithoutTls() {
+    coordinator.close();
+    coordinator =
+        new Coordinator(
+            new CoordinatorSettings(
+                "127.0.0.1", 0, null, settings.submitterToken(), settings.workerToken()),
+            ledger,
+            CHECKER_ID);
   }
 
   private HttpResponse<String> fetchPage(String path, String authorization) throws Exception {
