@@ -30,6 +30,8 @@ do harm lacked a schedule or a liveness check, and no rule in `model/` changed.
    runs: 2 for the read and 7 for the quorum. The good library stayed quiet in 2,500 runs that each
    lose a disk. On MicroRaft 0.9 the read check fired in 1 of 600 runs: the leader had commit index
    91, stayed at applied index 88, and failed every read.
+   Those 2,500 runs were too few: the quorum check later raised false alarms on slow disks, because
+   it did not let a lagging voter empty its queue (fixed in 2488cce and 8844f5b).
 2. **Rollback detection could be deleted.** No generated schedule restores an older copy of a disk.
    `older-copy.yaml` catches 4 such mutants. It stays a script, because the library documents
    rollbacks that it cannot detect after a lost message, so a generated one would raise alarms
@@ -43,7 +45,8 @@ do harm lacked a schedule or a liveness check, and no rule in `model/` changed.
    | Wait a random time, isolate the node, take a newer snapshot | 1 of 3 seeds in 2,000 runs; the wait rarely ends inside the transfer |
    | Stall the node's disk first, which holds the transfer open | 5 of 5 seeds, in 60 to 957 runs; no alarm in 2,500 runs of the good library |
 
-   The figures in the manual were measured without either episode.
+   The second landed in a45854f, after the manual's table was measured. With the other changes up to
+   that commit, it found the mutant in 2 of 3 seeds (505 and 616 runs; one missed in 2,500).
 
 ## Left alone
 
