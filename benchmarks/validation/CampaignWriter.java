@@ -2,7 +2,6 @@ import io.crashpoint.model.NodeView;
 import io.crashpoint.model.TraceValidator;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
-import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.codec.TraceManifest;
 import io.crashpoint.trace.codec.TraceRecord;
 import java.util.ArrayList;
@@ -38,10 +37,6 @@ final class CampaignWriter {
     }
   }
 
-  long getHighestTerm() {
-    return highestTerm;
-  }
-
   Set<Integer> listPeers() {
     return incarnationsByServingPeer.keySet();
   }
@@ -54,14 +49,14 @@ final class CampaignWriter {
   }
 
   /** Each peer that may do so votes for {@code candidate}, which then sends a heartbeat. */
-  Campaign writeElection(int candidate, long term) {
+  Campaign writeElection(int candidate) {
+    long term = highestTerm + 1;
     written = new ArrayList<>();
     Message request = createRequest(candidate, term);
     addEvent(candidate, new Event.VoteDurable(term, candidate));
     for (int voter : listPeers()) {
       NodeView view = validator.getNodeView(voter);
       if (voter != candidate
-          && (view.term() < term || (view.term() == term && view.votedFor() == NodeSet.NO_NODE))
           && (view.lastTerm() < request.logTerm()
               || (view.lastTerm() == request.logTerm() && view.lastIndex() <= request.index()))) {
         addEvent(voter, sendMessage(candidate, voter, request));

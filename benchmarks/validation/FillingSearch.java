@@ -79,10 +79,7 @@ final class FillingSearch {
         return filling;
       }
     }
-    if (canHideInstall(steps)) {
-      return "hidden install and configuration";
-    }
-    return canElectRecoveredVote() ? "election of the recovered vote" : null;
+    return canHideInstall(steps) ? "hidden install and configuration" : null;
   }
 
   /** Two missing events can start an install and adopt the configuration of its snapshot. */
@@ -105,20 +102,6 @@ final class FillingSearch {
       }
     }
     return false;
-  }
-
-  /** The model lets a node record the leader of a term as its vote, however it learned of it. */
-  private boolean canElectRecoveredVote() {
-    var writer = new CampaignWriter(manifest, records);
-    if (!(rejected.event() instanceof Event.Recovered recovered)
-        || !writer.listPeers().contains(recovered.state().votedFor())) {
-      return false;
-    }
-    RecoveredState state = recovered.state();
-    List<TraceRecord> filled = new ArrayList<>(records);
-    filled.addAll(
-        records.size() - 1, writer.writeElection(state.votedFor(), state.term()).records());
-    return isAccepted(filled);
   }
 
   private String fillEvent(int step) {
@@ -312,7 +295,7 @@ final class FillingSearch {
       var writer = new CampaignWriter(manifest, records);
       RecoveredState state = recovered.state();
       for (int peer : writer.listPeers()) {
-        campaigns.add(writer.writeElection(peer, writer.getHighestTerm() + 1));
+        campaigns.add(writer.writeElection(peer));
         if (peer == state.votedFor()) {
           campaigns.add(writer.writeRequest(peer, state.term()));
         }

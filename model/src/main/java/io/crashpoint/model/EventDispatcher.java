@@ -14,7 +14,7 @@ final class EventDispatcher {
       dispatchSent(model, node, sent.receiver(), sent.message());
       LostTailRules.checkSent(model, node, sent);
     } else if (event instanceof Event.MessageReceived received) {
-      dispatchReceived(node, received.sender(), received.message());
+      dispatchReceived(model, node, received.sender(), received.message());
       LostTailRules.recordReceived(model, node, received);
     } else if (event instanceof Event.ClientCalled call) {
       ClientRules.recordCall(model, node, call);
@@ -111,9 +111,9 @@ final class EventDispatcher {
     }
   }
 
-  private static void dispatchReceived(NodeState node, int sender, Message message) {
+  private static void dispatchReceived(Model model, NodeState node, int sender, Message message) {
     if (message.kind() == Message.Kind.VOTE_REQUEST) {
-      VoteRules.recordRequest(node, sender, message);
+      VoteRules.recordRequest(model, node, sender, message);
       return;
     }
     node.leaderMessageTerm = Math.max(node.leaderMessageTerm, message.term());

@@ -84,6 +84,7 @@ final class LifecycleRules {
     if (node.formatted && node.incarnation == 1) {
       history.formattedIndex = Math.max(history.formattedIndex, tip.index);
     }
+    VoteRules.recordRecovered(model, node, new Vote(state.term(), state.votedFor()));
     RecoveryCheck check =
         RecoveryRules.checkRecovery(model, new RecoveryObligation(model, node), state, recovered);
     node.recoveryCount += node.incarnation > 1 && !node.diskReplaced ? 1 : 0;

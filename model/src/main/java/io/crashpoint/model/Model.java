@@ -2,6 +2,8 @@ package io.crashpoint.model;
 
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.ProtocolProfile;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,9 @@ final class Model {
 
   /** The last command index that a reply of any node has revealed. */
   long revealedIndex;
+
+  /** The recovered votes whose campaigns no event has shown. */
+  final List<VoteOriginCheck.Suspect> suspectVotes = new ArrayList<>();
 
   private final Set<Rule> enabledRules;
 

@@ -236,12 +236,14 @@ final class RecoveryRules {
             || (obligation.requestedVotes != null && obligation.requestedVotes.contains(vote))
             || (mayBeCandidate && (obligation.requestedVotes == null || leaderHidden))
             || (term != null && term.leader == vote.candidate());
-    return plausible
-        ? null
-        : new Defect(
-            Rule.WRONG_RECOVERED_VOTE,
-            "vote-never-cast",
-            "recovered " + vote + ", which that node never requested");
+    return plausible ? null : createUnrequestedVote(vote);
+  }
+
+  static Defect createUnrequestedVote(Vote vote) {
+    return new Defect(
+        Rule.WRONG_RECOVERED_VOTE,
+        "vote-never-cast",
+        "recovered " + vote + ", which that node never requested");
   }
 
   static String formatExpectedData(Entry owed) {

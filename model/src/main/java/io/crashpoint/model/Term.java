@@ -19,6 +19,9 @@ final class Term {
   /** The entries of this term through this index are saved. */
   long savedIndex = -1;
 
+  /** The nodes that were observed to campaign in this term. */
+  long candidates;
+
   /** The nodes that granted their vote to a peer, and so were never candidates of this term. */
   long nonCandidates;
 

@@ -129,7 +129,7 @@ public final class TraceValidator implements EventSink {
     node.forgetState(model.history);
   }
 
-  private void addViolation(Violation violation) {
+  void addViolation(Violation violation) {
     if (violations.stream()
         .noneMatch(
             other ->

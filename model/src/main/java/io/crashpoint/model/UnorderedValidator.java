@@ -20,25 +20,33 @@ public final class UnorderedValidator {
     void readEvents(EventSink sink) throws IOException;
   }
 
+  /** Each suspect vote costs another pass, so only the first few are checked. */
+  private static final int MAX_SUSPECT_COUNT = 3;
+
   private UnorderedValidator() {}
 
   public static ValidationResult validateTrace(
       ProtocolProfile profile, Configuration initialConfiguration, TraceSource source)
       throws IOException {
     History history = new History(initialConfiguration);
-    Supplier<TraceValidator> validators =
-        () ->
-            new TraceValidator(
-                new Model(
-                    profile, initialConfiguration, history, false, EnumSet.allOf(Rule.class)));
-    TraceValidator firstPass = validators.get();
+    Supplier<Model> models =
+        () -> new Model(profile, initialConfiguration, history, false, EnumSet.allOf(Rule.class));
+    TraceValidator firstPass = new TraceValidator(models.get());
     source.readEvents(firstPass);
     if (firstPass.getFirstViolation() != null) {
       return firstPass.finish();
     }
     history.propagateFacts();
-    TraceValidator secondPass = validators.get();
+    Model model = models.get();
+    TraceValidator secondPass = new TraceValidator(model);
     source.readEvents(secondPass);
+    for (var suspect : model.suspectVotes.stream().limit(MAX_SUSPECT_COUNT).toList()) {
+      var check = new VoteOriginCheck(suspect);
+      source.readEvents(check);
+      if (!check.hasChain()) {
+        secondPass.addViolation(suspect.violation());
+      }
+    }
     return secondPass.finish();
   }
 }

@@ -28,13 +28,47 @@ final class VoteRules {
     if (node.hiddenGrantTerm == Long.MAX_VALUE && model.profile.durableVoteRequests()) {
       node.hiddenGrantTerm = vote.term();
     }
+    recordCandidate(model, node.id, vote);
     node.durableVote = vote;
     node.raiseTerm(vote.term());
     node.promises.raiseVote(vote);
   }
 
-  static void recordRequest(NodeState node, int candidate, Message message) {
+  /** Records that {@code vote} shows a campaign, if {@code source} is its candidate. */
+  private static void recordCandidate(Model model, int source, Vote vote) {
+    if (!model.complete && source == vote.candidate()) {
+      model.history.getTerm(vote.term()).candidates |= NodeSet.createSingleton(source);
+    }
+  }
+
+  /** Keeps a recovered vote for {@link VoteOriginCheck} unless an event shows its campaign. */
+  static void recordRecovered(Model model, NodeState node, Vote vote) {
+    recordCandidate(model, node.id, vote);
+    if (!model.complete && node.incarnation == 1 && vote.candidate() != NodeSet.NO_NODE) {
+      // The request may precede the recording.
+      recordCandidate(model, vote.candidate(), vote);
+      node.promises.addRequestedVote(vote);
+    }
+    if (model.complete
+        || !model.profile.durableVoteRequests()
+        || vote.candidate() == NodeSet.NO_NODE
+        || node.everReplaced
+        || vote.equals(node.promises.vote)) {
+      return;
+    }
+    Term term = model.history.getTerm(vote.term());
+    if (term.leader != vote.candidate() && !NodeSet.contains(term.candidates, vote.candidate())) {
+      Violation violation =
+          RecoveryRules.createUnrequestedVote(vote)
+              .createViolation(
+                  node.id, node.incarnation, node.sequence, Comparison.UNKNOWN, Comparison.UNKNOWN);
+      model.suspectVotes.add(new VoteOriginCheck.Suspect(vote, violation));
+    }
+  }
+
+  static void recordRequest(Model model, NodeState node, int candidate, Message message) {
     Vote requested = new Vote(message.term(), candidate);
+    recordCandidate(model, candidate, requested);
     node.promises.addRequestedVote(requested);
     NodeState.VoteRequest previous = node.voteRequests[candidate];
     // A candidate whose disk was replaced may campaign in one term twice; a grant may answer either
@@ -78,6 +112,7 @@ final class VoteRules {
   }
 
   static void checkCampaign(Model model, NodeState node, Message message) {
+    recordCandidate(model, node.id, new Vote(message.term(), node.id));
     if (model.profile.durableVoteRequests()) {
       castVote(model, node, new Vote(message.term(), node.id), "requested");
     }

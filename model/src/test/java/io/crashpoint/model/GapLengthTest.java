@@ -125,11 +125,30 @@ class GapLengthTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"VOTE_REQUEST,vote-never-cast", "OTHER,"})
-  void learnsOfAHiddenLeaderOnlyFromAMessageOfItsTerm(Kind kind, String expectedCause) {
-    Script script =
-        Script.createCluster().storeVote(C, 2, C).deliver(C, B, new Message(kind, 2, 1, 1, false));
+  @CsvSource({"1,VOTE_REQUEST,vote-never-cast", "0,OTHER,vote-never-cast", "1,OTHER,"})
+  void learnsOfAHiddenLeaderOnlyFromAnInformedPeer(
+      int missingCount, Kind kind, String expectedCause) {
+    Script script = skipEvents(Script.createCluster().storeVote(C, 2, C), C, missingCount);
+    script.deliver(C, B, new Message(kind, 2, 1, 1, false));
     assertCause(recoverVote(script, 2, A), expectedCause);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,true,vote-never-cast", "0,false,", "2,true,"})
+  void hidesNoRequestInAGapThatPrecedesItsCampaign(
+      int candidateMissingCount, boolean delivered, String expectedCause) {
+    Script script = skipEvents(skipEvents(Script.createCluster(), A, candidateMissingCount), B, 1);
+    assertCause(recoverVote(delivered ? script.deliver(B, A, OTHER) : script, 2, A), expectedCause);
+  }
+
+  @Test
+  void acceptsAVoteThatPrecedesTheRecording() {
+    Script script = Script.createCluster();
+    script.nodes[D].incarnation = 0;
+    script.nodes[D].term = 7;
+    script.nodes[D].votedFor = C;
+    script.records.removeIf(record -> record.node() == D);
+    assertCause(script.start(D).recover(D, 0).restart(D), null);
   }
 
   @ParameterizedTest
