@@ -8,8 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,6 +45,7 @@ public record TargetBundle(
                 .formatted(
                     libraryOverrides, name, libraryJars.stream().map(Path::getFileName).toList()));
       }
+      rejectConflictingClasses(libraryOverrides);
       libraryJars = List.copyOf(libraryOverrides);
     }
     return new TargetBundle(
@@ -75,9 +78,25 @@ public record TargetBundle(
   /** Returns the entry names of the classes in {@code jars}. */
   static Set<String> listClassFiles(List<Path> jars) {
     return listEntries(jars)
+        .filter(TargetBundle::isClassFile)
         .map(ZipEntry::getName)
-        .filter(entryName -> entryName.endsWith(".class") && !entryName.endsWith("-info.class"))
         .collect(Collectors.toSet());
+  }
+
+  private static boolean isClassFile(ZipEntry entry) {
+    return entry.getName().endsWith(".class") && !entry.getName().endsWith("-info.class");
+  }
+
+  /** The first jar would hide the other's class, although the build id covers both. */
+  private static void rejectConflictingClasses(List<Path> jars) {
+    Map<String, Long> checksums = new HashMap<>();
+    for (ZipEntry entry : listEntries(jars).filter(TargetBundle::isClassFile).toList()) {
+      if (checksums.computeIfAbsent(entry.getName(), name -> entry.getCrc()) != entry.getCrc()) {
+        throw new IllegalArgumentException(
+            "library %s contains two versions of %s; pass the jars of one build"
+                .formatted(jars, entry.getName()));
+      }
+    }
   }
 
   private static boolean isBuildMetadata(String entryName) {

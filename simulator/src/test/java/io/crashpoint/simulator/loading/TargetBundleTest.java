@@ -60,6 +60,16 @@ class TargetBundleTest {
   }
 
   @Test
+  void rejectsTwoVersionsOfOneClass() throws IOException {
+    Path first = overrideLibrary("a.jar", LIBRARY_CLASS, 1, 0).libraryJars().get(0);
+    Path copy = overrideLibrary("b.jar", LIBRARY_CLASS, 1, 0).libraryJars().get(0);
+    Path different = overrideLibrary("c.jar", LIBRARY_CLASS, 2, 0).libraryJars().get(0);
+    assertThat(TargetBundle.locate(home, "fixture", List.of(first, copy)).libraryJars()).hasSize(2);
+    assertThatThrownBy(() -> TargetBundle.locate(home, "fixture", List.of(first, different)))
+        .hasMessageContaining("two versions of " + LIBRARY_CLASS);
+  }
+
+  @Test
   void computesTheBuildIdFromContentAlone() throws IOException {
     assertThat(overrideLibrary("a.jar", LIBRARY_CLASS, 1, 0).computeBuildId())
         .isEqualTo(overrideLibrary("b.jar", LIBRARY_CLASS, 1, 1_700_000_000_000L).computeBuildId())
