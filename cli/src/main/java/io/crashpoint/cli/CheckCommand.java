@@ -15,6 +15,7 @@ import io.crashpoint.simulator.config.Option;
 import io.crashpoint.simulator.scenario.Setting;
 import io.crashpoint.simulator.scenario.ValueType;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -105,7 +106,7 @@ final class CheckCommand implements Callable<Integer> {
       Campaign campaign = build.createCampaign(config);
       RunExecutor executor = new RunExecutor(campaign, build.target());
       CheckInputs inputs =
-          CheckInputs.readInputs(build, config.policy(), configFile, baselineDirectory);
+          CheckInputs.readInputs(build, config.policy(), configFile, locateBaseline());
       ReplayCommands commands = targetOptions.createReplayCommands(configFile);
       FindingConfirmer confirmer = new FindingConfirmer(build, commands, outputDirectory);
       CampaignReview review =
@@ -157,6 +158,18 @@ final class CheckCommand implements Callable<Integer> {
     return timeLimit == null
         ? null
         : Duration.of(Main.parseOption("--time-limit", timeLimit, type), ChronoUnit.MICROS);
+  }
+
+  /** An interrupted campaign whose output is its own baseline has already moved that baseline. */
+  private @Nullable Path locateBaseline() throws IOException {
+    Path previous = outputDirectory.resolve(OutputDirectory.PREVIOUS);
+    boolean moved =
+        baselineDirectory != null
+            && Files.exists(baselineDirectory)
+            && Files.exists(previous.resolve(OutputDirectory.SUMMARY))
+            && !Files.exists(outputDirectory.resolve(OutputDirectory.SUMMARY))
+            && Files.isSameFile(baselineDirectory, outputDirectory);
+    return moved ? previous : baselineDirectory;
   }
 
   private CampaignConfig readConfig() {

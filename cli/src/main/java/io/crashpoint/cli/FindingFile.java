@@ -26,8 +26,8 @@ record FindingFile(Path path, String id, CampaignConfig config) {
               + summaryFile
               + ": "
               + exception
-              + (Files.exists(baseline.resolve("previous"))
-                  ? "; the campaign before it is in " + baseline.resolve("previous")
+              + (Files.exists(baseline.resolve(OutputDirectory.PREVIOUS))
+                  ? "; the campaign before it is in " + baseline.resolve(OutputDirectory.PREVIOUS)
                   : ""));
     }
     if (summary.path("version").asInt() != SummaryWriter.FORMAT_VERSION

@@ -30,6 +30,7 @@ final class OutputDirectory implements Closeable {
   static final String RUNS = "runs.ndjson";
   static final String HTML = "report.html";
   static final String JUNIT = "junit.xml";
+  static final String PREVIOUS = "previous";
   private static final String FINDINGS = "findings";
 
   /** Its presence shows that the reports are ours; its lock keeps a second campaign out. */
@@ -57,10 +58,14 @@ final class OutputDirectory implements Closeable {
       throw new ConfigException("--output: another campaign is writing to " + path);
     }
     List<Path> reports = listEarlierReports(inputFile);
+    if (usedBefore && !Files.exists(path.resolve(SUMMARY))) {
+      // An interrupted campaign's runs must not replace those of the finished one in previous/.
+      reports.remove(path.resolve(RUNS));
+    }
     if (!reports.isEmpty()) {
       // Files of unknown origin get a directory of their own, which nothing overwrites later.
       Path destination =
-          usedBefore ? path.resolve("previous") : Files.createTempDirectory(path, "replaced-");
+          usedBefore ? path.resolve(PREVIOUS) : Files.createTempDirectory(path, "replaced-");
       for (Path report : reports) {
         Path moved = destination.resolve(path.relativize(report));
         Files.createDirectories(moved.getParent());

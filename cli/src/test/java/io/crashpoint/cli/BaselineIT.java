@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -27,6 +28,28 @@ class BaselineIT {
       """;
 
   @TempDir Path directory;
+
+  @Test
+  void interruptedCampaignKeepsTheBaselineInItsOutputDirectory() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path mutant = Launcher.buildMutant("install-ignores-snapshot-voters");
+    launcher.writeFile("night.yaml", NIGHT);
+    launcher.writeFile("idle.yaml", IDLE);
+    launcher
+        .runCommand("check", "night.yaml", "--fail-fast", "--output", "out", "--library", mutant)
+        .assertStatus(1);
+    String firstRuns = Files.readString(directory.resolve("out/runs.ndjson"));
+    // Leaves what a killed campaign leaves: moved reports, and no summary.
+    new OutputDirectory(directory.resolve("out"), null).close();
+
+    launcher
+        .runCommand(
+            "check", "idle.yaml", "--output", "out", "--baseline", "out", "--library", mutant)
+        .assertStatus(1);
+
+    assertThat(readStatuses(launcher, "out", "findings").values()).containsOnly("ongoing");
+    assertThat(directory.resolve("out/previous/runs.ndjson")).hasContent(firstRuns);
+  }
 
   @Test
   void threeNightsAreReportedAsNewOngoingAndFixed() throws IOException {
