@@ -150,8 +150,8 @@ final class LifecycleRules {
   static void checkFailure(Model model, NodeState node, Event.Failed failure) {
     boolean recovering = node.phase == NodeState.Phase.RECOVERING;
     node.phase = NodeState.Phase.DOWN;
-    // Refusing to run on a replaced disk is safe.
-    if (failure.faultInjected()
+    // No fault excuses an endless loop. Refusing to run on a replaced disk is safe.
+    if ((failure.faultInjected() && failure.kind() != Event.FailureKind.HUNG)
         || (node.diskReplaced && failure.kind() == Event.FailureKind.STOPPED)) {
       return;
     }

@@ -310,6 +310,11 @@ final class StateCases {
             Script::createCluster,
             script -> script.emit(B, new Event.Failed(Event.FailureKind.HUNG, "", false))),
         addStep(
+            Rule.NODE_HUNG,
+            "hung",
+            Script::createCluster,
+            script -> script.emit(B, new Event.Failed(Event.FailureKind.HUNG, "", true))),
+        addStep(
             Rule.NO_PROGRESS,
             "stalled",
             Script::createCluster,

@@ -338,6 +338,11 @@ final class ClusterNode implements IncarnationHost {
     return diskReplaced;
   }
 
+  /** Returns whether a storage call of the latest incarnation failed. */
+  boolean wasIoErrorInjected() {
+    return ioErrorInjected;
+  }
+
   boolean isCorrupted() {
     return corrupted;
   }

@@ -30,6 +30,7 @@ final class Settlement {
   private long previousIndex;
   private long retryTerm;
   private long retryCount;
+  private boolean restartRequired;
 
   Settlement(RunContext context, Cluster cluster, TraceValidator validator) {
     this.context = context;
@@ -74,6 +75,9 @@ final class Settlement {
           .forEach(this::requireQuorumWith);
     }
     cluster.setSettling(false);
+    if (restartRequired) {
+      new Settlement(context, cluster, validator).settleCluster();
+    }
   }
 
   /**
@@ -122,13 +126,11 @@ final class Settlement {
         return;
       }
       // The quorum also needs every voter that stays, so a slow disk must first empty its queue.
-      waitUntil(
-          () -> Arrays.stream(NodeSet.toArray(voters)).allMatch(this::isLogDurable),
-          () -> {},
-          timeoutMicros + getBacklogMicros());
+      waitUntil(() -> areLogsDurable(voters), () -> {}, timeoutMicros + getBacklogMicros());
       long minority = selectMinority(voters, node);
       cluster.getNetwork().isolateNodes(minority);
-      previousIndex = validator.getSavedIndex();
+      // An isolated voter may already have acknowledged any entry that exists now.
+      previousIndex = getLastIndex(voters);
       retryCount = 0;
       boolean saved = waitUntil(this::isWriteSaved, this::addWrite, timeoutMicros);
       cluster.getNetwork().healNodes(minority);
@@ -140,8 +142,16 @@ final class Settlement {
     reportStall(node, "the node counted in no quorum", QUORUM_ATTEMPT_COUNT * timeoutMicros);
   }
 
-  private boolean isLogDurable(int node) {
-    return validator.getNodeView(node).durableIndex() >= validator.getSavedIndex();
+  private boolean areLogsDurable(long voters) {
+    long lastIndex = getLastIndex(voters);
+    return Arrays.stream(NodeSet.toArray(voters))
+        .allMatch(voter -> validator.getNodeView(voter).durableIndex() >= lastIndex);
+  }
+
+  private long getLastIndex(long voters) {
+    return Arrays.stream(NodeSet.toArray(voters))
+        .mapToLong(voter -> validator.getNodeView(voter).lastIndex())
+        .reduce(validator.getSavedIndex(), Math::max);
   }
 
   /** Returns the largest minority of {@code voters} without {@code node} and the leader. */
@@ -205,6 +215,8 @@ final class Settlement {
             + timeoutMicros / ValueType.SECOND
             + " s of virtual time without faults";
     node.start();
+    // An I/O error excuses this incarnation's stall, but not the next incarnation's.
+    restartRequired |= node.wasIoErrorInjected();
     node.withIncarnation(
         incarnation ->
             node.handleFailure(Event.FailureKind.STALLED, new FailureCause(reason, problem)));
