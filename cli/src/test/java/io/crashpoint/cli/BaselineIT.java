@@ -104,7 +104,14 @@ class BaselineIT {
                 assertThat(status)
                     .as(id)
                     .isEqualTo(id.startsWith("wrong-voters") ? "ongoing" : "fixed"));
-    assertThat(readStatuses(launcher, "night-3", "findings").values()).containsOnly("ongoing");
+    // Another seed may show the remaining bug under a further id, which is then new.
+    assertThat(readStatuses(launcher, "night-3", "findings"))
+        .containsValue("ongoing")
+        .allSatisfy(
+            (id, status) -> {
+              assertThat(id).startsWith("wrong-voters");
+              assertThat(status).as(id).isEqualTo(second.containsKey(id) ? "ongoing" : "new");
+            });
   }
 
   @Test
