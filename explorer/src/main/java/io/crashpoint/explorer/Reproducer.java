@@ -93,8 +93,11 @@ final class Reproducer {
     Schedule base = schedule.withFaults(schedule.faults().subList(0, schedule.faults().size() - 1));
     List<Candidate> candidates = new ArrayList<>();
     Scenario scenario = runSchedule(base, last.address(), candidates).scenario();
-    for (Candidate candidate : chooseCandidates(scenario, candidates, last)) {
-      trial = runSchedule(base.withFault(new Fault(candidate.address(), last.effect()), null));
+    List<CallAddress> addresses =
+        chooseCandidates(scenario, candidates, last).stream().map(Candidate::address).toList();
+    candidates.clear(); // Frees their disks before the next run.
+    for (CallAddress address : addresses) {
+      trial = runSchedule(base.withFault(new Fault(address, last.effect()), null));
       if (isReproduced(trial)) {
         return trial;
       }
