@@ -22,6 +22,8 @@ public final class LocalRunner {
    */
   private static final Duration RUN_TIMEOUT = Duration.ofMinutes(30);
 
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
+
   /** Is told of each closed round, in order, on the calling thread. */
   public interface RoundListener {
     /** Returns whether the campaign goes on. */
@@ -84,6 +86,8 @@ public final class LocalRunner {
       openRounds.forEach(open -> open.futures().forEach(future -> future.cancel(false)));
       pool.shutdown();
     }
+    // Shrinking comes next, and the heap may be too small for its runs beside these.
+    pool.awaitTermination(DRAIN_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     return planner.getTotals();
   }
 
