@@ -79,3 +79,19 @@ without them a one-sector write marks a context as probed for multi-sector tears
 
 On a fixed scenario the exhaustive strategy finds this mutant in 2 of 2,209 runs, and the default does
 not, with one follow-up for each signature or with eight.
+
+## What the benchmark said
+
+The figures are in `docs/search.md`. Two expectations were wrong. The ratio to `random` is 3.4, not 10,
+because a detection ends while the JVM is still cold. And contexts, guided runs and the richer signature
+each gain nothing measurable by themselves on these 42 mutants: probing anywhere is what counts. They
+stay because they cost nothing measurable either.
+
+JIT options on the same 420 trials, as the geometric mean of total CPU seconds: the launcher's flags
+8.5; five times later C2 thresholds 8.2; C1 only 6.0. C1 loses beyond about 500 runs (40 s against 33 s)
+and is twice as slow on a clean campaign, so it is not the default. Starting with C1 and restarting the
+JVM through the ledger would get both, and is untried.
+
+`benchmarks/pruning` first limited the default to one fault, which ended it after a quarter of the
+exhaustive strategy's runs; four mutants were then found only by `exhaustive`. With equal run counts
+three remain.

@@ -84,3 +84,10 @@ merge check; it was not tried.
 Two guards came from reasoning, not from a failure. A primary that restarts from an old disk within its lease would resume
 as primary, so `run-patroni` lets the lease expire first. An etcd member cannot know that its disk is old, so it always rejoins
 as a new member. Both are exercised by `StoreFaultCheck` and were on real machines, but neither was run without its guard.
+
+## The night on 1,000 machines was not run
+
+The 1,000 machines were started, and then stood idle for about 18 minutes before any program was
+launched. Start-up and idle time used 476 of the 500 core-hours allowed for the night, so they were
+released without a result. The largest measured fleet has 100 workers. Start-up alone costs about 170
+core-hours, so the next attempt must launch the store in the same step that finishes the start.
