@@ -50,9 +50,63 @@ With 1% drops, among mutants' traces that keep the rejected event:
 | A hidden capture is bounded by the next apply | `snapshot-index-disagrees-with-content` | 89 of 486 | 274 |
 
 These traces end at their first violation, so each has one witness, and a gap near it often makes the trace truly legal.
-The rest are real misses: a gap is treated as any number of events, although its length is known. The enumeration
-measures that: of the tiny traces that one missing event cannot explain, 37% pass. Tracking the length would need a
-search over fillings. `vote-never-cast` needs every vote request since the last promise, and is nearly blind with gaps.
+At that point 84% were rejected with 1% drops and 86% with lost tails, and nobody knew how many of the others still
+contradicted.
+
+## Which misses still contradict
+
+`FillingSearch` looks for a filling of the gaps that the complete model accepts. It keeps the length of each gap inside an
+incarnation, and sends every message before its receipt; without that condition, deleting an acknowledgement that the
+leader recorded would explain most lost tails. A trace without a found filling counts as contradictory, so the search can
+only understate detection. It inherits the complete model's leniency: one filling starts an install and adopts its
+configuration without receiving a chunk.
+
+Running the search on rejected traces tests both sides. It found a filling for 1 of 1,062, and the search was wrong: it had
+moved an acknowledgement into a gap before its term had a leader, where the model ignores it. A message now moves only
+between equal states of its sender. A second filling elected the recovered vote's candidate without telling the node. The
+complete model accepts that, but no execution can produce it, so it was removed.
+
+Reducing each miss to a minimal set of dropped events showed that the event itself rarely mattered: a dropped timer hid as
+much as a dropped append. Gains on one set of 424 traces, ten gap patterns each, with 1% drops unless stated:
+
+| Change | Mutant | Before | After |
+|---|---|---|---|
+| An observed truncation after a gap forgets the log, not the claimed configuration | `config-not-rolled-back-on-truncate` | 73 of 198 | 129 |
+| The initial configuration stands for a joining node's empty one | `install-ignores-snapshot-voters` | 90 of 179 | 118 |
+| One missing event captures only the current state | `snapshot-index-disagrees-with-content` | 118 of 198 | 141 |
+| One missing event commits only with an observed quorum | `config-change-before-own-term-commit` | 101 of 149 | 115 |
+| A gap in an observed recovery weakens no promise | `ack-before-log-sync` | 167 of 199 | 182 |
+| The second pass replays a missing append | three mutants | 409 of 595 | 420 |
+| One missing event removes no entry of a leader | two mutants | 258 of 298 | 260 |
+| A peer's record of a vote binds a lost tail | `self-vote-not-durable`, `vote-write-error-ignored` | 151 of 230, lost tails | 183 |
+| A hidden leader needs a received message of its term | `vote-term-and-candidate-split` | 0 of 20, no gaps | 5 |
+| A recovered vote needs a chain of messages from its campaign | `vote-term-and-candidate-split` | 0 of 199; 5 of 20 without gaps | 93; 19 |
+
+The gains of a leader's kept entries are small because an earlier gap usually hides whether a later term has arrived.
+
+Options for `vote-never-cast`:
+
+| Option | Result |
+|---|---|
+| Accept a hidden leader only if it sent the node a message | Not built: a library may learn its leader from any peer |
+| Assume that a request raises the term at once, so old gaps cannot hide it | Not built: a library may queue requests |
+| Causal order from message ids | Chosen. It was first rejected as too costly for the 10 ms target, but it is needed only for a vote whose campaign no event shows, so it runs as an extra pass on demand |
+
+The chain check, the leader's kept entries and the rule for a node that voted for another assume a possible execution, so
+they are stricter than the complete model, which does not relate a state change to the messages before it. With a lost tail
+the vote is usually explainable: the candidate campaigns after the end of its file, and the tail holds the request.
+
+On new seeds, before the chain check, 93.6% of the unexplained traces were rejected with drops and 96.2% with lost tails.
+With it, and on other seeds again, 94.5% and 97.9%. What is still missed:
+
+- Two or more single gaps between anchors, which are treated as a gap of any length.
+- A gap that must hold a message that a peer recorded. Ids do not say which gap.
+- An acknowledged, uncommitted entry before a gap. Whether a later leader without it could be elected needs quorum
+  reasoning over all nodes' hidden ends.
+- A leader that counted its own copy in a lost tail, and promises that reach the restarted node only through a third node.
+
+Treating every length exactly needs a search over fillings inside the validator, and that search must be exhaustive to be
+sound. It was not built.
 
 ## Encodings
 

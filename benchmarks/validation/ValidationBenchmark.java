@@ -23,6 +23,7 @@ import io.crashpoint.trace.codec.TraceEncoding;
 import io.crashpoint.trace.codec.TraceManifest;
 import io.crashpoint.trace.codec.TraceRecord;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -277,8 +278,11 @@ public final class ValidationBenchmark {
     replayRuns(run -> run.get("full_size").asBoolean(), 2).forEach(traces::add);
     traces.add(generateTrace(10));
     traces.add(generateTrace(100));
-    // The first trace is measured twice; its first line includes JIT compilation.
-    traces.add(0, traces.get(0));
+    // A new trace can take a branch that discards compiled code, so the small ones are measured
+    // three times. Only the lines of the last repetition are warm.
+    List<Trace> smallTraces = List.copyOf(traces.subList(0, traces.size() - 1));
+    traces.addAll(0, smallTraces);
+    traces.addAll(0, smallTraces);
     for (Trace trace : traces) {
       TraceManifest manifest = trace.manifest();
       List<TraceRecord> parsed = readBack(trace);
@@ -298,7 +302,7 @@ public final class ValidationBenchmark {
                 return sink.getDigest();
               });
       System.out.printf(
-          "%s: %d events, median ms: digest %.2f, ordered %.2f",
+          "%s: %d events, median CPU ms: digest %.2f, ordered %.2f",
           trace.seed(), trace.records().size(), digest, ordered);
       for (GapPattern pattern : GapPattern.values()) {
         List<TraceRecord> kept = pattern.removeEvents(parsed, random);
@@ -327,12 +331,14 @@ public final class ValidationBenchmark {
     return records;
   }
 
+  /** Measures CPU time, because on a busy machine wall time mostly measures preemption. */
   private static double measureMillis(Callable<?> task) throws Exception {
     long[] durations = new long[11];
     for (int index = -5; index < durations.length; index++) {
-      long start = System.nanoTime();
+      long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
       task.call();
-      durations[Math.max(0, index)] = System.nanoTime() - start;
+      durations[Math.max(0, index)] =
+          ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
     }
     Arrays.sort(durations);
     return durations[durations.length / 2] / 1e6;
