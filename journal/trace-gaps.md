@@ -124,3 +124,10 @@ Ten times the events first cost 25 times as much. Most of that was the benchmark
 and so read memory with a stride. With the trace read back from files, 589,000 events take 42 to 51 ms, not 100. The rest
 was real. Finding what was committed by a term walked every term without an observed commit; a sorted map took the
 pattern without notices from 125-149 ms to 41-50 ms. A shortcut for prefix tests against the root gained nothing measurable.
+
+On a busy machine, 50,000 unordered events take either about 6 ms or about 25 ms in the benchmark. Two guesses were wrong:
+preemption, because thread CPU time shows the same two groups, and too little warm-up, because a third repetition does too.
+A separate loop over stored traces, with a 1 GB initial heap and no simulator in the JVM, took 2.3 to 5.3 ms with the
+single-gap rules and 2.4 to 5.2 ms without them (two alternating runs, traces of 50,000 to 54,000 events); it did not
+include the chain check. Heap growth and recompilation are untested suspects, and a regression is not ruled out: the
+benchmark gave 4.3 to 14.8 ms on an idle machine before these changes, and has not run on an idle one since.
