@@ -1,6 +1,5 @@
 package io.crashpoint.simulator.engine;
 
-import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.DiskImage;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.DiskState;
@@ -29,7 +28,7 @@ final class ClusterNode implements IncarnationHost {
   private final RunContext context;
   private final Recorder recorder;
   private final int id;
-  private final FileRoles roles;
+  private final StorageInterceptor storage;
   private final RandomStream stalls;
   private DiskImage image = DiskImage.EMPTY;
   private DiskImage currentStartImage = DiskImage.EMPTY;
@@ -38,14 +37,6 @@ final class ClusterNode implements IncarnationHost {
   private @Nullable Incarnation incarnation;
   private int incarnationNumber;
   private long sequence;
-  private @Nullable FaultKind previousFault;
-  private boolean ioErrorInjected;
-
-  /**
-   * The file of a short write whose remainder has not been written; stopping is legal until it is.
-   */
-  private @Nullable String shortWritePath;
-
   private boolean corrupted;
   private boolean diskReplaced;
   private boolean retired;
@@ -60,7 +51,8 @@ final class ClusterNode implements IncarnationHost {
     this.context = context;
     this.recorder = recorder;
     this.id = id;
-    roles = new FileRoles(context.target().getTarget());
+    storage =
+        new StorageInterceptor(cluster, recorder, id, new FileRoles(context.target().getTarget()));
     stalls = context.createRandom("stalls", id);
   }
 
@@ -77,12 +69,10 @@ final class ClusterNode implements IncarnationHost {
     currentStartImage = image;
     incarnationNumber++;
     sequence = 0;
-    ioErrorInjected = false;
-    shortWritePath = null;
     recovered = false;
     installing = false;
     installEnding = false;
-    roles.resetCallCounts();
+    storage.resetIncarnationState();
     Incarnation started = new Incarnation(context, this, id, incarnationNumber, image);
     incarnation = started;
     recordEvent(new Event.Started(diskOrigin));
@@ -106,11 +96,14 @@ final class ClusterNode implements IncarnationHost {
     recorder
         .getStatistics()
         .noteCrash(
-            id, address == null ? getPhase() : address.phase(), effect.kind(), previousFault);
+            id,
+            address == null ? getPhase() : address.phase(),
+            effect.kind(),
+            storage.getPreviousFault());
     DiskState state = incarnation.end();
     cluster.reportFault(new InjectedFault(id, address, effect, armingStep, state));
     recordEvent(new Event.Crashed(powerLoss));
-    previousFault = effect.kind();
+    storage.setPreviousFault(effect.kind());
     // Damage may legally stop a quorum for good; before the first saved entry, the run would then
     // test nothing.
     if (model == DiskModel.CORRUPT && recorder.getValidator().getSavedIndex() == 0) {
@@ -151,7 +144,7 @@ final class ClusterNode implements IncarnationHost {
   public void handleFailure(Event.FailureKind kind, FailureCause cause) {
     DiskState state = Objects.requireNonNull(incarnation).end();
     cluster.reportFailure(cause);
-    boolean ioFault = ioErrorInjected || shortWritePath != null;
+    boolean ioFault = storage.hasIoFault();
     recordEvent(new Event.Failed(kind, cause.reason(), ioFault || corrupted));
     // A node that stopped on damaged data needs an operator.
     retired = corrupted && !ioFault;
@@ -161,74 +154,13 @@ final class ClusterNode implements IncarnationHost {
 
   @Override
   public @Nullable IoFault interceptCall(StorageCall call) {
-    Incarnation current = Objects.requireNonNull(incarnation);
     Phase phase = getPhase();
     if (installEnding && call.kind().isMutation()) {
       installing = false;
       installEnding = false;
     }
-    String declaredRole = current.getStorageRole();
-    FileRoles.Role role =
-        declaredRole == null ? roles.getRole(call.path()) : roles.getRoleByName(declaredRole);
-    CallAddress address =
-        new CallAddress(
-            id,
-            incarnationNumber,
-            phase,
-            role.name(),
-            call.kind(),
-            FileRoles.countCall(role, phase, call.kind()));
-    long callHash = (long) role.hash() << 8 | call.kind().ordinal();
-    FaultInjector injector = cluster.getFaultInjector();
-    boolean allFaultsInjected = injector.getPendingFaultCount() == 0;
-    FaultInjector.Injection injection = injector.findInjection(address);
-    recorder.reportCrashPoint(
-        new CrashPoint(
-            address,
-            call,
-            callHash,
-            current.getCurrentExecutor().exchangeLastCallHash(callHash),
-            previousFault,
-            allFaultsInjected && injection == null,
-            current.getDisk(),
-            roles,
-            recorder.getValidator()));
-    IoFault error = injection == null ? null : injection.effect().kind().getIoFault();
-    if (injection != null && error == null) {
-      crash(injection.effect(), address, injection.armingStep());
-      cluster.crashNodes(injection.effect().peers(), injection.effect());
-      return null;
-    }
-    boolean failed = error != null && error.isApplicableTo(call.kind());
-    if (shortWritePath != null
-        && call.kind() == CallKind.WRITE
-        && call.path().equals(shortWritePath)) {
-      shortWritePath = null;
-    }
-    if (injection != null && failed) {
-      ioErrorInjected |= error != IoFault.SHORT_WRITE;
-      shortWritePath = error == IoFault.SHORT_WRITE ? call.path() : shortWritePath;
-      previousFault = injection.effect().kind();
-      recorder.getStatistics().noteSituation(Situation.IO_ERROR, true);
-      cluster.reportFault(
-          new InjectedFault(
-              id,
-              address,
-              injection.effect(),
-              injection.armingStep(),
-              current.getDisk().captureState()));
-    }
-    // How many reads a Files method makes depends on the JDK, so only failed ones enter the trace.
-    if (failed || call.kind().isMutation()) {
-      recordEvent(
-          new Event.StorageCalled(
-              call.kind().name(),
-              declaredRole == null ? call.path() : call.path() + ":" + declaredRole,
-              call.offset(),
-              call.length(),
-              failed));
-    }
-    return failed ? error : null;
+    return storage.interceptCall(
+        Objects.requireNonNull(incarnation), incarnationNumber, phase, call);
   }
 
   @Override
@@ -340,7 +272,7 @@ final class ClusterNode implements IncarnationHost {
 
   /** Returns whether a storage call of the latest incarnation failed. */
   boolean wasIoErrorInjected() {
-    return ioErrorInjected;
+    return storage.wasIoErrorInjected();
   }
 
   boolean isCorrupted() {
