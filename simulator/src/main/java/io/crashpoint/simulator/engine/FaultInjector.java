@@ -59,6 +59,7 @@ final class FaultInjector {
 
   /** Counts the call at {@code address}; returns the fault to inject at it, or null. */
   @Nullable Injection findInjection(CallAddress address) {
+    Countdown due = advanceCountdowns(address);
     for (int index = 0; index < pendingFaults.size(); index++) {
       CallAddress expected = pendingFaults.get(index).address();
       if (expected.occurrence() == address.occurrence()
@@ -67,6 +68,15 @@ final class FaultInjector {
         return new Injection(pendingFaults.remove(index).effect(), -1);
       }
     }
+    if (due == null) {
+      return null;
+    }
+    countdowns.remove(due);
+    return due.injection;
+  }
+
+  /** Counts the call at {@code address}; returns the first countdown that is due, or null. */
+  private @Nullable Countdown advanceCountdowns(CallAddress address) {
     // A crash before a read repeats the disk of the crash before the next mutation.
     if (!address.call().isMutation()) {
       return null;
@@ -82,10 +92,6 @@ final class FaultInjector {
         due = countdown;
       }
     }
-    if (due == null) {
-      return null;
-    }
-    countdowns.remove(due);
-    return due.injection;
+    return due;
   }
 }

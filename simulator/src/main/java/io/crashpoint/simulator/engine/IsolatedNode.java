@@ -2,11 +2,13 @@ package io.crashpoint.simulator.engine;
 
 import io.crashpoint.disk.DiskImage;
 import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.DiskState;
 import io.crashpoint.disk.FileSummary;
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.PagePool;
 import io.crashpoint.disk.ReadSet;
+import io.crashpoint.disk.SimulatedDisk;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.simulator.loading.LoadedTarget;
 import io.crashpoint.simulator.scenario.Scenario;
@@ -15,6 +17,7 @@ import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.RecoveredState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -29,6 +32,8 @@ public final class IsolatedNode implements IncarnationHost {
   private final Incarnation incarnation;
   private final FileRoles roles;
   private final SortedSet<Long> repairs = new TreeSet<>();
+  private final List<RecoveryPoint> points = new ArrayList<>();
+  private long previousCallHash;
   private @Nullable RecoveredState state;
   private Event.@Nullable Failed failure;
   private String failureSite = "";
@@ -40,6 +45,7 @@ public final class IsolatedNode implements IncarnationHost {
    * @param repairHash a hash of the kinds and file roles of the recovery's mutating storage calls
    * @param readSet all that the recovery read
    * @param files the files that it left
+   * @param points its own crash points: one before each mutating call, then its end
    */
   public record Recovery(
       @Nullable RecoveredState state,
@@ -47,7 +53,16 @@ public final class IsolatedNode implements IncarnationHost {
       String failureSite,
       long repairHash,
       ReadSet readSet,
-      List<FileSummary> files) {}
+      List<FileSummary> files,
+      List<RecoveryPoint> points) {}
+
+  /**
+   * An instant of a recovery at which the node may crash again.
+   *
+   * @param contextHash a hash of the next mutating call, the previous one, and the shape of
+   *     unsynced data
+   */
+  public record RecoveryPoint(long contextHash, DiskState disk) {}
 
   private IsolatedNode(RunContext context, int node, DiskImage image, FileRoles roles) {
     this.context = context;
@@ -101,12 +116,14 @@ public final class IsolatedNode implements IncarnationHost {
         probe.failureSite,
         probe.repairs.stream().reduce(0L, Digests::combine),
         readSet,
-        files);
+        files,
+        probe.points);
   }
 
   @Override
   public void recordEvent(Event event) {
     if (event instanceof Event.Recovered recovered && state == null) {
+      capturePoint(0);
       state = recovered.state();
     }
   }
@@ -114,9 +131,22 @@ public final class IsolatedNode implements IncarnationHost {
   @Override
   public @Nullable IoFault interceptCall(StorageCall call) {
     if (call.kind().isMutation()) {
-      repairs.add(roles.getRoleHash(call.path()) << 8 | call.kind().ordinal());
+      long callHash = roles.getRoleHash(call.path()) << 8 | call.kind().ordinal();
+      repairs.add(callHash);
+      capturePoint(callHash);
     }
     return null;
+  }
+
+  private void capturePoint(long callHash) {
+    if (state == null) {
+      SimulatedDisk disk = incarnation.getDisk();
+      long shape = disk.getUnsyncedShape(roles.getHashFunction());
+      points.add(
+          new RecoveryPoint(
+              Digests.combine(callHash << 32 | previousCallHash, shape), disk.captureState()));
+      previousCallHash = callHash;
+    }
   }
 
   @Override

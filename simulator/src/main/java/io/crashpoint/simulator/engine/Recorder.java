@@ -1,6 +1,7 @@
 package io.crashpoint.simulator.engine;
 
 import io.crashpoint.model.TraceValidator;
+import io.crashpoint.simulator.scenario.FaultEffect;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.TraceDigest;
 import org.jspecify.annotations.Nullable;
@@ -60,14 +61,17 @@ final class Recorder {
     }
   }
 
-  void reportCrashPoint(CrashPoint point) {
+  /** Returns the fault that the observer chooses for {@code point}, or null. */
+  @Nullable FaultEffect reportCrashPoint(CrashPoint point, boolean faultDue) {
     try {
       if (!stopped) {
         observer.onCrashPoint(point);
+        return faultDue ? null : observer.chooseFault(point);
       }
     } catch (RuntimeException exception) {
       checkerError = exception;
     }
+    return null;
   }
 
   boolean isEventLimitReached() {

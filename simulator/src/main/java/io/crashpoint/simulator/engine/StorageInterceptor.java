@@ -4,6 +4,7 @@ import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.simulator.scenario.CallAddress;
+import io.crashpoint.simulator.scenario.FaultEffect;
 import io.crashpoint.simulator.scenario.FaultKind;
 import io.crashpoint.simulator.scenario.Phase;
 import io.crashpoint.trace.Event;
@@ -58,17 +59,22 @@ final class StorageInterceptor {
     FaultInjector injector = cluster.getFaultInjector();
     boolean allFaultsInjected = injector.getPendingFaultCount() == 0;
     FaultInjector.Injection injection = injector.findInjection(address);
-    recorder.reportCrashPoint(
-        new CrashPoint(
-            address,
-            call,
-            callHash,
-            incarnation.getCurrentExecutor().exchangeLastCallHash(callHash),
-            previousFault,
-            allFaultsInjected && injection == null,
-            incarnation.getDisk(),
-            roles,
-            recorder.getValidator()));
+    FaultEffect chosen =
+        recorder.reportCrashPoint(
+            new CrashPoint(
+                address,
+                call,
+                callHash,
+                incarnation.getCurrentExecutor().exchangeLastCallHash(callHash),
+                previousFault,
+                allFaultsInjected && injection == null,
+                incarnation.getDisk(),
+                roles,
+                recorder.getValidator()),
+            injection != null);
+    if (chosen != null) {
+      injection = new FaultInjector.Injection(chosen, -1);
+    }
     IoFault error = injection == null ? null : injection.effect().kind().getIoFault();
     if (injection != null && error == null) {
       cluster.getNode(nodeId).crash(injection.effect(), address, injection.armingStep());
