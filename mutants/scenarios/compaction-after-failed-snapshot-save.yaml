@@ -11,4 +11,4 @@ steps:
   - crash: {nodes: B, kind: enospc, at_call: 3}
   - snapshot: B
   - write: 2
-  - crash: {nodes: B, kind: process-kill}
+  - crash: {nodes: B, kind: process-kill, optional: true} # A correct B has already stopped.

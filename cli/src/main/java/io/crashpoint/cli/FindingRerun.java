@@ -17,25 +17,20 @@ import io.crashpoint.simulator.config.Option;
 import io.crashpoint.simulator.config.Profile;
 import io.crashpoint.simulator.config.Strategy;
 import io.crashpoint.simulator.engine.CrashPoint;
-import io.crashpoint.simulator.engine.InjectedFault;
 import io.crashpoint.simulator.engine.RunObserver;
+import io.crashpoint.simulator.engine.RunOutcome;
 import io.crashpoint.simulator.engine.Simulation;
-import io.crashpoint.simulator.scenario.Action;
 import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Fault;
 import io.crashpoint.simulator.scenario.FaultEffect;
 import io.crashpoint.simulator.scenario.FaultKind;
-import io.crashpoint.simulator.scenario.Parameter;
 import io.crashpoint.simulator.scenario.Scenario;
-import io.crashpoint.simulator.scenario.Step;
 import io.crashpoint.simulator.schedule.Schedule;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -120,12 +115,18 @@ final class FindingRerun {
               ? own.message()
               : "its scenario ends at the violation " + own.findingId());
     }
-    if (undecidedCount > 0 || !isEveryArmedFaultInjected()) {
+    if (undecidedCount > 0) {
       return earlier.withStatus(
-          FindingStatus.NOT_REPRODUCED,
-          undecidedCount > 0
-              ? "a neighbouring crash point ended in an error"
-              : "the run never made the storage call of a crash step");
+          FindingStatus.NOT_REPRODUCED, "a neighbouring crash point ended in an error");
+    }
+    // Steps are optional in a schedule with faults, but not in the file's own scenario.
+    RunOutcome scripted =
+        Simulation.runScenario(
+            executor.getTarget(),
+            FreshReplay.createScenario(file.config(), executor.getTarget()),
+            RunObserver.NONE);
+    if (scripted.verdict() != Verdict.PASS) {
+      return earlier.withStatus(FindingStatus.NOT_REPRODUCED, scripted.message());
     }
     return earlier.withStatus(
         FindingStatus.FIXED,
@@ -150,30 +151,6 @@ final class FindingRerun {
               new TreeSet<>(List.of(campaign.config().profiles().get(0).name()))));
     }
     return result;
-  }
-
-  /**
-   * An unreached addressed fault makes a run inconclusive, but an unreached at_call step does not.
-   */
-  private boolean isEveryArmedFaultInjected() {
-    Scenario scenario = executor.getScenarioFactory().createScenario(recorded);
-    Set<Integer> pendingSteps = new HashSet<>();
-    for (int index = 0; index < scenario.steps().size(); index++) {
-      Step step = scenario.steps().get(index);
-      if (step.action() == Action.CRASH && step.getArgument(Parameter.AT_CALL) > 0) {
-        pendingSteps.add(index);
-      }
-    }
-    Simulation.runScenario(
-        executor.getTarget(),
-        scenario,
-        new RunObserver() {
-          @Override
-          public void onFault(InjectedFault fault) {
-            pendingSteps.remove(fault.armingStep());
-          }
-        });
-    return pendingSteps.isEmpty();
   }
 
   private List<Schedule> listNeighbours() {

@@ -148,6 +148,16 @@ final class ReplayCommand implements Callable<Integer> {
               json
                   ? formatJson(evidence.outcome(), sameBuild, later)
                   : formatText(evidence, command, later));
+      if (isFile
+          && !json
+          && !config.finding().isEmpty()
+          && evidence.outcome().violation() == null) {
+        specification
+            .commandLine()
+            .getErr()
+            .println(
+                "note: the finding did not recur in this one run; check --baseline or saved_findings also tries the neighbouring crash points");
+      }
       return ExitStatus.convertVerdict(evidence.outcome().verdict());
     }
   }

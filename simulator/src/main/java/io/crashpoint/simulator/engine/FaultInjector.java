@@ -6,6 +6,7 @@ import io.crashpoint.simulator.scenario.Fault;
 import io.crashpoint.simulator.scenario.FaultEffect;
 import io.crashpoint.simulator.scenario.Parameter;
 import io.crashpoint.simulator.scenario.Step;
+import io.crashpoint.simulator.scenario.ValueType;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,10 +24,12 @@ final class FaultInjector {
     final long nodes;
     final long phase;
     final Injection injection;
+    final Step step;
     long remainingCalls;
 
     Countdown(long nodes, Step step, int stepIndex) {
       this.nodes = nodes;
+      this.step = step;
       phase = step.getArgument(Parameter.PHASE);
       injection = new Injection(step.getFaultEffect(), stepIndex);
       remainingCalls = step.getArgument(Parameter.AT_CALL);
@@ -35,6 +38,8 @@ final class FaultInjector {
 
   private final List<Fault> pendingFaults;
   private final List<Countdown> countdowns = new ArrayList<>();
+
+  private @Nullable String firstSkippedStep;
 
   FaultInjector(List<Fault> faults) {
     pendingFaults = new ArrayList<>(faults);
@@ -50,7 +55,48 @@ final class FaultInjector {
    * end.
    */
   void disarmSteps() {
+    for (Countdown countdown : countdowns) {
+      if (countdown.step.isFaultRequired()) {
+        long callCount = countdown.step.getArgument(Parameter.AT_CALL) - countdown.remainingCalls;
+        recordSkippedStep(
+            countdown.step,
+            countdown.injection.armingStep(),
+            countdown.remainingCalls > 0
+                ? "the count of matching storage calls before settle was only " + callCount
+                : "no storage call from at_call until settle can fail with this kind of error");
+      }
+    }
     countdowns.clear();
+  }
+
+  /** Records that {@code step} injected no fault; ignores an optional step. */
+  void recordSkippedStep(Step step, int stepIndex, String reason) {
+    if (firstSkippedStep == null && step.isFaultRequired()) {
+      firstSkippedStep = "step " + (stepIndex + 1) + " (" + step + ") injected no fault: " + reason;
+    }
+  }
+
+  /** Describes the first required fault that was not injected; returns null if there is none. */
+  @Nullable String describeMissingFault() {
+    if (firstSkippedStep != null || pendingFaults.isEmpty()) {
+      return firstSkippedStep;
+    }
+    Fault fault = pendingFaults.get(0);
+    CallAddress address = fault.address();
+    return "the addressed fault (%s on %s, incarnation %d, %s) was not injected: %s"
+        .formatted(
+            ValueType.formatName(fault.effect().kind()),
+            NodeSet.formatNode(address.node()),
+            address.incarnation(),
+            address.formatCall(),
+            isApplicable(fault.effect(), address)
+                ? "the run never made that storage call"
+                : "that kind of call cannot fail with this kind of error");
+  }
+
+  private static boolean isApplicable(FaultEffect effect, CallAddress address) {
+    IoFault error = effect.kind().getIoFault();
+    return error == null || error.isApplicableTo(address.call());
   }
 
   int getPendingFaultCount() {
@@ -64,7 +110,8 @@ final class FaultInjector {
       CallAddress expected = pendingFaults.get(index).address();
       if (expected.occurrence() == address.occurrence()
           && expected.incarnation() == address.incarnation()
-          && expected.isSameSite(address)) {
+          && expected.isSameSite(address)
+          && isApplicable(pendingFaults.get(index).effect(), address)) {
         return new Injection(pendingFaults.remove(index).effect(), -1);
       }
     }
@@ -83,12 +130,11 @@ final class FaultInjector {
     }
     Countdown due = null;
     for (Countdown countdown : countdowns) {
-      IoFault error = countdown.injection.effect().kind().getIoFault();
       if (NodeSet.contains(countdown.nodes, address.node())
           && address.phase().matchesFilter(countdown.phase)
           && --countdown.remainingCalls <= 0
           && due == null
-          && (error == null || error.isApplicableTo(address.call()))) {
+          && isApplicable(countdown.injection.effect(), address)) {
         due = countdown;
       }
     }

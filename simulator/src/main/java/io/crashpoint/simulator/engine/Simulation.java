@@ -89,13 +89,11 @@ public final class Simulation {
       verdict = Verdict.INCONCLUSIVE;
       message = "the run reached its limit of " + statistics.getEventCount() + " events";
     }
-    int unreachedFaultCount = cluster.getFaultInjector().getPendingFaultCount();
-    if (verdict == Verdict.PASS && unreachedFaultCount > 0) {
+    FaultInjector injector = cluster.getFaultInjector();
+    String missingFault = verdict == Verdict.PASS ? injector.describeMissingFault() : null;
+    if (missingFault != null) {
       verdict = Verdict.INCONCLUSIVE;
-      message =
-          "the run never made the storage call of "
-              + unreachedFaultCount
-              + " of its addressed faults";
+      message = missingFault;
     }
     FailureCause failure = cluster.getLastFailure();
     return new RunOutcome(
@@ -106,7 +104,7 @@ public final class Simulation {
         message,
         recorder.getDigest(),
         statistics.isFullSize(scenario.settings()),
-        unreachedFaultCount,
+        injector.getPendingFaultCount(),
         statistics);
   }
 }

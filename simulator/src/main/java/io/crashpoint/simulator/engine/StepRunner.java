@@ -89,10 +89,7 @@ final class StepRunner {
                               step.getArgument(Parameter.EXECUTOR), getEndMicros(step))));
       case CRASH -> injectFault(nodes, step, stepIndex);
       case RESTART -> selected.forEach(ClusterNode::start);
-      case LOSE_DISK ->
-          selected.stream()
-              .findFirst()
-              .ifPresent(node -> loseDisk(node, step.getArgument(Parameter.OLDER_COPY) != 0));
+      case LOSE_DISK -> loseDisk(selected, step, stepIndex);
       case FILL ->
           new FullSizeFiller(
                   context, cluster, recorder.getStatistics(), filler -> runStep(filler, stepIndex))
@@ -252,6 +249,11 @@ final class StepRunner {
 
   private void injectFault(long nodes, Step step, int stepIndex) {
     if (step.getArgument(Parameter.AT_CALL) == 0) {
+      if (!isAnyNodeRunning(nodes)) {
+        cluster
+            .getFaultInjector()
+            .recordSkippedStep(step, stepIndex, "none of its nodes was running");
+      }
       cluster.crashNodes(nodes | step.getArgument(Parameter.PEERS), step.getFaultEffect());
     } else {
       cluster.getFaultInjector().armStep(nodes, step, stepIndex);
@@ -262,11 +264,27 @@ final class StepRunner {
    * No protocol survives the loss of a majority's disks, so this needs at least three voters and
    * happens once.
    */
-  private void loseDisk(ClusterNode node, boolean olderCopy) {
-    if (!diskLost && context.getSetting(Setting.VOTERS) >= 3) {
+  private void loseDisk(List<ClusterNode> nodes, Step step, int stepIndex) {
+    FaultInjector injector = cluster.getFaultInjector();
+    if (nodes.isEmpty()) {
+      injector.recordSkippedStep(step, stepIndex, "none of its nodes had been started");
+    } else if (diskLost) {
+      injector.recordSkippedStep(step, stepIndex, "at most one disk is lost in a run");
+    } else if (context.getSetting(Setting.VOTERS) < 3) {
+      injector.recordSkippedStep(step, stepIndex, "cluster.voters is less than 3");
+    } else {
       diskLost = true;
       recorder.getStatistics().noteSituation(Situation.LOST_DISK, true);
-      node.loseDisk(olderCopy);
+      nodes.get(0).loseDisk(step.getArgument(Parameter.OLDER_COPY) != 0);
     }
+  }
+
+  private boolean isAnyNodeRunning(long nodes) {
+    for (ClusterNode node : cluster.selectNodes(nodes)) {
+      if (node.isRunning()) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -81,11 +81,11 @@ final class StorageInterceptor {
       cluster.crashNodes(injection.effect().peers(), injection.effect());
       return null;
     }
-    boolean failed = error != null && error.isApplicableTo(call.kind());
+    boolean failed = error != null;
     if (call.kind() == CallKind.WRITE && call.path().equals(shortWritePath)) {
       shortWritePath = null;
     }
-    if (injection != null && failed) {
+    if (injection != null) {
       recordIoError(incarnation, address, call, injection);
     }
     // How many reads a Files method makes depends on the JDK, so only failed ones enter the trace.
@@ -100,7 +100,7 @@ final class StorageInterceptor {
                   call.length(),
                   failed));
     }
-    return failed ? error : null;
+    return error;
   }
 
   private void recordIoError(

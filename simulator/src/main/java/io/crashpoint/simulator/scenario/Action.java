@@ -56,12 +56,14 @@ public enum Action {
       DOWNTIME,
       PEERS,
       AT_CALL,
-      PHASE),
+      PHASE,
+      Parameter.OPTIONAL),
   RESTART("Restarts those of `nodes` that are down.", NODES),
   LOSE_DISK(
       "Restarts the first of `nodes` with an empty disk, or with the `older_copy` from its previous start. At most one disk is lost in a run.",
       NODES,
-      OLDER_COPY),
+      OLDER_COPY,
+      Parameter.OPTIONAL),
   FILL("Adds what is missing for a full-size run: writes, snapshots, an install and a crash."),
   SETTLE("Ends all faults; every member must then catch up. Each scenario ends with this step.");
 

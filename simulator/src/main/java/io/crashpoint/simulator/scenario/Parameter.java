@@ -18,7 +18,8 @@ public enum Parameter {
   DOWNTIME(ValueType.DURATION, "20ms"),
   PHASE(Phase.FILTER_TYPE, "any"),
   AT_CALL(ValueType.createInteger(0, 1_000_000_000), "0"),
-  OLDER_COPY(ValueType.BOOLEAN, "false");
+  OLDER_COPY(ValueType.BOOLEAN, "false"),
+  OPTIONAL(ValueType.BOOLEAN, "false");
 
   @SuppressWarnings("ImmutableEnumChecker") // Every ValueType is a record of immutable lists.
   private final ValueType type;

@@ -48,6 +48,17 @@ public record Step(Action action, List<Long> arguments) {
     return new Step(action, Collections.unmodifiableList(changed));
   }
 
+  /** Returns whether a run in which this step injects no fault is inconclusive. */
+  public boolean isFaultRequired() {
+    int index = action.getParameters().indexOf(Parameter.OPTIONAL);
+    return index >= 0 && arguments.get(index) == 0;
+  }
+
+  /** Returns this step with its fault, if it has one, marked as optional. */
+  public Step withOptionalFault() {
+    return isFaultRequired() ? withArgument(Parameter.OPTIONAL, 1) : this;
+  }
+
   /** Returns the effect of a crash step. */
   public FaultEffect getFaultEffect() {
     return new FaultEffect(

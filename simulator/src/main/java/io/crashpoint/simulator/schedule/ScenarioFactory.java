@@ -81,6 +81,13 @@ public final class ScenarioFactory {
       steps.addAll(new FollowUpGenerator(settings, seed, branch).generateSteps());
       finishSteps(steps, profile);
     }
+    // Generated faults are drawn blindly, and an added fault changes what a script reaches. A
+    // reduced scenario keeps only the faults that its finding needs.
+    if (schedule.reduction() == null && (script == null || !schedule.faults().isEmpty())) {
+      for (int index = 0; index < steps.size(); index++) {
+        steps.set(index, steps.get(index).withOptionalFault());
+      }
+    }
     List<Fault> faults =
         Stream.concat(profile.faults().stream(), schedule.faults().stream()).toList();
     Scenario scenario = new Scenario(seed, settings, library, steps, faults);
