@@ -72,8 +72,9 @@ class ScriptedFaultIT {
   @Test
   void printedScenarioOfGeneratedRunHasTheSameResult() throws IOException {
     Launcher launcher = new Launcher(directory);
+    // The generated lose_disk step injects no fault with two voters.
     Path config =
-        launcher.writeFile("config.yaml", "faults: {crashes: 20, recovery_crash_percent: 100}");
+        launcher.writeFile("config.yaml", "cluster: {voters: 2}\nfaults: {lost_disk_percent: 100}");
     launcher.runCommand("check", config, "--runs", 1, "--output", "out").assertStatus(0);
     JsonNode run = new ObjectMapper().readTree(directory.resolve("out/runs.ndjson").toFile());
     String scenario =

@@ -1,6 +1,7 @@
 package io.crashpoint.explorer;
 
 import io.crashpoint.disk.CallKind;
+import io.crashpoint.disk.IoFault;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.simulator.engine.CrashPoint;
 import io.crashpoint.simulator.engine.InjectedFault;
@@ -75,6 +76,9 @@ final class IoErrorSurvey {
     FaultKind kind = random.drawElement(ERRORS);
     if (!Objects.requireNonNull(kind.getIoFault()).isApplicableTo(last.address().call())) {
       kind = FaultKind.EIO;
+    }
+    if (!IoFault.EIO.isApplicableTo(last.address().call())) {
+      return;
     }
     long classKey = Digests.combine(site, kind == FaultKind.SHORT_WRITE ? -2 : -1);
     if (knownBefore.test(computeSurvivalKey(classKey))) {
