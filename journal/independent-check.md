@@ -71,8 +71,6 @@ ordered trace, so not in a real cluster's.
   whose waits time out. `require.situations`, sweeps and addressed faults guard against this.
 - `validate` passes a trace that holds only one of four nodes. It lists the others as not observed.
 - A short write excuses any later exception of the same incarnation.
-- One local campaign printed a stack trace while it opened its SQLite ledger, and then passed. The
-  message was not captured, and it did not recur.
 
 The replaced assertion of the three-night test was checked by a model that did not write it. It still
 requires an ongoing finding and allows only the remaining bug's rule, and it now checks every status

@@ -47,6 +47,16 @@ PostgreSQL, Jetty or the HTTP client (`-Xlog:class+load`). A directory that hold
 JDBI and Flyway were planned and not used; their cost was not measured. About 25 statements and one list of
 migrations need two small classes over JDBC, and any library would have added to the half second.
 
+## SQLite's native library
+
+One campaign printed a stack trace while it opened its ledger, and then passed. sqlite-jdbc extracts its library into the
+temporary directory, and first deletes every copy there that has no lock file. An exiting JVM deletes its lock file and then
+its copy, so the starting one can lose that race, and logs `NoSuchFileException`. With 24 JVMs at a time on four cores, 11 of
+518 did. The original message was not captured, so this is the likely cause, not a proven one.
+
+Silencing the driver's logger would also hide why a library failed to load. Each process now extracts into its own directory
+and deletes it once the library is loaded: 0 of 600, and a killed process no longer leaves a copy behind.
+
 ## Traps in PostgreSQL
 
 - **A row that no standby has.** A cancelled wait for the standby leaves a committed, visible row, and a retry that only

@@ -19,6 +19,7 @@ final class SqliteDatabase implements Database {
     config.setBusyTimeout(10_000);
     config.setGetGeneratedKeys(false);
     try {
+      SqliteLibrary.loadLibrary();
       connection = config.createConnection(url);
       Transaction statements = new Transaction(connection);
       statements.executeUpdate("PRAGMA synchronous = FULL");
