@@ -34,6 +34,7 @@ import org.eclipse.jetty.util.ssl.SslContextFactory;
 /** The HTTP server: routes, authentication, health and metrics. */
 public final class Coordinator implements AutoCloseable {
   private static final int ACCEPT_QUEUE_SIZE = 4_096;
+  private static final int MAX_PENDING_KIB = 256 << 10;
 
   private final CoordinatorSettings settings;
   private final String checkerId;
@@ -46,13 +47,17 @@ public final class Coordinator implements AutoCloseable {
 
   /** Starts to serve {@code ledger}, which the caller closes. */
   public Coordinator(CoordinatorSettings settings, Ledger ledger, String checkerId) {
+    this(settings, ledger, checkerId, MAX_PENDING_KIB);
+  }
+
+  Coordinator(CoordinatorSettings settings, Ledger ledger, String checkerId, int maxPendingKib) {
     this.settings = settings;
     this.ledger = ledger;
     this.checkerId = checkerId;
     new JvmMemoryMetrics().bindTo(metrics);
     new ProcessorMetrics().bindTo(metrics);
     plans = new PlanCache(ledger, checkerId);
-    work = new WorkRoutes(ledger, plans, metrics);
+    work = new WorkRoutes(ledger, plans, metrics, maxPendingKib);
     try {
       server = Javalin.create(this::configureServer).start();
     } catch (JavalinBindException exception) {

@@ -26,12 +26,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The requests of workers. */
 final class WorkRoutes implements AutoCloseable {
-  /**
-   * Back-pressure: an exchange that would exceed these KiB of request bodies in progress gets 503.
-   */
-  private static final int MAX_PENDING_KIB = 256 << 10;
-
-  private static final int MIN_EXCHANGE_KIB = 64;
+  /** The back-pressure budget that even the smallest exchange uses. */
+  static final int MIN_EXCHANGE_KIB = 64;
 
   private final Ledger ledger;
   private final MeterRegistry metrics;
@@ -39,7 +35,7 @@ final class WorkRoutes implements AutoCloseable {
   private final GroupCommitter committer;
   private final LeaseDispatcher dispatcher;
   private final Timer commitTimer;
-  private final Semaphore capacity = new Semaphore(MAX_PENDING_KIB);
+  private final Semaphore capacity;
   private final AtomicBoolean contacted = new AtomicBoolean();
   private final BackgroundLoop maintenanceLoop;
   private final ExecutorService responsePool = Executors.newCachedThreadPool();
@@ -47,10 +43,12 @@ final class WorkRoutes implements AutoCloseable {
   /** A cold fleet asks for the same jars at once. They are immutable, and only cached softly. */
   private final Map<String, SoftReference<byte[]>> artifactCache = new HashMap<>();
 
-  WorkRoutes(Ledger ledger, PlanCache plans, MeterRegistry metrics) {
+  /** An exchange that would exceed {@code maxPendingKib} of request bodies in progress gets 503. */
+  WorkRoutes(Ledger ledger, PlanCache plans, MeterRegistry metrics, int maxPendingKib) {
     this.ledger = ledger;
     this.metrics = metrics;
     this.plans = plans;
+    capacity = new Semaphore(maxPendingKib);
     committer = new GroupCommitter(ledger.results());
     dispatcher = new LeaseDispatcher(plans);
     commitTimer =
@@ -59,7 +57,7 @@ final class WorkRoutes implements AutoCloseable {
     metrics.gauge(
         "crashpoint.exchanges.pending.bytes",
         capacity,
-        free -> 1024.0 * (MAX_PENDING_KIB - free.availablePermits()));
+        free -> 1024.0 * (maxPendingKib - free.availablePermits()));
     maintenanceLoop = new BackgroundLoop("maintenance", 1_000, this::maintainLedger);
   }
 

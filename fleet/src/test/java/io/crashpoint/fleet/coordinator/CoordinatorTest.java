@@ -14,11 +14,13 @@ import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.ledger.ArtifactTable;
 import io.crashpoint.ledger.Batch;
 import io.crashpoint.ledger.CampaignState;
+import io.crashpoint.ledger.Codec;
 import io.crashpoint.ledger.CompletionOutcome;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.simulator.config.Option;
 import io.crashpoint.simulator.schedule.Schedule;
 import io.crashpoint.simulator.schedule.SeedToken;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -26,11 +28,14 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 final class CoordinatorTest {
   private static final String CHECKER_ID = "checker";
+  private static final int MAX_EXCHANGE_COUNT = 2;
   private static final String SEED = new SeedToken(1, 2, Schedule.createFresh(0, 0)).toString();
 
   @TempDir private Path directory;
@@ -170,24 +176,74 @@ final class CoordinatorTest {
       Thread.sleep(20);
     }
     // The plan queues its first rounds just before it joins the order of campaigns.
-    while (!fetchPage("/metrics", settings.workerToken().formatHeader())
-        .body()
-        .contains("crashpoint_campaigns_running 2")) {
-      Thread.sleep(20);
-    }
+    waitForMetric("crashpoint_campaigns_running 2");
     assertThat(leaseAssignment(client).batch().campaignId()).isEqualTo(mergeCheckId);
+  }
+
+  @Test
+  void refusesExchangesBeyondCapacityUntilCommitsFinish() throws Exception {
+    restartWithoutTls();
+    CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
+    submitCampaign(client, 100, 0);
+    List<Messages.BatchResults> accepted = new ArrayList<>();
+    while (accepted.size() < MAX_EXCHANGE_COUNT) {
+      accepted.add(createResults(leaseAssignment(client)));
+    }
+    List<Messages.BatchResults> refused = List.of(createResults(leaseAssignment(client)));
+    waitForPendingExchanges(0);
+
+    FutureTask<List<Future<HttpResponse<byte[]>>>> overload =
+        new FutureTask<>(
+            () -> {
+              List<Future<HttpResponse<byte[]>>> responses =
+                  accepted.stream().map(this::startExchange).toList();
+              waitForPendingExchanges(MAX_EXCHANGE_COUNT);
+              // An IOException, unlike an IllegalArgumentException, makes a worker retry.
+              assertThatThrownBy(() -> exchangeBatches(client, refused, 0))
+                  .isInstanceOf(IOException.class)
+                  .hasMessageContaining("503: too many exchanges");
+              assertThat(responses).noneMatch(Future::isDone);
+              return responses;
+            });
+    // The open transaction blocks the coordinator's commits.
+    ledger
+        .database()
+        .runTransaction(
+            transaction -> {
+              overload.run();
+              return overload;
+            });
+
+    for (Future<HttpResponse<byte[]>> response : overload.get()) {
+      assertThat(
+              Codec.decodeValue(response.get().body(), Messages.ExchangeResponse.class).outcomes())
+          .containsExactly(CompletionOutcome.STORED);
+    }
+    assertThat(exchangeBatches(client, refused, 0).outcomes())
+        .containsExactly(CompletionOutcome.STORED);
+    waitForPendingExchanges(0);
+  }
+
+  @Test
+  void releasesCapacityWhenCommitFails() throws Exception {
+    restartWithoutTls();
+    CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
+    submitCampaign(client, 100, 0);
+    List<Messages.BatchResults> completed = List.of(createResults(leaseAssignment(client)));
+    ledger.close();
+    for (int index = 0; index <= MAX_EXCHANGE_COUNT; index++) {
+      assertThatThrownBy(() -> exchangeBatches(client, completed, 0))
+          .hasMessageContaining("503")
+          .hasMessageNotContaining("too many exchanges");
+    }
+    waitForPendingExchanges(0);
   }
 
   @Test
   void auditFindsLostAndDoubleCountedResults() throws Exception {
     CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
     String campaignId = submitCampaign(client, 1, 0);
-    Messages.Assignment assignment = leaseAssignment(client);
-    Messages.BatchResults completed =
-        new Messages.BatchResults(
-            assignment.batch(),
-            List.of(
-                SyntheticResults.createResult(assignment.tasks().get(0), SEED, new Knowledge())));
+    Messages.BatchResults completed = createResults(leaseAssignment(client));
     Path log = directory.resolve("log");
     Acknowledgement stored =
         Acknowledgement.create(
@@ -216,7 +272,42 @@ final class CoordinatorTest {
             new CoordinatorSettings(
                 "127.0.0.1", 0, null, settings.submitterToken(), settings.workerToken()),
             ledger,
-            CHECKER_ID);
+            CHECKER_ID,
+            MAX_EXCHANGE_COUNT * WorkRoutes.MIN_EXCHANGE_KIB);
+  }
+
+  private void waitForMetric(String text) throws Exception {
+    while (!fetchPage("/metrics", settings.workerToken().formatHeader()).body().contains(text)) {
+      Thread.sleep(20);
+    }
+  }
+
+  private void waitForPendingExchanges(int exchangeCount) throws Exception {
+    waitForMetric(
+        "crashpoint_exchanges_pending_bytes "
+            + 1024.0 * exchangeCount * WorkRoutes.MIN_EXCHANGE_KIB);
+  }
+
+  /** Unlike a {@link CoordinatorClient}'s, this exchange has no timeout. */
+  private Future<HttpResponse<byte[]>> startExchange(Messages.BatchResults completed) {
+    byte[] body =
+        Codec.encodeValue(new Messages.ExchangeRequest(List.of(completed), 0, 0, false, Map.of()));
+    return HttpClient.newHttpClient()
+        .sendAsync(
+            HttpRequest.newBuilder(coordinator.getUrl().resolve("/v1/work/exchange"))
+                .header("Authorization", settings.workerToken().formatHeader())
+                .header(Messages.CHECKER_HEADER, CHECKER_ID)
+                .POST(HttpRequest.BodyPublishers.ofByteArray(body))
+                .build(),
+            HttpResponse.BodyHandlers.ofByteArray());
+  }
+
+  private static Messages.BatchResults createResults(Messages.Assignment assignment) {
+    return new Messages.BatchResults(
+        assignment.batch(),
+        assignment.tasks().stream()
+            .map(task -> SyntheticResults.createResult(task, SEED, new Knowledge()))
+            .toList());
   }
 
   private HttpResponse<String> fetchPage(String path, String authorization) throws Exception {
