@@ -53,6 +53,11 @@ A thread cannot be killed, and a target can halt its JVM, so runs execute in a c
 threads, which keeps one compiler's worth of warm-up. Its death takes innocent runs with it, so each is tried again alone.
 The parent used 96 MB and 7 s of CPU in its first six minutes on a one-core machine, mostly idle; the child about 1.2 GB.
 
+Workers first chose their thread count at start, for 20 MB snapshots. Larger ones exhausted the heap, and each run then
+passed only on its second attempt, alone in a cold JVM. Now each run takes a share of the child's heap, by the estimate that `check`
+uses, and the attempt alone takes all of it. The limit is in the parent: in the child, waiting would count against the run's timeout, and
+the worker would still lease a batch for every thread. An idle worker leases for one thread until it knows the campaign.
+
 The scaling curve was flat, 69.6 s on 10 workers and 68.6 s on 100. What limits it is warm-up: the rate of 100 workers climbed
 from 30 to 630 results a second over 50 s, and reached 1,100 when warm.
 

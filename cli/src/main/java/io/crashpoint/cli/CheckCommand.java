@@ -4,6 +4,7 @@ import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.CampaignTotals;
 import io.crashpoint.explorer.RunExecutor;
 import io.crashpoint.ledger.CampaignRunner;
+import io.crashpoint.ledger.HeapEstimate;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.report.Usage;
@@ -12,7 +13,6 @@ import io.crashpoint.report.terminal.TerminalReport;
 import io.crashpoint.simulator.config.CampaignConfig;
 import io.crashpoint.simulator.config.ConfigReader;
 import io.crashpoint.simulator.config.Option;
-import io.crashpoint.simulator.scenario.Setting;
 import io.crashpoint.simulator.scenario.ValueType;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,11 +34,6 @@ import picocli.CommandLine.Spec;
         "Runs crash schedules against a library, and reports shrunk findings that replay.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class CheckCommand implements Callable<Integer> {
-  /** Heap that one simulation thread needs for each snapshot byte, plus a constant. */
-  private static final long HEAP_PER_SNAPSHOT_BYTE = 20;
-
-  private static final long HEAP_PER_THREAD_BYTES = 64 << 20;
-
   @Spec private CommandSpec specification;
   @Mixin private TargetOptions targetOptions;
   @Mixin private RunnerOptions runnerOptions;
@@ -193,13 +188,8 @@ final class CheckCommand implements Callable<Integer> {
     if (threads != null) {
       return (int) Main.parseOption("--threads", threads, ValueType.createInteger(1, 4_096));
     }
-    long snapshotBytes =
-        config.profiles().stream()
-            .flatMap(profile -> profile.getChoices(Setting.SNAPSHOT_BYTES).stream())
-            .reduce(0L, Math::max);
-    long fitting =
-        Runtime.getRuntime().maxMemory()
-            / (HEAP_PER_THREAD_BYTES + HEAP_PER_SNAPSHOT_BYTE * snapshotBytes);
-    return (int) Math.max(1, Math.min(Runtime.getRuntime().availableProcessors(), fitting));
+    Runtime runtime = Runtime.getRuntime();
+    return HeapEstimate.estimateRun(config)
+        .limitThreadCount(runtime.availableProcessors(), runtime.maxMemory());
   }
 }

@@ -1,13 +1,11 @@
 package io.crashpoint.cli;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.fleet.worker.Worker;
 import io.crashpoint.fleet.worker.WorkerSettings;
 import io.crashpoint.launcher.ProcessSupervisor;
 import io.crashpoint.simulator.scenario.ValueType;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,9 +20,6 @@ import picocli.CommandLine.Option;
 @Command(name = "worker", description = "Executes the runs that a fleet's coordinators hand out.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class WorkerCommand implements Callable<Integer> {
-  /** Memory for each thread, at the default heap share, for runs with 20 MB snapshots. */
-  private static final long MEMORY_PER_THREAD_BYTES = 1L << 30;
-
   @Mixin private CoordinatorOptions coordinators;
 
   @Option(
@@ -37,7 +32,8 @@ final class WorkerCommand implements Callable<Integer> {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Simulation threads (default: one a core, as far as memory allows).")
+      description =
+          "Simulation threads (default: one a core). A campaign uses as many as memory allows.")
   private @Nullable String threads;
 
   @Option(
@@ -82,16 +78,9 @@ final class WorkerCommand implements Callable<Integer> {
   }
 
   private int chooseThreadCount() {
-    long memoryBytes =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return (int)
-        (threads != null
-            ? Main.parseOption("--threads", threads, ValueType.createInteger(1, 4_096))
-            : Math.max(
-                1,
-                Math.min(
-                    Runtime.getRuntime().availableProcessors(),
-                    memoryBytes / MEMORY_PER_THREAD_BYTES)));
+    return threads == null
+        ? Runtime.getRuntime().availableProcessors()
+        : (int) Main.parseOption("--threads", threads, ValueType.createInteger(1, 4_096));
   }
 
   private void announceReadiness() {

@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.sqlite.SQLiteJDBCLoader;
 
 /** Real coordinators and workers on SQLite. {@link StoreFaultCheck} covers the replicated store. */
 final class FleetIT {
@@ -140,6 +142,29 @@ final class FleetIT {
   }
 
   @Test
+  void executesOnlyAsManyRunsAsFitInHeap() throws Exception {
+    fleet.startFleet("sqlite", 1, 0);
+    // The worker's heap of 600 MB holds one of these runs, but not eight.
+    fleet
+        .getLauncher()
+        .writeFile(
+            "large.yaml",
+            """
+        runs: 12
+        search: {min_round_size: 12, probes: 0}
+        snapshot: {bytes: 80MB, interval: 0}
+        cluster: {voters: 3, spares: 0}
+        steps: [elect: A, write: 5, snapshot: A, write: 5, snapshot: B, write: 500]
+        """);
+    fleet.startCommand("worker", "worker", "--threads", 8, "--coordinator", fleet.getUrls());
+    fleet
+        .getLauncher()
+        .runCommand("check", "large.yaml", "--threads", 1, "--coordinator", fleet.getUrls())
+        .assertStatus(0);
+    assertThat(fleet.readLog("worker")).doesNotContain("OutOfMemoryError");
+  }
+
+  @Test
   void findsMutantOnWorkersAndStopsThemOnExit() throws Exception {
     Process up = fleet.startFleet("sqlite", 1, 1);
     fleet
@@ -197,6 +222,27 @@ final class FleetIT {
     assertThat(launcher.readSummary("resumed").get("campaign_digest"))
         .isEqualTo(launcher.readSummary("whole").get("campaign_digest"));
     assertThat(directory.resolve("resumed/ledger.db")).doesNotExist();
+  }
+
+  @Test
+  void opensLedgerWithoutSharingNativeLibraryDirectory() throws Exception {
+    // The driver fails to delete this, as it does a library that another process deletes first.
+    Path temporaryDirectory = directory.resolve("tmp");
+    Path leftover =
+        temporaryDirectory.resolve("sqlite-" + SQLiteJDBCLoader.getVersion() + "-other");
+    Files.createDirectories(leftover.resolve("child"));
+    // An existing ledger is opened at once.
+    Files.createFile(Files.createDirectory(directory.resolve("output")).resolve("ledger.db"));
+    Launcher launcher =
+        new Launcher(
+            directory, Map.of("JAVA_OPTS", "-Xmx600m -Djava.io.tmpdir=" + temporaryDirectory));
+    assertThat(
+            launcher
+                .runCommand("check", "--runs", 1, "--output", "output")
+                .assertStatus(0)
+                .errors())
+        .doesNotContain("Exception");
+    assertThat(temporaryDirectory.toFile().listFiles()).containsExactly(leftover.toFile());
   }
 
   private Path createFailingTarget() throws IOException {

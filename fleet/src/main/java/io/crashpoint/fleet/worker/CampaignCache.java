@@ -5,6 +5,7 @@ import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.fleet.protocol.Messages;
 import io.crashpoint.ledger.ArtifactTable;
 import io.crashpoint.ledger.Batch;
+import io.crashpoint.ledger.HeapEstimate;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +26,11 @@ final class CampaignCache {
   /**
    * @param rounds the encoded new keys of each round from 0, guarded by the entry
    */
-  record Entry(String id, CampaignSpecification specification, List<byte[]> rounds) {
+  record Entry(
+      String id,
+      CampaignSpecification specification,
+      HeapEstimate heapEstimate,
+      List<byte[]> rounds) {
     synchronized int getRoundCount() {
       return rounds.size();
     }
@@ -79,8 +84,14 @@ final class CampaignCache {
   }
 
   private Entry fetchCampaign(String campaignId) throws IOException, InterruptedException {
-    Entry entry = new Entry(campaignId, client.fetchSpecification(campaignId), new ArrayList<>());
-    for (String hash : entry.specification().listHashes()) {
+    CampaignSpecification specification = client.fetchSpecification(campaignId);
+    Entry entry =
+        new Entry(
+            campaignId,
+            specification,
+            HeapEstimate.estimateRun(specification.createCampaign().config()),
+            new ArrayList<>());
+    for (String hash : specification.listHashes()) {
       Path jar = locateJar(artifactDirectory, hash);
       // Hashing the cached file also catches one that a crash or a full disk left incomplete.
       if (!Files.exists(jar) || !ArtifactTable.computeHash(Files.readAllBytes(jar)).equals(hash)) {

@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The child JVM in which a worker runs targets, so that one that hangs, exits or exhausts memory
- * costs only this process. It reads requests from standard input, and ends when that closes.
+ * costs only this process. It writes its heap size, then answers the requests on standard input,
+ * and ends when that closes.
  */
 public final class ExecutorMain {
   /**
@@ -85,6 +86,8 @@ public final class ExecutorMain {
   }
 
   private void serveRequests() throws IOException {
+    output.writeLong(Runtime.getRuntime().maxMemory());
+    output.flush();
     DataInputStream input = new DataInputStream(System.in);
     Executor pool = Executors.newCachedThreadPool();
     while (true) {

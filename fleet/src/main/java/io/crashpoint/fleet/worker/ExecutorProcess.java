@@ -29,6 +29,7 @@ final class ExecutorProcess implements AutoCloseable {
   private final DataOutputStream requests;
   private final Map<Long, CompletableFuture<RunResult>> pending = new ConcurrentHashMap<>();
   private final Map<String, Integer> sentRoundCounts = new ConcurrentHashMap<>();
+  private final CompletableFuture<Long> heapBytes = new CompletableFuture<>();
   private volatile boolean ended;
   private final AtomicLong requestCount = new AtomicLong();
 
@@ -67,6 +68,11 @@ final class ExecutorProcess implements AutoCloseable {
     return sentRoundCounts.size();
   }
 
+  /** Returns the child's maximum heap size. Throws as {@link #executeRun} does. */
+  long awaitHeapBytes(Duration timeout) throws IOException, InterruptedException {
+    return awaitResponse(heapBytes, timeout, "its start");
+  }
+
   /**
    * Throws {@link IOException} if the process ends first, or after ending it when {@code timeout}
    * passes.
@@ -84,18 +90,29 @@ final class ExecutorProcess implements AutoCloseable {
           close();
         }
       }
+      return awaitResponse(response, timeout, "the run");
+    } finally {
+      pending.remove(requestId);
+    }
+  }
+
+  private <T> T awaitResponse(CompletableFuture<T> response, Duration timeout, String activity)
+      throws IOException, InterruptedException {
+    try {
       return response.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
     } catch (TimeoutException exception) {
       close();
-      throw new IOException("the run did not end within " + timeout.toSeconds() + " s", exception);
+      throw new IOException(
+          "the executor JVM did not finish " + activity + " within " + timeout.toSeconds() + " s",
+          exception);
     } catch (ExecutionException exception) {
       throw new IOException(
-          "the JVM that ran it ended with exit status "
+          "the executor JVM ended during "
+              + activity
+              + " with exit status "
               + process.waitFor()
               + " (3 also means out of memory); see the worker's log",
           exception);
-    } finally {
-      pending.remove(requestId);
     }
   }
 
@@ -115,6 +132,7 @@ final class ExecutorProcess implements AutoCloseable {
 
   private void readResponses() {
     try (DataInputStream input = new DataInputStream(process.getInputStream())) {
+      heapBytes.complete(input.readLong());
       while (true) {
         ExecutorMain.Response response = ExecutorMain.readFrame(input, ExecutorMain.Response.class);
         Optional.ofNullable(pending.get(response.id()))
@@ -128,10 +146,9 @@ final class ExecutorProcess implements AutoCloseable {
   @Override
   public synchronized void close() {
     ended = true;
-    pending
-        .values()
-        .forEach(
-            response -> response.completeExceptionally(new IOException("the executor has ended")));
+    IOException failure = new IOException("the executor has ended");
+    heapBytes.completeExceptionally(failure);
+    pending.values().forEach(response -> response.completeExceptionally(failure));
     process.toHandle().destroyForcibly();
     writer.shutdown();
   }

@@ -15,8 +15,8 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -43,7 +43,10 @@ public final class Worker {
   private final Spool spool;
   private final Path artifactDirectory;
   private final CampaignCache campaigns;
-  private final Set<Batch> executing = ConcurrentHashMap.newKeySet();
+
+  /** The leased batches, each with the thread count of its campaign. */
+  private final Map<Batch, Integer> executing = new ConcurrentHashMap<>();
+
   private final Queue<ExecutedBatch> unanswered = new LinkedBlockingQueue<>();
   private final Semaphore wakeUps = new Semaphore(0);
   private long nextLogNanos = System.nanoTime();
@@ -101,7 +104,7 @@ public final class Worker {
           } else if (unanswered.isEmpty()) {
             boolean unusedWoken =
                 wakeUps.tryAcquire(
-                    executing.size() < settings.threadCount() ? 50 : CONTACT_INTERVAL_MILLIS,
+                    executing.size() < getThreadCount() ? 50 : CONTACT_INTERVAL_MILLIS,
                     TimeUnit.MILLISECONDS);
           }
         } catch (IOException exception) {
@@ -114,13 +117,21 @@ public final class Worker {
     }
   }
 
+  /**
+   * An idle worker leases for one thread, because the next campaign may have memory for no more.
+   */
+  private int getThreadCount() {
+    return executing.values().stream().min(Integer::compare).orElse(1);
+  }
+
   private Messages.ExchangeResponse exchangeBatches(boolean mayWait)
       throws IOException, InterruptedException {
     int heldCount = executing.size();
     List<ExecutedBatch> sent = unanswered.stream().limit(MAX_COMPLETED_BATCH_COUNT).toList();
-    int capacity = settings.threadCount() + 1 + settings.threadCount() / 4;
+    int threadCount = getThreadCount();
+    int capacity = threadCount + 1 + threadCount / 4;
     int batchCount = Math.min(Messages.MAX_BATCH_COUNT, Math.max(0, capacity - heldCount));
-    int idleCount = Math.min(batchCount, Math.max(0, settings.threadCount() - heldCount));
+    int idleCount = Math.min(batchCount, Math.max(0, threadCount - heldCount));
     Messages.ExchangeResponse response =
         client.exchangeBatches(
             new Messages.ExchangeRequest(
@@ -158,7 +169,7 @@ public final class Worker {
       } catch (IllegalArgumentException campaignDeleted) {
         throw new IOException(campaignDeleted);
       }
-      if (executing.add(assignment.batch())) {
+      if (executing.putIfAbsent(assignment.batch(), executor.getThreadCount(campaign)) == null) {
         pool.execute(() -> executeBatch(assignment, campaign, executor));
       }
     }

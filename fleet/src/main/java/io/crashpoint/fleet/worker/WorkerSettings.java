@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * How a worker runs.
  *
  * @param directory holds the spool and the cached jars; workers on one machine may share it
+ * @param threadCount the most runs at once; a campaign with large snapshots gets fewer
  * @param runTimeout the wall-clock time after which a run's JVM is killed
  * @param jvmOptions for the JVM that executes runs
  * @param acknowledgementLog the file that gets a line for each answered batch, or null

@@ -1,0 +1,23 @@
+package io.crashpoint.ledger;
+
+import io.crashpoint.simulator.config.CampaignConfig;
+import io.crashpoint.simulator.scenario.Setting;
+
+/** The heap that one run of a campaign may need, which limits how many execute at once. */
+public record HeapEstimate(long runBytes) {
+  private static final long BYTES_PER_SNAPSHOT_BYTE = 20;
+  private static final long BASE_BYTES = 64 << 20;
+
+  public static HeapEstimate estimateRun(CampaignConfig config) {
+    long snapshotBytes =
+        config.profiles().stream()
+            .flatMap(profile -> profile.getChoices(Setting.SNAPSHOT_BYTES).stream())
+            .reduce(0L, Math::max);
+    return new HeapEstimate(BASE_BYTES + BYTES_PER_SNAPSHOT_BYTE * snapshotBytes);
+  }
+
+  /** Returns how many runs fit in {@code heapBytes}, from 1 to {@code maxThreadCount}. */
+  public int limitThreadCount(int maxThreadCount, long heapBytes) {
+    return (int) Math.max(1, Math.min(maxThreadCount, heapBytes / runBytes));
+  }
+}
