@@ -22,7 +22,7 @@ and the model's obligations are immutable and cost about a microsecond to captur
 captures candidates and probes when the run has ended. That also lets it rank all of a run's contexts
 before it spends anything, and makes "probes never change a trace" true by construction.
 
-## First version (tag `baseline`, commit b184dc7a52f48ebb3c3cfbebb0f989a1986ac8f1)
+## First version (the baseline, commit b184dc7a52f48ebb3c3cfbebb0f989a1986ac8f1)
 
 Three signature levels, each with a first-in first-out queue, and strict priority between them. I/O
 errors shared those queues. It found 23 of 27 mutants in its first 32 runs, and was slow on four:

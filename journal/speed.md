@@ -1,6 +1,6 @@
 # Speed
 
-The tag `baseline` is commit `b184dc7a52f48ebb3c3cfbebb0f989a1986ac8f1`: the first complete checker, before any tuning.
+The baseline is commit `b184dc7a52f48ebb3c3cfbebb0f989a1986ac8f1`: the first complete checker, before any tuning.
 
 ## The floor
 
@@ -22,7 +22,7 @@ change of the next table.
 
 | Commit | CPU ms per schedule | Schedules per core-hour | Ratio |
 |---|---|---|---|
-| `baseline` | 79.3, 90.7, 93.9 | 45,400, 39,700, 38,400 | 2.30, 2.08, 1.96 |
+| `b184dc7`, the baseline | 79.3, 90.7, 93.9 | 45,400, 39,700, 38,400 | 2.30, 2.08, 1.96 |
 | `9d81d93` | 71.0, 81.5, 69.6 | 50,700, 44,200, 51,800 | 2.07, 1.59, 1.97 |
 
 The gain is 1.28 by medians, and 1.12, 1.11 and 1.35 pair by pair. The baseline was already four times above the goal of

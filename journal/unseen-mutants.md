@@ -10,7 +10,7 @@ little. Users will reintroduce incidents that the checker has never seen.
 A model wrote the 15 patches of `mutants/unseen/` from the library's source and the documentation
 of the configuration and the disk. It had not read the explorer, the model, the simulator or the
 rules. The patches were committed (3bc7d8c) before any of them ran, and each was then run once
-against the tag `baseline` (b184dc7):
+against the baseline, commit b184dc7a52f48ebb3c3cfbebb0f989a1986ac8f1:
 
     ./crashpoint check --library JAR --fail-fast --runs 10000 --threads 4 --seed 1
 
@@ -43,7 +43,7 @@ Runs are counted in whole rounds of at least 8.
 ## The miss
 
 The rule existed and the schedule did not. `mutants/scenarios/catch-up-forgotten-at-restart.yaml`
-fails `vote-for-stale-log` in 8 of 8 runs at `baseline`, and the good library passes it. It needs:
+fails `vote-for-stale-log` in 8 of 8 runs at that commit, and the good library passes it. It needs:
 
 1. A saved entry that only a bare majority holds.
 2. One holder loses its disk while no leader can reach it.
