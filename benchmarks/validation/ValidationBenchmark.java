@@ -23,13 +23,16 @@ import io.crashpoint.trace.codec.TraceEncoding;
 import io.crashpoint.trace.codec.TraceManifest;
 import io.crashpoint.trace.codec.TraceRecord;
 import java.io.IOException;
+import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -50,9 +53,7 @@ public final class ValidationBenchmark {
 
     ValidationResult validate(List<TraceRecord> kept) throws IOException {
       return UnorderedValidator.validateTrace(
-          manifest.profile(),
-          manifest.initialConfiguration(),
-          sink -> kept.forEach(record -> record.sendTo(sink)));
+          manifest, sink -> kept.forEach(record -> record.sendTo(sink)));
     }
   }
 
@@ -124,6 +125,11 @@ public final class ValidationBenchmark {
     }
   }
 
+  private static final int WARM_ROUND_COUNT = 9;
+
+  /** Compiling one of the validator's dispatch methods takes several times as long. */
+  private static final long IDLE_COMPILER_MILLIS = 50;
+
   private final List<JsonNode> runs = new ArrayList<>();
   private final LoadedTarget target;
   private final ScenarioFactory factory;
@@ -137,9 +143,13 @@ public final class ValidationBenchmark {
     TargetBundle bundle =
         TargetBundle.locate(Path.of(System.getProperty("crashpoint.home")), targetName, libraries);
     target = LoadedTarget.load(bundle);
+    String configPath = System.getenv("CONFIG");
     factory =
         new ScenarioFactory(
-            ConfigReader.createDefault(), target.getTarget(), bundle.computeBuildId());
+            configPath == null
+                ? ConfigReader.createDefault()
+                : ConfigReader.read(Path.of(configPath)),
+            target.getTarget(), bundle.computeBuildId());
   }
 
   public static void main(String[] arguments) throws Exception {
@@ -207,7 +217,9 @@ public final class ValidationBenchmark {
     Violation violation = Simulation.runScenario(target, scenario, recorder).violation();
     var manifest =
         new TraceManifest(
-            target.getTarget().getProtocolProfile(), Simulation.getInitialConfiguration(scenario));
+            target.getTarget().getProtocolProfile(),
+            Simulation.getInitialConfiguration(scenario),
+            /* orderedMessageIds= */ true);
     return new Trace(seed, manifest, records, violation);
   }
 
@@ -272,43 +284,68 @@ public final class ValidationBenchmark {
     return filling == null ? "missed" : "explained:" + filling.replace(' ', '-');
   }
 
+  /**
+   * Times every trace and pattern in each round. A branch that no earlier input took discards
+   * compiled code, so only rounds in which the JIT compiler is idle are warm.
+   */
   private void measureSpeed() throws Exception {
-    var random = new SplittableRandom(1);
     List<Trace> traces = new ArrayList<>();
     replayRuns(run -> run.get("full_size").asBoolean(), 2).forEach(traces::add);
     traces.add(generateTrace(10));
     traces.add(generateTrace(100));
-    // A new trace can take a branch that discards compiled code, so the small ones are measured
-    // three times. Only the lines of the last repetition are warm.
-    List<Trace> smallTraces = List.copyOf(traces.subList(0, traces.size() - 1));
-    traces.addAll(0, smallTraces);
-    traces.addAll(0, smallTraces);
+    Map<String, Callable<?>> tasksByName = new LinkedHashMap<>();
     for (Trace trace : traces) {
-      TraceManifest manifest = trace.manifest();
-      List<TraceRecord> parsed = readBack(trace);
-      double ordered =
-          measureMillis(
-              () -> {
-                var validator =
-                    new TraceValidator(manifest.profile(), manifest.initialConfiguration(), true);
-                trace.records().forEach(record -> record.sendTo(validator));
-                return validator.finish();
-              });
-      double digest =
-          measureMillis(
-              () -> {
-                var sink = new TraceDigest();
-                trace.records().forEach(record -> record.sendTo(sink));
-                return sink.getDigest();
-              });
-      System.out.printf(
-          "%s: %d events, median CPU ms: digest %.2f, ordered %.2f",
-          trace.seed(), trace.records().size(), digest, ordered);
-      for (GapPattern pattern : GapPattern.values()) {
-        List<TraceRecord> kept = pattern.removeEvents(parsed, random);
-        System.out.printf(", %s %.2f", pattern, measureMillis(() -> trace.validate(kept)));
+      addTasks(trace, tasksByName);
+    }
+    Map<String, List<Double>> millisByName = new LinkedHashMap<>();
+    CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+    for (int warmRoundCount = 0; warmRoundCount < WARM_ROUND_COUNT; ) {
+      long compilationMillis = compiler.getTotalCompilationTime();
+      for (var task : tasksByName.entrySet()) {
+        millisByName
+            .computeIfAbsent(task.getKey(), name -> new ArrayList<>())
+            .add(measureMillis(task.getValue()));
       }
-      System.out.println();
+      boolean idle = compiler.getTotalCompilationTime() - compilationMillis < IDLE_COMPILER_MILLIS;
+      warmRoundCount = idle ? warmRoundCount + 1 : 0;
+    }
+    millisByName.forEach(
+        (name, millis) -> {
+          List<Double> warm =
+              millis.stream().skip(millis.size() - WARM_ROUND_COUNT).sorted().toList();
+          System.out.printf(
+              "%s: CPU ms: median %.2f, maximum %.2f, maximum before warm %.2f%n",
+              name,
+              warm.get(WARM_ROUND_COUNT / 2),
+              warm.get(WARM_ROUND_COUNT - 1),
+              Collections.max(millis));
+        });
+  }
+
+  private static void addTasks(Trace trace, Map<String, Callable<?>> tasksByName)
+      throws IOException {
+    String prefix = trace.seed() + ", " + trace.records().size() + " events, ";
+    TraceManifest manifest = trace.manifest();
+    tasksByName.put(
+        prefix + "DIGEST",
+        () -> {
+          var sink = new TraceDigest();
+          trace.records().forEach(record -> record.sendTo(sink));
+          return sink.getDigest();
+        });
+    tasksByName.put(
+        prefix + "ORDERED",
+        () -> {
+          var validator =
+              new TraceValidator(manifest.profile(), manifest.initialConfiguration(), true);
+          trace.records().forEach(record -> record.sendTo(validator));
+          return validator.finish();
+        });
+    var random = new SplittableRandom(1);
+    List<TraceRecord> parsed = readBack(trace);
+    for (GapPattern pattern : GapPattern.values()) {
+      List<TraceRecord> kept = pattern.removeEvents(parsed, random);
+      tasksByName.put(prefix + pattern, () -> trace.validate(kept));
     }
   }
 
@@ -333,14 +370,8 @@ public final class ValidationBenchmark {
 
   /** Measures CPU time, because on a busy machine wall time mostly measures preemption. */
   private static double measureMillis(Callable<?> task) throws Exception {
-    long[] durations = new long[11];
-    for (int index = -5; index < durations.length; index++) {
-      long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-      task.call();
-      durations[Math.max(0, index)] =
-          ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start;
-    }
-    Arrays.sort(durations);
-    return durations[durations.length / 2] / 1e6;
+    long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    task.call();
+    return (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos) / 1e6;
   }
 }

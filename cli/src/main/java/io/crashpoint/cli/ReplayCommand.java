@@ -169,7 +169,8 @@ final class ReplayCommand implements Callable<Integer> {
     TraceManifest manifest =
         new TraceManifest(
             build.target().getTarget().getProtocolProfile(),
-            Simulation.getInitialConfiguration(scenario));
+            Simulation.getInitialConfiguration(scenario),
+            /* orderedMessageIds= */ true);
     try (TraceDirectoryWriter writer =
         TraceDirectoryWriter.createOrdered(traceDirectory, manifest, TraceEncoding.NDJSON)) {
       return build.collectEvidence(scenario, writer);

@@ -54,8 +54,7 @@ final class ValidateCommand implements Callable<Integer> {
       ValidationResult result =
           ordered
               ? validator.finish()
-              : UnorderedValidator.validateTrace(
-                  manifest.profile(), manifest.initialConfiguration(), reader::readByNode);
+              : UnorderedValidator.validateTrace(manifest, reader::readByNode);
       output.println(json ? formatJson(result, ordered) : formatText(result, ordered));
       return ExitStatus.convertVerdict(result.verdict());
     } catch (TraceFormatException exception) {
@@ -124,7 +123,7 @@ final class ValidateCommand implements Callable<Integer> {
             + countEvents(result)
             + " events"
             + (result.verdict() == Verdict.INCONCLUSIVE
-                ? "; the trace shows no saved entry, or lacks at least half of its events"
+                ? "; the trace shows no saved entry or no quorum of voters, or lacks at least half of its events"
                 : ""));
     return String.join("\n", lines);
   }

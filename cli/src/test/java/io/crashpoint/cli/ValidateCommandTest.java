@@ -67,7 +67,7 @@ class ValidateCommandTest {
     try (var writer =
         TraceDirectoryWriter.createOrdered(
             directory,
-            new TraceManifest(ProtocolProfile.JOINT_CONSENSUS, VOTERS),
+            new TraceManifest(ProtocolProfile.JOINT_CONSENSUS, VOTERS, false),
             TraceEncoding.NDJSON)) {
       for (int index = 0; index < incarnations.size(); index++) {
         for (int sequence = 0; sequence < incarnations.get(index).size(); sequence++) {

@@ -16,6 +16,7 @@ final class CommitRules {
     if (index <= node.commit.index) {
       return;
     }
+    node.claimedCommitIndex = Math.max(node.claimedCommitIndex, index);
     Term uncommitted = node.uncommittedTerm;
     if (uncommitted != null && (uncommitted.base == null || index > uncommitted.base.index)) {
       node.uncommittedTerm = null;
@@ -28,6 +29,10 @@ final class CommitRules {
             Rule.UNSAVED_ENTRY_COMMITTED,
             "commit-beyond-log",
             "committed index " + index + ", but its log ends at " + node.tip);
+      }
+      Term ledTerm = SingleGapRules.findCurrentLeadership(node);
+      if (ledTerm != null) {
+        recordLeaderCommit(model, node, ledTerm);
       }
       node.commit = Objects.requireNonNullElse(model.history.findSaved(index), node.commit);
       node.commitKnown = node.commit.index == index;
@@ -49,6 +54,18 @@ final class CommitRules {
     }
     node.commit = entry;
     node.commitKnown = true;
+  }
+
+  /**
+   * Attributes the node's commits to {@code term}, which it leads without having entered a later
+   * one. A gap had hidden whether it made them as that leader.
+   */
+  static void recordLeaderCommit(Model model, NodeState node, Term term) {
+    if (node.claimedCommitIndex >= term.firstIndex) {
+      Entry entry = term.getEntry(node.claimedCommitIndex);
+      markSaved(model, node, entry);
+      model.history.recordCommit(term, entry);
+    }
   }
 
   /**

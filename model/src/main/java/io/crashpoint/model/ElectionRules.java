@@ -42,6 +42,7 @@ final class ElectionRules {
     Configuration configuration = MembershipRules.findQuorumConfiguration(model, node);
     long votes =
         NodeSet.createSingleton(node.id) | (node.grantTerm == termNumber ? node.grants : 0);
+    term.electors |= votes;
     if (configuration != null
         && termNumber > node.hiddenGrantTerm
         && !Quorums.isMajority(configuration, votes)) {
@@ -111,6 +112,7 @@ final class ElectionRules {
         && message.index() > node.gapIndex) {
       node.raiseTerm(term.number);
       node.leadership = term;
+      CommitRules.recordLeaderCommit(model, node, term);
     }
   }
 

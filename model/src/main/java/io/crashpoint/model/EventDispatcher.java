@@ -56,6 +56,7 @@ final class EventDispatcher {
       VoteRules.checkDurable(model, node, new Vote(vote.term(), vote.votedFor()));
     } else if (event instanceof Event.SteppedDown) {
       node.leadership = null;
+      SingleGapRules.recordStepDown(node);
     } else if (event instanceof Event.ConfigurationChanged changed) {
       node.configuration = changed.configuration();
       node.verifiedConfiguration = null;

@@ -25,6 +25,9 @@ final class History {
   /** The last index that formatting wrote; no leader created these entries. */
   long formattedIndex;
 
+  /** The nodes whose disk may have been replaced. */
+  long replacedNodes;
+
   /** The restarts that a message reached before the node promised anything, by message id. */
   final Map<Long, LostTailRules.Restart> restartsByMessageId = new HashMap<>();
 
@@ -152,6 +155,16 @@ final class History {
       members |= current.configuration().voters() | current.configuration().learners();
     }
     return members;
+  }
+
+  /** Returns whether {@code nodes} are a majority in a known configuration of the saved history. */
+  boolean hasQuorum(long nodes) {
+    for (Membership current = saved.membership; current != null; current = current.previous()) {
+      if (Quorums.isMajority(current.configuration(), nodes)) {
+        return true;
+      }
+    }
+    return Quorums.isMajority(Objects.requireNonNull(root.membership).configuration(), nodes);
   }
 
   /** Returns the longest prefix that the two histories are known to share. */

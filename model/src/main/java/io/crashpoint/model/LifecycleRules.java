@@ -1,6 +1,7 @@
 package io.crashpoint.model;
 
 import io.crashpoint.trace.Event;
+import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.RecoveredState;
 import java.util.Arrays;
 import java.util.Locale;
@@ -18,6 +19,7 @@ final class LifecycleRules {
     node.leadership = null;
     node.readBounds.clear();
     node.receivedTerm = 0;
+    node.claimedCommitIndex = 0;
     node.restart = null;
     node.boundsBeforeGap = null;
     node.uncommittedTerm = null;
@@ -39,6 +41,9 @@ final class LifecycleRules {
     node.lostVotes.putAll(node.votes);
     node.votes.clear();
     node.definedCountAtDiskLoss = model.history.definedCount;
+    node.heldBeforeDiskLoss =
+        node.everReplaced ? null : Objects.requireNonNullElse(node.tip, node.tipBeforeGap);
+    model.history.replacedNodes |= NodeSet.createSingleton(node.id);
     node.diskReplaced = true;
     node.joining = true;
     node.everReplaced = true;

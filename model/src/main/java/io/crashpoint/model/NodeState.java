@@ -78,6 +78,9 @@ final class NodeState {
   /** The value of {@link History#definedCount} when this node's disk was last replaced. */
   long definedCountAtDiskLoss;
 
+  /** An entry that the node held before its only disk loss; null after none or several. */
+  @Nullable Entry heldBeforeDiskLoss;
+
   /** The highest term in which the incarnation was seen to act. */
   long term;
 
@@ -112,6 +115,9 @@ final class NodeState {
   /** The last entry of the log in memory. */
   @Nullable Entry tip;
 
+  /** The value of {@link #tip} before the latest gap. */
+  Entry tipBeforeGap;
+
   /** The only missing event since the tip was known, until an observed event changes the log. */
   SingleGapRules.@Nullable Gap singleGap;
 
@@ -132,6 +138,9 @@ final class NodeState {
   Entry commit;
 
   boolean commitKnown;
+
+  /** The highest index in a {@code committed} event of this incarnation. */
+  long claimedCommitIndex;
 
   Entry snapshot;
 
@@ -171,6 +180,12 @@ final class NodeState {
   /** The last command indexes of the states whose capture a single missing event may be. */
   final Set<Long> singleHiddenCaptureIndexes = new HashSet<>();
 
+  /** The single gaps since {@link #appliedIndexKnown} held; 0 if more than those is unknown. */
+  int singleGapCountSinceApplied;
+
+  /** The value of {@link #hiddenCaptureIndex} before those gaps. */
+  long hiddenCaptureIndexBeforeGaps;
+
   /** The index of the last command in the state machine; exact if {@link #appliedIndexKnown}. */
   long appliedIndex;
 
@@ -181,6 +196,9 @@ final class NodeState {
 
   /** For each pending read, the last command index that it must include. */
   final Map<Long, Long> readBounds = new HashMap<>();
+
+  /** Whether the node was seen to store a vote, campaign, vote, lead or acknowledge. */
+  boolean participated;
 
   long eventCount;
   long missingEventCount;
@@ -193,6 +211,7 @@ final class NodeState {
     promises = new Promises(root);
     lostAcknowledged = root;
     tip = root;
+    tipBeforeGap = root;
     durable = root;
     commit = root;
     snapshot = root;
@@ -200,6 +219,7 @@ final class NodeState {
   }
 
   void raiseTerm(long newTerm) {
+    participated = true;
     if (newTerm > term) {
       term = newTerm;
       leadership = null;
@@ -265,6 +285,7 @@ final class NodeState {
     durableVote = null;
     configuration = null;
     appliedIndexKnown = false;
+    singleGapCountSinceApplied = 0;
     hiddenCaptureIndex = Long.MAX_VALUE;
   }
 
@@ -273,9 +294,10 @@ final class NodeState {
     verifiedConfiguration = null;
     uncommittedTerm = null;
     singleGap = null;
-    promises.weakenForGap(history);
+    promises.weakenForGap(history, phase == Phase.SERVING ? commit : history.root);
     highestIndex = Long.MAX_VALUE;
     leadership = null;
+    tipBeforeGap = tip == null ? tipBeforeGap : tip;
     tip = null;
     commitKnown = false;
     install = null;

@@ -64,13 +64,20 @@ final class Promises {
   /**
    * Keeps the promises that hold however a gap is filled. A hidden truncation of an acknowledged
    * entry needs a leader of the acknowledgement's term or later, and each of those holds what was
-   * committed through that term.
+   * committed through that term. No truncation reaches {@code commit}, the node's own commit point.
    */
-  void weakenForGap(History history) {
+  void weakenForGap(History history, Entry commit) {
+    Entry committed = history.getCommittedThrough(acknowledgedTerm);
     acknowledged =
-        history.getCommonPrefix(acknowledged, history.getCommittedThrough(acknowledgedTerm));
-    owed = acknowledged;
+        getLater(
+            history.getCommonPrefix(acknowledged, committed),
+            history.getCommonPrefix(acknowledged, commit));
+    owed = getLater(acknowledged, history.getCommonPrefix(owed, commit));
     otherHistories = null;
+  }
+
+  private static Entry getLater(Entry first, Entry second) {
+    return first.index >= second.index ? first : second;
   }
 
   /** Releases the node from the entries that are not in {@code kept}. */

@@ -223,7 +223,8 @@ final class RecoveryRules {
     boolean mayBeCandidate =
         vote.candidate() == NodeSet.NO_NODE
             || term == null
-            || !NodeSet.contains(term.nonCandidates, vote.candidate());
+            || !NodeSet.contains(
+                term.nonCandidates & ~model.history.replacedNodes, vote.candidate());
     // It can learn of that leader from any peer, but not from a vote request.
     boolean leaderHidden =
         !model.complete

@@ -106,6 +106,8 @@ final class SnapshotRules {
       Entry durable = model.history.getCommonPrefix(node.durable, kept);
       node.durable = durable.index > entry.index ? durable : entry;
     }
+    // No appended configuration entry remains that could still await its adoption.
+    node.configurationJustAppended &= kept != entry;
     node.promises.raiseOwed(entry);
     if (entry.index > node.commit.index) {
       node.commit = entry;

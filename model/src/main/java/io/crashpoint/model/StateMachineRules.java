@@ -33,7 +33,7 @@ final class StateMachineRules {
           formatState(entry.state));
     }
     if (node.hiddenCaptureIndex == Long.MAX_VALUE) {
-      node.hiddenCaptureIndex = Math.max(node.appliedIndex, event.index() - 1);
+      SingleGapRules.boundHiddenCaptures(model, node, event.index());
     }
     node.appliedIndex = event.index();
     node.appliedIndexKnown = true;
@@ -71,6 +71,7 @@ final class StateMachineRules {
           compareCurrentVoters(node));
     }
     node.appliedIndex = state.lastCommandIndex();
+    node.singleGapCountSinceApplied = 0;
   }
 
   /** Returns whether {@code state} may be the state after a prefix of the saved history. */

@@ -22,8 +22,11 @@ final class Term {
   /** The nodes that were observed to campaign in this term. */
   long candidates;
 
-  /** The nodes that granted their vote to a peer, and so were never candidates of this term. */
+  /** The nodes that granted their vote to a peer, and so were no candidates on that disk. */
   long nonCandidates;
+
+  /** The nodes whose votes the leader is known to have held at its election, itself included. */
+  long electors;
 
   int leader = NodeSet.NO_NODE;
   int leaderIncarnation;

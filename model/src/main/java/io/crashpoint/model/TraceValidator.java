@@ -146,9 +146,14 @@ public final class TraceValidator implements EventSink {
 
   /**
    * Runs the checks that need the whole trace. Without a violation, a trace is inconclusive if it
-   * shows no saved entry or lacks more than half of its events.
+   * shows no saved entry, shows no quorum of voters or lacks at least half of its events.
    */
   public ValidationResult finish() {
+    return finish(this);
+  }
+
+  /** Takes the coverage from {@code recordedPass}, which read no restored event. */
+  ValidationResult finish(TraceValidator recordedPass) {
     Violation violation = ElectionRules.checkAllLeaders(model.history);
     if (violation != null) {
       addViolation(violation);
@@ -156,8 +161,10 @@ public final class TraceValidator implements EventSink {
     List<NodeCoverage> coverage = new ArrayList<>();
     double surplusCount = 0;
     long members = model.history.getMembers();
+    long participants = 0;
     for (int id = 0; id < nodes.length; id++) {
-      NodeState node = getNode(id);
+      NodeState node = recordedPass.getNode(id);
+      participants |= node.participated ? NodeSet.createSingleton(id) : 0;
       if (node.eventCount > 0 || NodeSet.contains(members, node.id)) {
         coverage.add(
             new NodeCoverage(
@@ -171,7 +178,9 @@ public final class TraceValidator implements EventSink {
       }
     }
     Verdict verdict =
-        surplusCount > 0 && model.history.saved.index > 0 ? Verdict.PASS : Verdict.INCONCLUSIVE;
+        surplusCount > 0 && model.history.saved.index > 0 && model.history.hasQuorum(participants)
+            ? Verdict.PASS
+            : Verdict.INCONCLUSIVE;
     return new ValidationResult(
         violations.isEmpty() ? verdict : Verdict.VIOLATION,
         List.copyOf(violations),

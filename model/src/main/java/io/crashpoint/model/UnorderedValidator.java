@@ -1,11 +1,9 @@
 package io.crashpoint.model;
 
-import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.EventSink;
-import io.crashpoint.trace.ProtocolProfile;
+import io.crashpoint.trace.codec.TraceManifest;
 import java.io.IOException;
 import java.util.EnumSet;
-import java.util.function.Supplier;
 
 /**
  * Validates a trace that has no order across nodes and may have gaps. Every rule reads one node's
@@ -25,28 +23,54 @@ public final class UnorderedValidator {
 
   private UnorderedValidator() {}
 
-  public static ValidationResult validateTrace(
-      ProtocolProfile profile, Configuration initialConfiguration, TraceSource source)
+  public static ValidationResult validateTrace(TraceManifest manifest, TraceSource source)
       throws IOException {
-    History history = new History(initialConfiguration);
-    Supplier<Model> models =
-        () -> new Model(profile, initialConfiguration, history, false, EnumSet.allOf(Rule.class));
-    TraceValidator firstPass = new TraceValidator(models.get());
-    source.readEvents(firstPass);
+    History history = new History(manifest.initialConfiguration());
+    TraceValidator firstPass = new TraceValidator(createModel(manifest, history));
+    var restorer = new SendRestorer();
+    source.readEvents(
+        (node, incarnation, sequence, event) -> {
+          firstPass.accept(node, incarnation, sequence, event);
+          restorer.recordInterval(node, incarnation, sequence, event);
+        });
     if (firstPass.getFirstViolation() != null) {
       return firstPass.finish();
     }
+    TraceSource restored = source;
+    if (manifest.orderedMessageIds() && restorer.hasIntervals()) {
+      source.readEvents(restorer::recordReceipt);
+      restored = sink -> source.readEvents(restorer.createRestoringSink(sink));
+      // With fewer gaps, a pass collects more facts.
+      history.propagateFacts();
+      TraceValidator restoredPass = new TraceValidator(createModel(manifest, history));
+      restored.readEvents(restoredPass);
+      if (restoredPass.getFirstViolation() != null) {
+        return restoredPass.finish(firstPass);
+      }
+    }
     history.propagateFacts();
-    Model model = models.get();
-    TraceValidator secondPass = new TraceValidator(model);
-    source.readEvents(secondPass);
+    return checkEvents(createModel(manifest, history), restored).finish(firstPass);
+  }
+
+  private static TraceValidator checkEvents(Model model, TraceSource source) throws IOException {
+    TraceValidator validator = new TraceValidator(model);
+    source.readEvents(validator);
     for (var suspect : model.suspectVotes.stream().limit(MAX_SUSPECT_COUNT).toList()) {
       var check = new VoteOriginCheck(suspect);
       source.readEvents(check);
       if (!check.hasChain()) {
-        secondPass.addViolation(suspect.violation());
+        validator.addViolation(suspect.violation());
       }
     }
-    return secondPass.finish();
+    return validator;
+  }
+
+  private static Model createModel(TraceManifest manifest, History history) {
+    return new Model(
+        manifest.profile(),
+        manifest.initialConfiguration(),
+        history,
+        false,
+        EnumSet.allOf(Rule.class));
   }
 }

@@ -101,7 +101,7 @@ final class VoteOriginCheck implements EventSink {
     crashed[node] = event instanceof Event.Crashed;
   }
 
-  /** Moves the earliest possible campaign past each event that shows an earlier term. */
+  /** Moves the earliest possible campaign past each event that shows that none has happened. */
   private void boundCampaign(int position, long missingCount, Event event) {
     long term = suspect.vote().term();
     if (missingCount > 0) {
@@ -111,26 +111,27 @@ final class VoteOriginCheck implements EventSink {
         campaignPosition = Math.min(campaignPosition, position);
       }
     }
-    boolean inEarlierTerm = false;
+    boolean precedesCampaign = false;
     if (event instanceof Event.VoteDurable vote) {
-      inEarlierTerm = vote.term() < term;
+      precedesCampaign = !new Vote(vote.term(), vote.votedFor()).covers(suspect.vote());
       campaignEventCount++;
     } else if (event instanceof Event.Recovered recovered) {
-      inEarlierTerm = recovered.state().term() < term;
+      precedesCampaign =
+          !new Vote(recovered.state().term(), recovered.state().votedFor()).covers(suspect.vote());
       campaignEventCount++;
     } else if (event instanceof Event.EntryAppended appended) {
       lastAppended = appended.entry();
     } else if (event instanceof Event.MessageSent sent) {
       // It replicates an entry that it appended after the last gap, so it still led then.
       Message message = sent.message();
-      inEarlierTerm =
+      precedesCampaign =
           message.kind() == Message.Kind.APPEND_REQUEST
               && message.term() < term
               && lastAppended != null
               && message.term() == lastAppended.term()
               && message.index() >= lastAppended.index();
     }
-    if (inEarlierTerm && !diskMayBeReplaced) {
+    if (precedesCampaign && !diskMayBeReplaced) {
       campaignEventCount = 0;
       campaignPosition = Integer.MAX_VALUE;
     }

@@ -96,10 +96,7 @@ final class VoteRules {
   static void checkGrant(Model model, NodeState node, int candidate, Message message) {
     Vote vote = new Vote(message.term(), candidate);
     castVote(model, node, vote, "granted");
-    if (!model.complete
-        && model.profile.durableVoteRequests()
-        && !node.everReplaced
-        && candidate != node.id) {
+    if (!model.complete && model.profile.durableVoteRequests() && candidate != node.id) {
       model.history.getTerm(vote.term()).nonCandidates |= NodeSet.createSingleton(node.id);
     }
     NodeState.VoteRequest request = node.voteRequests[candidate];
@@ -142,7 +139,9 @@ final class VoteRules {
    */
   static void castVote(Model model, NodeState node, Vote vote, String action) {
     Integer earlier = node.votes.putIfAbsent(vote.term(), vote.candidate());
-    if (earlier == null && node.lostVotes.containsKey(vote.term()) && canLostVoteWin(model, node)) {
+    if (earlier == null
+        && node.lostVotes.containsKey(vote.term())
+        && canLostVoteWin(model, node, vote)) {
       earlier = node.lostVotes.get(vote.term());
     }
     if (earlier != null && earlier != vote.candidate()) {
@@ -170,9 +169,22 @@ final class VoteRules {
   /**
    * A vote on a lost disk elects nobody once an entry that was created after the loss is saved: its
    * candidate lacks that entry, or its term has a leader.
+   *
+   * <p>Without an order, no such entry can have been saved before {@code vote} if that vote helped
+   * to elect a leader whose entries the saved history holds, and whose log at the election predates
+   * the loss. Every later saved entry was then created after {@code vote}.
    */
-  private static boolean canLostVoteWin(Model model, NodeState node) {
-    return model.complete && model.history.saved.definitionOrder <= node.definedCountAtDiskLoss;
+  private static boolean canLostVoteWin(Model model, NodeState node, Vote vote) {
+    if (model.complete) {
+      return model.history.saved.definitionOrder <= node.definedCountAtDiskLoss;
+    }
+    Term term = model.history.getTerm(vote.term());
+    return term.leader == vote.candidate()
+        && NodeSet.contains(term.electors, node.id)
+        && term.savedIndex >= term.firstIndex
+        && term.base != null
+        && node.heldBeforeDiskLoss != null
+        && term.base.isPrefixOf(node.heldBeforeDiskLoss);
   }
 
   /** A replaced disk does not release a node from the saved entries that it acknowledged. */

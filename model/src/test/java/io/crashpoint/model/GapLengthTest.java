@@ -82,6 +82,56 @@ class GapLengthTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"2,index-disagrees-with-content", "3,"})
+  void hidesACaptureOfAnOlderStateOnlyInThreeEvents(int gapCount, String expectedCause) {
+    Script script = Script.createCluster().write(A).write(A).save(A, B);
+    for (int gapIndex = 0; gapIndex < gapCount; gapIndex++) {
+      skipEvents(script, B, 1).emit(B, new Event.TimerFired());
+    }
+    script
+        .write(A)
+        .save(A, B)
+        .emit(B, new Event.SnapshotCaptured(script.getState(B, 4)))
+        .emit(B, new Event.SnapshotSaved(script.getMetadata(script.nodes[B].log.subList(0, 2))));
+    assertCause(script, expectedCause);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,snapshot-configuration-ignored", "false,"})
+  void checksTheVotersWhenAnInstallIsAcknowledged(boolean stale, String expectedCause) {
+    Script script = skipEvents(Scenarios.createRetainedVoter(), B, 9).startInstall(A, B);
+    script.finishInstall(B, true).configure(B, stale ? JOINT : Script.ABD).acknowledge(B, A, 4);
+    assertCause(script, expectedCause);
+  }
+
+  /** The leader's file ends before its commit, so only B's own commit protects index 2. */
+  @ParameterizedTest
+  @CsvSource({"2,acknowledged-entries-missing", "1,"})
+  void hidesNoTruncationBelowTheCommitIndex(int commitIndex, String expectedCause) {
+    Script script = Script.createCluster().write(A).sync(A).replicate(A, B);
+    long commitSequence = script.nodes[A].sequence;
+    skipEvents(script.commit(A, 2).commit(B, commitIndex), B, 9).crash(B).start(B).recover(B, 1);
+    assertCause(
+        script, record -> record.node() == A && record.sequence() >= commitSequence, expectedCause);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1,false,acknowledged-entries-missing",
+    "2,false,",
+    "2,true,acknowledged-entries-missing"
+  })
+  void attributesACommitAfterAGapToItsLeader(
+      int missingCount, boolean stillLeads, String expectedCause) {
+    Script script = Script.createCluster().write(A).sync(A).replicate(A, B);
+    skipEvents(script, A, missingCount).commit(A, 2);
+    if (stillLeads) {
+      script.write(A).receive(A, C);
+    }
+    assertCause(skipEvents(script, B, 9).crash(B).start(B).recover(B, 1), expectedCause);
+  }
+
+  @ParameterizedTest
   @CsvSource({"1,durable-entries-missing", "2,"})
   void keepsALeadersEntries(int missingCount, String expectedCause) {
     Script script = skipEvents(Script.createCluster().write(A), A, missingCount);
@@ -156,6 +206,16 @@ class GapLengthTest {
   void hidesNoRequestOfANodeThatVotedForAnother(int votedFor, String expectedCause) {
     Script script = skipEvents(Script.createCluster().storeVote(C, 2, C).grantVote(A, C), B, 9);
     assertCause(recoverVote(script, 2, votedFor), expectedCause);
+  }
+
+  @Test
+  void acceptsACampaignOfANodeThatVotedForAnotherOnALostDisk() {
+    Script script = Script.createCluster().receive(A, D).storeVote(D, 2, D).grantVote(C, D);
+    script.crash(C).start(C, Event.DiskOrigin.REPLACED).recover(C, 0).write(A).save(A, B, C);
+    script.storeVote(C, 2, C).requestVote(C, B);
+    long requestSequence = script.nodes[B].sequence - 1;
+    assertThat(recoverVote(script, 2, C).validateInOrder().finish().violations()).isEmpty();
+    assertCause(script, record -> record.node() == B && record.sequence() == requestSequence, null);
   }
 
   private static Script recoverVote(Script script, long term, int votedFor) {

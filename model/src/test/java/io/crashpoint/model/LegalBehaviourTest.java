@@ -11,6 +11,7 @@ import static io.crashpoint.model.Script.ABD;
 import static io.crashpoint.model.Script.B;
 import static io.crashpoint.model.Script.C;
 import static io.crashpoint.model.Script.D;
+import static io.crashpoint.model.Script.E;
 import static io.crashpoint.model.Script.JOINT;
 import static io.crashpoint.model.Script.createCluster;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -167,6 +168,8 @@ class LegalBehaviourTest {
             "an entry that survived a kill is lost to a power loss",
             createCluster().write(A).receive(A, B).restart(B).crash(B).start(B).recover(B, 1)),
         createCase("an unsynced truncation is undone by a crash", createUndoneTruncation()),
+        createCase(
+            "a deposed leader commits its entry as a follower", createCommitByDeposedLeader()),
         createCase(
             "a notice and a response arrive after their entry was truncated",
             createCluster()
@@ -356,6 +359,27 @@ class LegalBehaviourTest {
         .commit(A, 2);
   }
 
+  /** C, a stale leader, removes B's copy of index 2, which A commits as a follower of term 3. */
+  private static Script createCommitByDeposedLeader() {
+    int nodeF = 5;
+    int nodeG = 6;
+    return new Script(ProtocolProfile.JOINT_CONSENSUS, new Configuration(0b1111111, 0, 0), 7)
+        .elect(A, 1, B, C, D)
+        .save(A, B, C, D, E, nodeF, nodeG)
+        .write(A)
+        .sync(A)
+        .replicate(A, B, nodeF)
+        .elect(C, 2, D, E, nodeG)
+        .receive(C, B)
+        .sync(B)
+        .restart(B)
+        .elect(nodeF, 3, D, E, nodeG)
+        .save(nodeF, D, E, nodeG)
+        .deliver(nodeF, A, new Message(Kind.HEARTBEAT, 3, 0, 0, false))
+        .emit(A, new Event.SteppedDown())
+        .commit(A, 2);
+  }
+
   private static Script createUndoneTruncation() {
     Script script = createDivergedLogs(null);
     List<LogEntry> oldLog = script.nodes[A].log;
@@ -400,11 +424,11 @@ class LegalBehaviourTest {
   @MethodSource("listCases")
   void acceptsTheTraceWithAnyGaps(Script script) {
     var random = new SplittableRandom(1);
-    for (int attempt = 0; attempt < 2000; attempt++) {
+    for (int attempt = 0; attempt < 4000; attempt++) {
       double dropRate = 0.4 * random.nextDouble() * random.nextDouble();
       List<TraceRecord> kept =
           script.records.stream().filter(record -> random.nextDouble() >= dropRate).toList();
-      assertThat(script.validateByNode(kept).violations())
+      assertThat(script.validateByNode(kept, attempt % 2 == 0).violations())
           .as(
               () ->
                   "without "

@@ -10,6 +10,7 @@ import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.ProtocolProfile;
 import io.crashpoint.trace.SnapshotMetadata;
 import io.crashpoint.trace.StateDigest;
+import io.crashpoint.trace.codec.TraceManifest;
 import io.crashpoint.trace.codec.TraceRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -84,7 +85,7 @@ final class Script {
   }
 
   private long createMessageId(int sender) {
-    return (nodes[sender].sequence * 1000 + nodes[sender].incarnation) * 100 + sender;
+    return (nodes[sender].incarnation * 1_000_000L + nodes[sender].sequence) * 100 + sender;
   }
 
   Script storeVote(int node, long term, int votedFor) {
@@ -361,11 +362,16 @@ final class Script {
 
   /** Validates {@code kept}, a subset of the records, as it would be read from one file a node. */
   ValidationResult validateByNode(List<TraceRecord> kept) {
+    return validateByNode(kept, false);
+  }
+
+  ValidationResult validateByNode(List<TraceRecord> kept, boolean orderedMessageIds) {
     List<TraceRecord> sorted =
         kept.stream().sorted(Comparator.comparingInt(TraceRecord::node)).toList();
     try {
       return UnorderedValidator.validateTrace(
-          profile, initial, sink -> sorted.forEach(record -> record.sendTo(sink)));
+          new TraceManifest(profile, initial, orderedMessageIds),
+          sink -> sorted.forEach(record -> record.sendTo(sink)));
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -3,6 +3,7 @@ package io.crashpoint.model;
 import static io.crashpoint.model.Script.A;
 import static io.crashpoint.model.Script.B;
 import static io.crashpoint.model.Script.C;
+import static io.crashpoint.model.Script.D;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.trace.Event;
@@ -111,6 +112,41 @@ class UnorderedValidatorTest {
         validateWithout(Scenarios.createSavedWrite(), record -> record.node() == C);
     assertThat(result.verdict()).isEqualTo(Verdict.PASS);
     assertThat(result.coverage()).contains(new NodeCoverage(C, 0, 0, 0, 0, 0));
+  }
+
+  @Test
+  void isInconclusiveWithoutAQuorumOfVoters() {
+    // The files of B and C end with their first recovery.
+    ValidationResult result =
+        validateWithout(
+            Scenarios.createSavedWrite(), record -> record.node() != A && record.sequence() > 1);
+    assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+  }
+
+  @Test
+  void passesWithAQuorumOfALaterConfiguration() {
+    ValidationResult result =
+        validateWithout(
+            Scenarios.createRetainedVoter(), record -> record.node() == B || record.node() == C);
+    assertThat(result.verdict()).isEqualTo(Verdict.PASS);
+  }
+
+  /** B votes for D in term 2, loses its disk, and then elects C in that term. */
+  @ParameterizedTest
+  @CsvSource({"true,PASS", "false,VIOLATION"})
+  void findsASecondVoteAfterALostDisk(boolean savedAfterLoss, Verdict expected) {
+    Script script = Script.createCluster();
+    script.receive(A, D).storeVote(D, 2, D).grantVote(B, D);
+    script.crash(B).start(B, Event.DiskOrigin.REPLACED).recover(B, 0).replicate(A, B);
+    if (savedAfterLoss) {
+      script.write(A).save(A, C, B);
+    }
+    script.elect(C, 2, B).save(C, B);
+    assertThat(script.validateInOrder().finish().verdict()).isEqualTo(expected);
+    ValidationResult result =
+        validateWithout(script, record -> record.event() instanceof Event.Crashed);
+    assertThat(result.verdict()).isEqualTo(expected);
+    assertThat(result.violations()).allMatch(violation -> violation.rule() == Rule.DOUBLE_VOTE);
   }
 
   @Test

@@ -92,10 +92,7 @@ class ClusterFaultIT {
   private void assertTracePasses() throws IOException {
     TraceDirectoryReader reader = new TraceDirectoryReader(directory.resolve("trace"));
     ValidationResult result =
-        UnorderedValidator.validateTrace(
-            reader.getManifest().profile(),
-            reader.getManifest().initialConfiguration(),
-            reader::readByNode);
+        UnorderedValidator.validateTrace(reader.getManifest(), reader::readByNode);
     assertThat(result.verdict()).as("%s", result).isEqualTo(Verdict.PASS);
     List<Event> eventsOfB = new ArrayList<>();
     reader.readByNode(

@@ -156,7 +156,10 @@ public final class TraceRecorder {
                 NodeNames.parseNames(config.initialVoters())));
     return TraceDirectoryWriter.openForAppend(
         traceDirectory,
-        new TraceManifest(new RaftTarget().getProtocolProfile(), initialConfiguration),
+        new TraceManifest(
+            new RaftTarget().getProtocolProfile(),
+            initialConfiguration,
+            /* orderedMessageIds= */ true),
         config.settings().traceEncoding());
   }
 

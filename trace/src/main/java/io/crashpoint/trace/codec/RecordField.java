@@ -21,7 +21,12 @@ record RecordField(
     String name, ValueType type, boolean optional, @Nullable Object absentValue, Method accessor) {
   static RecordField describeComponent(RecordComponent component) {
     String name = formatSnakeCase(component.getName());
-    boolean vote = name.equals("voted_for");
+    Object absentValue =
+        switch (name) {
+          case "voted_for" -> NodeSet.NO_NODE;
+          case "ordered_message_ids" -> false;
+          default -> null;
+        };
     // JSpecify is not on the run-time class path, so its annotations cannot be read here.
     boolean nullable =
         (component.getDeclaringRecord() == LogEntry.class && name.equals("configuration"))
@@ -29,8 +34,8 @@ record RecordField(
     return new RecordField(
         name,
         findType(component, name),
-        vote || nullable,
-        vote ? NodeSet.NO_NODE : null,
+        absentValue != null || nullable,
+        absentValue,
         component.getAccessor());
   }
 

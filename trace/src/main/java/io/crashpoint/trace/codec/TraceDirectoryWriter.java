@@ -72,7 +72,7 @@ public final class TraceDirectoryWriter implements EventSink, Closeable {
     Path manifestFile = directory.resolve(TraceManifest.FILE_NAME);
     if (!Files.exists(manifestFile)) {
       manifest.writeTo(directory);
-    } else if (!TraceManifest.readFrom(directory).equals(manifest)) {
+    } else if (!manifest.implies(TraceManifest.readFrom(directory))) {
       throw new FileAlreadyExistsException(
           manifestFile.toString(), null, "describes another cluster than " + manifest);
     }

@@ -15,8 +15,14 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 
-/** The header of a trace directory. */
-public record TraceManifest(ProtocolProfile profile, Configuration initialConfiguration) {
+/**
+ * The header of a trace directory.
+ *
+ * @param orderedMessageIds whether the ids that an incarnation sends increase with the sequence
+ *     number, in a range that no other incarnation of that node uses
+ */
+public record TraceManifest(
+    ProtocolProfile profile, Configuration initialConfiguration, boolean orderedMessageIds) {
   static final String FILE_NAME = "manifest.json";
   static final int VERSION = 1;
   static final RecordType TYPE = new RecordType(TraceManifest.class);
@@ -42,6 +48,13 @@ public record TraceManifest(ProtocolProfile profile, Configuration initialConfig
     } catch (IllegalArgumentException exception) {
       throw new TraceFormatException(file + ":1", exception.getMessage());
     }
+  }
+
+  /** Returns whether {@code other} is true of every event that this manifest describes. */
+  boolean implies(TraceManifest other) {
+    return profile.equals(other.profile)
+        && initialConfiguration.equals(other.initialConfiguration)
+        && (orderedMessageIds || !other.orderedMessageIds);
   }
 
   private static int findVersionLine(Path file) throws IOException {

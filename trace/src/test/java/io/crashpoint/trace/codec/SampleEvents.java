@@ -17,7 +17,7 @@ import java.util.List;
 /** One event of every type, with a distinct value in every field. */
 final class SampleEvents {
   static final TraceManifest MANIFEST =
-      new TraceManifest(ProtocolProfile.JOINT_CONSENSUS, new Configuration(7, 0, 0));
+      new TraceManifest(ProtocolProfile.JOINT_CONSENSUS, new Configuration(7, 0, 0), true);
 
   private static final Configuration JOINT = new Configuration(0b1011, 0b0111, 1 << 25);
   private static final StateDigest STATE = new StateDigest(10, -125, true);

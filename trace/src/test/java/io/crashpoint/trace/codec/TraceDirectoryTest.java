@@ -165,11 +165,20 @@ class TraceDirectoryTest {
     assertThatThrownBy(
             () -> TraceDirectoryWriter.createOrdered(directory, MANIFEST, TraceEncoding.NDJSON))
         .hasMessageContaining("holds a recorded trace");
-    var other = new TraceManifest(ProtocolProfile.JOINT_CONSENSUS, Configuration.EMPTY);
+    var other = new TraceManifest(ProtocolProfile.JOINT_CONSENSUS, Configuration.EMPTY, true);
     assertThatThrownBy(
             () -> TraceDirectoryWriter.openForAppend(directory, other, TraceEncoding.NDJSON))
         .hasMessageContaining("another cluster");
     assertThat(readEvents(directory)).isEqualTo(EVENTS);
+  }
+
+  @Test
+  void keepsAManifestThatDeclaresNoOrderedIds() throws IOException {
+    var unordered = new TraceManifest(MANIFEST.profile(), MANIFEST.initialConfiguration(), false);
+    TraceDirectoryWriter.openForAppend(directory, unordered, TraceEncoding.NDJSON).close();
+    writeIncarnation(directory, TraceEncoding.NDJSON);
+    assertThat(directory.resolve("manifest.json")).content().doesNotContain("ordered_message_ids");
+    assertThat(new TraceDirectoryReader(directory).getManifest()).isEqualTo(unordered);
   }
 
   @ParameterizedTest
