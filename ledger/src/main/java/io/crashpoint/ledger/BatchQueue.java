@@ -1,5 +1,6 @@
 package io.crashpoint.ledger;
 
+import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -20,6 +21,10 @@ public final class BatchQueue {
    * @param leaseMillis the time after which an idle worker may run the batch again
    */
   public record PlannedBatch(Batch batch, long leaseMillis) {}
+
+  private interface LeaseQuery {
+    List<Batch> leaseBatches(int leaseFactor, int maxCount) throws SQLException;
+  }
 
   private final Database database;
   private final String leaseSql;
@@ -90,27 +95,20 @@ public final class BatchQueue {
         };
     return database.runTransaction(
         transaction -> {
-          List<Batch> batches =
-              transaction.queryRows(
-                  leaseSql,
-                  mapper,
-                  campaignId,
-                  firstRoundIndex,
-                  endRoundIndex,
-                  BUSY_LEASE_FACTOR,
-                  batchCount,
-                  campaignId);
+          LeaseQuery query =
+              (leaseFactor, maxCount) ->
+                  transaction.queryRows(
+                      leaseSql,
+                      mapper,
+                      campaignId,
+                      firstRoundIndex,
+                      endRoundIndex,
+                      leaseFactor,
+                      maxCount,
+                      campaignId);
+          List<Batch> batches = query.leaseBatches(BUSY_LEASE_FACTOR, batchCount);
           if (batches.size() < idleCount) {
-            batches.addAll(
-                transaction.queryRows(
-                    leaseSql,
-                    mapper,
-                    campaignId,
-                    firstRoundIndex,
-                    endRoundIndex,
-                    1,
-                    idleCount - batches.size(),
-                    campaignId));
+            batches.addAll(query.leaseBatches(1, idleCount - batches.size()));
           }
           if (retriedRunCount.sum() > 0) {
             transaction.executeUpdate(
