@@ -39,7 +39,8 @@ final class CommitRules {
       return;
     }
     Term leadership = node.leadership;
-    if (leadership != null && (entry.term == leadership || (model.complete && !entry.isSaved()))) {
+    if (leadership != null
+        && (entry.term == leadership || isUnsaved(model, node, leadership, entry))) {
       checkQuorum(model, node, leadership, entry);
       markSaved(model, node, entry);
       model.history.recordCommit(leadership, entry);
@@ -54,6 +55,23 @@ final class CommitRules {
     }
     node.commit = entry;
     node.commitKnown = true;
+  }
+
+  /**
+   * Returns whether the leader of {@code term} cannot have learned that {@code entry} is saved. An
+   * earlier leader that committed it has an entry at or after it in this leader's log.
+   */
+  private static boolean isUnsaved(Model model, NodeState node, Term term, Entry entry) {
+    if (model.complete) {
+      return !entry.isSaved();
+    } else if (Math.max(node.receivedTerm, node.leaderMessageTerm) > term.number) {
+      return false;
+    }
+    Entry last = term.base != null && entry.isPrefixOf(term.base) ? term.base : null;
+    while (last != null && last.index >= entry.index) {
+      last = last.term.finalCommitIndex < entry.index ? last.term.base : null;
+    }
+    return last != null;
   }
 
   /**

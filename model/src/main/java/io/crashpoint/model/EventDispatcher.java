@@ -32,6 +32,7 @@ final class EventDispatcher {
     } else if (event instanceof Event.Recovered recovered) {
       LifecycleRules.checkRecovered(model, node, recovered.state());
     } else if (event instanceof Event.Crashed) {
+      node.endLeadership();
       node.phase = NodeState.Phase.DOWN;
     } else if (event instanceof Event.Failed failure) {
       LifecycleRules.checkFailure(model, node, failure);
@@ -55,7 +56,7 @@ final class EventDispatcher {
     } else if (event instanceof Event.VoteDurable vote) {
       VoteRules.checkDurable(model, node, new Vote(vote.term(), vote.votedFor()));
     } else if (event instanceof Event.SteppedDown) {
-      node.leadership = null;
+      node.endLeadership();
       SingleGapRules.recordStepDown(node);
     } else if (event instanceof Event.ConfigurationChanged changed) {
       node.configuration = changed.configuration();
@@ -78,8 +79,14 @@ final class EventDispatcher {
     boolean mayPrecedeAdoption =
         node.configurationJustAppended && message.kind() == Message.Kind.APPEND_RESPONSE;
     node.configurationJustAppended = false;
-    if (node.phase == NodeState.Phase.SERVING && !mayPrecedeAdoption) {
-      MembershipRules.checkConfiguration(model, node);
+    if (node.phase == NodeState.Phase.SERVING) {
+      // A missing event that only claimed another configuration would make this message illegal.
+      if (node.configuration == null) {
+        node.configuration = node.verifiedConfiguration;
+      }
+      if (!mayPrecedeAdoption) {
+        MembershipRules.checkConfiguration(model, node);
+      }
     }
     switch (message.kind()) {
       case PRE_VOTE_REQUEST -> LifecycleRules.requireRecovered(model, node, "campaigned");

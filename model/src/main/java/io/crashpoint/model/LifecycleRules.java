@@ -33,6 +33,9 @@ final class LifecycleRules {
     if (node.promises.acknowledged.index > node.lostAcknowledged.index) {
       node.lostAcknowledged = node.promises.acknowledged;
     }
+    if (origin == Event.DiskOrigin.REPLACED && node.commit.index > node.lostCommit.index) {
+      node.lostCommit = node.commit;
+    }
     node.promises = new Promises(model.history.root);
     node.promises.otherHistories = null;
     node.promises.requestedVotes = null;
@@ -154,6 +157,7 @@ final class LifecycleRules {
 
   static void checkFailure(Model model, NodeState node, Event.Failed failure) {
     boolean recovering = node.phase == NodeState.Phase.RECOVERING;
+    node.endLeadership();
     node.phase = NodeState.Phase.DOWN;
     // No fault excuses an endless loop. Refusing to run on a replaced disk is safe.
     if ((failure.faultInjected() && failure.kind() != Event.FailureKind.HUNG)

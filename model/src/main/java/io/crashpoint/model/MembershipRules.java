@@ -99,9 +99,6 @@ final class MembershipRules {
    * one claim may follow a whole batch of appends.
    */
   static void checkConfiguration(Model model, NodeState node) {
-    if (node.configuration == null) {
-      node.configuration = node.verifiedConfiguration;
-    }
     Configuration actual = node.configuration;
     Entry tip = node.tip;
     Entry last = model.isEffectiveOnAppend() ? tip : node.commit;

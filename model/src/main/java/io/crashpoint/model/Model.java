@@ -34,7 +34,7 @@ final class Model {
   /** The last command index that a reply of any node has revealed. */
   long revealedIndex;
 
-  /** The recovered votes whose campaigns no event has shown. */
+  /** The recovered votes whose requests no event of the voter has shown. */
   final List<VoteOriginCheck.Suspect> suspectVotes = new ArrayList<>();
 
   private final Set<Rule> enabledRules;

@@ -51,6 +51,9 @@ final class NodeState {
   /** What the node had acknowledged on disks that were replaced. */
   Entry lostAcknowledged;
 
+  /** The node's commit point when a disk was last seen to be replaced. */
+  Entry lostCommit;
+
   /** Whether any disk of the node may have been replaced. */
   boolean everReplaced;
 
@@ -94,6 +97,9 @@ final class NodeState {
 
   @Nullable Vote durableVote;
   final @Nullable VoteRequest[] voteRequests = new VoteRequest[NodeSet.MAX_NODE_COUNT];
+
+  /** For each peer, the highest term in which it was seen to request this node's vote. */
+  final long[] requestedTerms = new long[NodeSet.MAX_NODE_COUNT];
 
   /** The nodes whose votes for this node arrived in {@link #grantTerm}. */
   long grants;
@@ -210,6 +216,7 @@ final class NodeState {
     this.joining = joining;
     promises = new Promises(root);
     lostAcknowledged = root;
+    lostCommit = root;
     tip = root;
     tipBeforeGap = root;
     durable = root;
@@ -222,9 +229,17 @@ final class NodeState {
     participated = true;
     if (newTerm > term) {
       term = newTerm;
-      leadership = null;
+      endLeadership();
       highestIndexInEarlierTerms = tip == null ? Long.MAX_VALUE : highestIndex;
     }
+  }
+
+  /** Records an observed event after which the node commits nothing as a leader. */
+  void endLeadership() {
+    if (leadership != null && commitKnown) {
+      leadership.finalCommitIndex = commit.index;
+    }
+    leadership = null;
   }
 
   /**

@@ -19,9 +19,6 @@ final class Term {
   /** The entries of this term through this index are saved. */
   long savedIndex = -1;
 
-  /** The nodes that were observed to campaign in this term. */
-  long candidates;
-
   /** The nodes that granted their vote to a peer, and so were no candidates on that disk. */
   long nonCandidates;
 
@@ -34,6 +31,9 @@ final class Term {
 
   /** The last entry that this term's leader is known to have committed. */
   @Nullable Entry committed;
+
+  /** The leader's commit index when its leadership ended; {@link Long#MAX_VALUE} if unknown. */
+  long finalCommitIndex = Long.MAX_VALUE;
 
   /** A direct-mapped cache of {@link #entries}: most events concern the newest few. */
   private final @Nullable Entry[] recentEntries = new Entry[32];

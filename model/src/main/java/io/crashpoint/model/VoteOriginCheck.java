@@ -14,15 +14,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a node can have learned of the vote that it recovered, when no event shows that
- * candidate's campaign. The campaign then lies in a gap or after the end of the candidate's file,
- * and a chain of messages must lead from there to the node. A gap that causally precedes the
- * campaign cannot be part of the chain. This check reads the trace again and keeps every message
- * id, so it runs only for such a vote.
+ * Decides whether a node can have learned of the vote that it recovered, when its events show no
+ * request for it. A gap of the node must then hold the request, or a chain of messages must have
+ * told it that the candidate leads. A gap that causally precedes the campaign can do neither. This
+ * check reads the trace again and keeps every message id, so it runs only for such a vote.
  */
 final class VoteOriginCheck implements EventSink {
-  /** A recovered vote, and the violation that holds if no chain exists. */
-  record Suspect(Vote vote, Violation violation) {}
+  /**
+   * A recovered vote, and the violation that holds if no chain exists.
+   *
+   * @param mayLead whether the vote's term has no other known leader
+   */
+  record Suspect(Vote vote, boolean mayLead, Violation violation) {}
 
   private sealed interface Step {}
 
@@ -43,8 +46,13 @@ final class VoteOriginCheck implements EventSink {
   private final Suspect suspect;
   private int recoveryPosition;
 
-  /** The candidate's first position that may be its request, if one precedes its file's end. */
-  private int campaignPosition = Integer.MAX_VALUE;
+  /**
+   * The candidate's first position that may be its request; {@link Integer#MAX_VALUE} after the end
+   * of its file. It starts at 0, because the campaign may precede the recording.
+   */
+  private int campaignPosition;
+
+  private boolean campaignObserved;
 
   /** A campaign needs a durable term and a request; this many of the two may have happened. */
   private long campaignEventCount;
@@ -74,12 +82,6 @@ final class VoteOriginCheck implements EventSink {
               && (incarnation > incarnations[node] + 1
                   || !event.equals(new Event.Started(Event.DiskOrigin.RETAINED)));
       boundCampaign(steps.size(), missingCount, event);
-      if (incarnation == 1
-          && event instanceof Event.Recovered recovered
-          && recovered.state().term() >= suspect.vote().term()) {
-        // The campaign may precede the recording.
-        campaignPosition = 0;
-      }
     }
     if (missingCount > 0) {
       steps.add(new Gap());
@@ -112,18 +114,17 @@ final class VoteOriginCheck implements EventSink {
       }
     }
     boolean precedesCampaign = false;
-    if (event instanceof Event.VoteDurable vote) {
-      precedesCampaign = !new Vote(vote.term(), vote.votedFor()).covers(suspect.vote());
-      campaignEventCount++;
-    } else if (event instanceof Event.Recovered recovered) {
-      precedesCampaign =
-          !new Vote(recovered.state().term(), recovered.state().votedFor()).covers(suspect.vote());
+    Vote storedVote = findStoredVote(event);
+    if (storedVote != null) {
+      precedesCampaign = !storedVote.covers(suspect.vote());
+      campaignObserved |= storedVote.equals(suspect.vote());
       campaignEventCount++;
     } else if (event instanceof Event.EntryAppended appended) {
       lastAppended = appended.entry();
     } else if (event instanceof Event.MessageSent sent) {
-      // It replicates an entry that it appended after the last gap, so it still led then.
       Message message = sent.message();
+      campaignObserved |= message.kind() == Message.Kind.VOTE_REQUEST && message.term() == term;
+      // It replicates an entry that it appended after the last gap, so it still led then.
       precedesCampaign =
           message.kind() == Message.Kind.APPEND_REQUEST
               && message.term() < term
@@ -131,10 +132,19 @@ final class VoteOriginCheck implements EventSink {
               && message.term() == lastAppended.term()
               && message.index() >= lastAppended.index();
     }
-    if (precedesCampaign && !diskMayBeReplaced) {
+    if (campaignObserved) {
+      campaignPosition = Math.min(campaignPosition, position);
+    } else if (precedesCampaign && !diskMayBeReplaced) {
       campaignEventCount = 0;
       campaignPosition = Integer.MAX_VALUE;
     }
+  }
+
+  private static @Nullable Vote findStoredVote(Event event) {
+    if (event instanceof Event.Recovered recovered) {
+      return new Vote(recovered.state().term(), recovered.state().votedFor());
+    }
+    return event instanceof Event.VoteDurable vote ? new Vote(vote.term(), vote.votedFor()) : null;
   }
 
   /** Returns whether news of the campaign can have reached the node before its recovery ended. */
@@ -165,7 +175,8 @@ final class VoteOriginCheck implements EventSink {
     if (step instanceof Receipt receipt) {
       Event.MessageReceived event = receipt.event();
       Integer sendPosition = sendPositionsByMessageId.get(event.messageId());
-      return event.message().term() >= suspect.vote().term()
+      return suspect.mayLead()
+          && event.message().term() >= suspect.vote().term()
           && (sendPosition == null || sendPosition >= informedPositions[event.sender()]);
     }
     return step instanceof Gap;

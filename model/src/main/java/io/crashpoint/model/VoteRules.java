@@ -28,48 +28,44 @@ final class VoteRules {
     if (node.hiddenGrantTerm == Long.MAX_VALUE && model.profile.durableVoteRequests()) {
       node.hiddenGrantTerm = vote.term();
     }
-    recordCandidate(model, node.id, vote);
     node.durableVote = vote;
     node.raiseTerm(vote.term());
     node.promises.raiseVote(vote);
   }
 
-  /** Records that {@code vote} shows a campaign, if {@code source} is its candidate. */
-  private static void recordCandidate(Model model, int source, Vote vote) {
-    if (!model.complete && source == vote.candidate()) {
-      model.history.getTerm(vote.term()).candidates |= NodeSet.createSingleton(source);
-    }
-  }
-
-  /** Keeps a recovered vote for {@link VoteOriginCheck} unless an event shows its campaign. */
+  /** Keeps a recovered vote for {@link VoteOriginCheck} unless an event shows its origin. */
   static void recordRecovered(Model model, NodeState node, Vote vote) {
-    recordCandidate(model, node.id, vote);
-    if (!model.complete && node.incarnation == 1 && vote.candidate() != NodeSet.NO_NODE) {
-      // The request may precede the recording.
-      recordCandidate(model, vote.candidate(), vote);
-      node.promises.addRequestedVote(vote);
-    }
-    if (model.complete
-        || !model.profile.durableVoteRequests()
-        || vote.candidate() == NodeSet.NO_NODE
-        || node.everReplaced
-        || vote.equals(node.promises.vote)) {
+    if (model.complete || vote.candidate() == NodeSet.NO_NODE) {
       return;
+    } else if (node.incarnation == 1) {
+      // The request may precede the recording.
+      addRequest(node, vote);
     }
     Term term = model.history.getTerm(vote.term());
-    if (term.leader != vote.candidate() && !NodeSet.contains(term.candidates, vote.candidate())) {
+    if (model.profile.durableVoteRequests()
+        && !node.everReplaced
+        && !vote.equals(node.promises.vote)
+        && vote.candidate() != node.id
+        && vote.candidate() != term.leader
+        && vote.term() > node.requestedTerms[vote.candidate()]) {
       Violation violation =
           RecoveryRules.createUnrequestedVote(vote)
               .createViolation(
                   node.id, node.incarnation, node.sequence, Comparison.UNKNOWN, Comparison.UNKNOWN);
-      model.suspectVotes.add(new VoteOriginCheck.Suspect(vote, violation));
+      model.suspectVotes.add(
+          new VoteOriginCheck.Suspect(vote, term.leader == NodeSet.NO_NODE, violation));
     }
+  }
+
+  private static void addRequest(NodeState node, Vote requested) {
+    node.promises.addRequestedVote(requested);
+    int candidate = requested.candidate();
+    node.requestedTerms[candidate] = Math.max(node.requestedTerms[candidate], requested.term());
   }
 
   static void recordRequest(Model model, NodeState node, int candidate, Message message) {
     Vote requested = new Vote(message.term(), candidate);
-    recordCandidate(model, candidate, requested);
-    node.promises.addRequestedVote(requested);
+    addRequest(node, requested);
     NodeState.VoteRequest previous = node.voteRequests[candidate];
     // A candidate whose disk was replaced may campaign in one term twice; a grant may answer either
     // request.
@@ -109,7 +105,6 @@ final class VoteRules {
   }
 
   static void checkCampaign(Model model, NodeState node, Message message) {
-    recordCandidate(model, node.id, new Vote(message.term(), node.id));
     if (model.profile.durableVoteRequests()) {
       castVote(model, node, new Vote(message.term(), node.id), "requested");
     }
@@ -189,8 +184,12 @@ final class VoteRules {
 
   /** A replaced disk does not release a node from the saved entries that it acknowledged. */
   private static void checkLostDisk(Model model, NodeState node, int candidate, Message request) {
-    if (node.lostAcknowledged.index > 0 && model.complete) {
+    if (node.lostAcknowledged.index > 0) {
       Entry committed = model.history.getCommittedThrough(request.term() - 1);
+      if (!model.complete) {
+        // Without an order, only the node's own commit shows that an entry was saved by now.
+        committed = model.history.getCommonPrefix(committed, node.lostCommit);
+      }
       Entry owed = model.history.getCommonPrefix(node.lostAcknowledged, committed);
       checkCandidateLog(model, node, candidate, request, owed, "voted-before-catch-up");
     }

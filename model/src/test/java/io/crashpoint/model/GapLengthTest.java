@@ -61,6 +61,23 @@ class GapLengthTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1,snapshot-configuration-ignored", "2,"})
+  void keepsTheConfigurationThroughAnAcknowledgement(int missingCount, String expectedCause) {
+    Script script = skipEvents(Scenarios.createRetainedVoter().send(B, A, OTHER), B, missingCount);
+    script.acknowledge(B, A, 2).startInstall(A, B).finishInstall(B, true).send(B, A, OTHER);
+    assertCause(script, expectedCause);
+  }
+
+  /** A leads term 1, and B commits that term's entry without a quorum for one of term 2. */
+  @ParameterizedTest
+  @CsvSource({"0,entry-of-earlier-term", "1,"})
+  void hidesAnEarlierLeadersCommitOnlyInItsGap(int missingCount, String expectedCause) {
+    Script script = Script.createCluster().write(A).sync(A).replicate(A, B, C);
+    skipEvents(script, A, missingCount).crash(A).elect(B, 2, C);
+    assertCause(script.acknowledge(C, B, 2).commit(B, 2), expectedCause);
+  }
+
+  @ParameterizedTest
   @CsvSource({"1,false,no-commit-in-own-term", "1,true,", "2,false,"})
   void hidesACommitOnlyAfterAQuorum(int missingCount, boolean replicated, String expectedCause) {
     Script script = Script.createCluster().elect(B, 2, C);
@@ -189,6 +206,14 @@ class GapLengthTest {
       int candidateMissingCount, boolean delivered, String expectedCause) {
     Script script = skipEvents(skipEvents(Script.createCluster(), A, candidateMissingCount), B, 1);
     assertCause(recoverVote(delivered ? script.deliver(B, A, OTHER) : script, 2, A), expectedCause);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,vote-never-cast", "false,"})
+  void hidesNoRequestInAGapThatPrecedesAnObservedCampaign(boolean delivered, String expectedCause) {
+    Script script = skipEvents(Script.createCluster(), B, 1).emit(B, new Event.TimerFired());
+    (delivered ? script.deliver(B, A, OTHER) : script).storeVote(A, 2, A).requestVote(A, C);
+    assertCause(recoverVote(script, 2, A), expectedCause);
   }
 
   @Test

@@ -167,6 +167,9 @@ class LegalBehaviourTest {
         createCase(
             "an entry that survived a kill is lost to a power loss",
             createCluster().write(A).receive(A, B).restart(B).crash(B).start(B).recover(B, 1)),
+        createCase(
+            "a new leader reports its predecessor's commit",
+            createCluster().write(A).save(A, C).replicate(A, B).elect(B, 2, C).commit(B, 2)),
         createCase("an unsynced truncation is undone by a crash", createUndoneTruncation()),
         createCase(
             "a deposed leader commits its entry as a follower", createCommitByDeposedLeader()),

@@ -150,6 +150,15 @@ class UnorderedValidatorTest {
   }
 
   @Test
+  void findsAVoteBeforeTheCatchUpAfterALostDisk() {
+    Script script = Scenarios.createSavedWrite().crash(B).start(B, Event.DiskOrigin.REPLACED);
+    skipEvent(script.recover(B, 0), B).storeVote(C, 2, C).grantVote(B, C);
+    assertThat(script.validateByNode(script.records).violations())
+        .extracting(Violation::cause)
+        .containsExactly("voted-before-catch-up");
+  }
+
+  @Test
   void isInconclusiveWhenMostEventsAreMissing() {
     Script script = Scenarios.createSavedWrite();
     script.nodes[C].sequence += script.records.size() + 1;
