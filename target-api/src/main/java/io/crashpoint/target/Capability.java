@@ -9,5 +9,10 @@ public enum Capability {
   /** A node that returns with an empty disk rejoins without breaking a promise. */
   LOST_DISK_RECOVERY,
   /** The library stops, or recovers correctly, when a storage call fails. */
-  IO_ERROR_HANDLING
+  IO_ERROR_HANDLING,
+  /**
+   * {@link Target#formatNode} syncs all that it writes. Whatever it leaves unsynced, such as the
+   * name of a new directory, can then be lost in a later power loss.
+   */
+  DURABLE_FORMAT
 }

@@ -51,7 +51,7 @@ public interface Target {
 
   /**
    * Prepares the empty data directory of a node that has never run. No fault is injected, and all
-   * that it writes becomes durable.
+   * that it writes becomes durable, unless the target declares {@link Capability#DURABLE_FORMAT}.
    *
    * @param initialConfiguration the cluster's first membership; a node outside it is a spare
    */

@@ -24,6 +24,7 @@ import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.NodeObserver;
 import io.crashpoint.targets.raft.KeyValueAdapter;
 import io.crashpoint.targets.raft.ObservingListener;
+import io.crashpoint.targets.raft.RaftTarget;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.RecoveredState;
 import java.io.IOException;
@@ -138,7 +139,7 @@ class RetainedVoterSweep {
 
     Path simulatedRoot = new SimulatedDisk(boundary.image(), call -> null).getRoot();
     assertThat(readFiles(nodeDirectory)).as(description).isEqualTo(readFiles(simulatedRoot));
-    RecoveredState state = recoverNode(nodeDirectory);
+    RecoveredState state = recoverNode(nodeDirectory.resolve(RaftTarget.DIRECTORY_NAME));
     assertThat(state).as(description).isEqualTo(boundary.expectedState());
     return state;
   }

@@ -12,6 +12,7 @@ import io.crashpoint.disk.SimulatedDisk;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.simulator.loading.LoadedTarget;
 import io.crashpoint.simulator.scenario.Scenario;
+import io.crashpoint.target.Capability;
 import io.crashpoint.target.Target;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
@@ -70,7 +71,7 @@ public final class IsolatedNode implements IncarnationHost {
     incarnation = new Incarnation(context, this, node, 0, image);
   }
 
-  /** Returns the durable disk of a node that has never run. */
+  /** Returns the formatted disk of a node that has never run. */
   static DiskImage formatDisk(RunContext context, int node) {
     Target target = context.target().getTarget();
     IsolatedNode formatter =
@@ -86,7 +87,12 @@ public final class IsolatedNode implements IncarnationHost {
               + ": "
               + formatter.failure.reason());
     }
-    return formatter.incarnation.end().createImage(DiskModel.LINUX, Loss.NONE);
+    // The process model keeps unsynced data unsynced.
+    boolean synced = target.getCapabilities().contains(Capability.DURABLE_FORMAT);
+    return formatter
+        .incarnation
+        .end()
+        .createImage(synced ? DiskModel.PROCESS : DiskModel.LINUX, Loss.NONE);
   }
 
   /**

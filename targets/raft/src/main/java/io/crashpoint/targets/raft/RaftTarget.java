@@ -21,6 +21,9 @@ import java.util.TreeMap;
 
 /** Starts nodes of the Raft library inside the simulator. */
 public final class RaftTarget implements Target {
+  /** The library creates this directory itself, so that its sync of the parent is tested too. */
+  public static final String DIRECTORY_NAME = "data";
+
   @Override
   public ProtocolProfile getProtocolProfile() {
     return ProtocolProfile.JOINT_CONSENSUS;
@@ -49,12 +52,20 @@ public final class RaftTarget implements Target {
   }
 
   @Override
+  public String getFileRole(String path) {
+    int separatorIndex = path.indexOf('/');
+    return separatorIndex < 0
+        ? "data-directory"
+        : Target.super.getFileRole(path.substring(separatorIndex + 1));
+  }
+
+  @Override
   public void formatNode(
       NodeEnvironment environment, io.crashpoint.trace.Configuration initialConfiguration)
       throws IOException {
     RaftNode.formatStorage(
         environment.getNodeId(),
-        environment.getDataDirectory(),
+        environment.getDataDirectory().resolve(DIRECTORY_NAME),
         TraceConversions.toNodeSet(initialConfiguration.voters()));
   }
 
@@ -64,7 +75,7 @@ public final class RaftTarget implements Target {
     return new RaftTargetNode(
         RaftNode.startNode(
             environment.getNodeId(),
-            environment.getDataDirectory(),
+            environment.getDataDirectory().resolve(DIRECTORY_NAME),
             createSettings(environment.getSettings()),
             createEnvironment(environment),
             new KeyValueAdapter(stateMachine),
