@@ -14,5 +14,10 @@ public enum Capability {
    * {@link Target#formatNode} syncs all that it writes. Whatever it leaves unsynced, such as the
    * name of a new directory, can then be lost in a later power loss.
    */
-  DURABLE_FORMAT
+  DURABLE_FORMAT,
+  /**
+   * A node that returns with an older copy of its disk rejoins without breaking a promise, if each
+   * peer has handled a message from the lost incarnation and finished the tasks that this queued.
+   */
+  DISK_ROLLBACK_RECOVERY
 }

@@ -21,6 +21,7 @@ final class Cluster {
   private final Network network;
   private final Clients clients;
   private final FaultInjector faultInjector;
+  private final RollbackGuard rollbackGuard;
   private final RandomStream restartRandom;
   private @Nullable ClusterNode leader;
   private long highestLeaderTerm;
@@ -30,6 +31,7 @@ final class Cluster {
   Cluster(RunContext context, Recorder recorder) {
     this.context = context;
     this.recorder = recorder;
+    rollbackGuard = new RollbackGuard(context.scenario().settings().getNodeCount());
     nodes =
         IntStream.range(0, context.scenario().settings().getNodeCount())
             .mapToObj(id -> new ClusterNode(this, context, recorder, id))
@@ -170,6 +172,10 @@ final class Cluster {
 
   Clients getClients() {
     return clients;
+  }
+
+  RollbackGuard getRollbackGuard() {
+    return rollbackGuard;
   }
 
   FaultInjector getFaultInjector() {

@@ -29,6 +29,7 @@ final class ClusterNode implements IncarnationHost {
   private final Recorder recorder;
   private final int id;
   private final StorageInterceptor storage;
+  private final RollbackGuard rollbackGuard;
   private final RandomStream stalls;
   private DiskImage image = DiskImage.EMPTY;
   private DiskImage currentStartImage = DiskImage.EMPTY;
@@ -53,6 +54,7 @@ final class ClusterNode implements IncarnationHost {
     this.id = id;
     storage =
         new StorageInterceptor(cluster, recorder, id, new FileRoles(context.target().getTarget()));
+    rollbackGuard = cluster.getRollbackGuard();
     stalls = context.createRandom("stalls", id);
   }
 
@@ -73,6 +75,7 @@ final class ClusterNode implements IncarnationHost {
     installing = false;
     installEnding = false;
     storage.resetIncarnationState();
+    rollbackGuard.recordStart(id, cluster.getNetwork().getNextMessageId());
     Incarnation started = new Incarnation(context, this, id, incarnationNumber, image);
     incarnation = started;
     recordEvent(new Event.Started(diskOrigin));
@@ -88,7 +91,7 @@ final class ClusterNode implements IncarnationHost {
    * null.
    */
   void crash(FaultEffect effect, @Nullable CallAddress address, int armingStep) {
-    if (incarnation == null || !incarnation.isAlive()) {
+    if (incarnation == null || !canCrash()) {
       return;
     }
     boolean powerLoss = effect.kind() == FaultKind.POWER_LOSS;
@@ -118,8 +121,18 @@ final class ClusterNode implements IncarnationHost {
    * incarnation's start.
    */
   void loseDisk(boolean olderCopy) {
+    replaceDisk(olderCopy ? previousStartImage : DiskImage.EMPTY);
+  }
+
+  /** Cuts the power, and restores the disk with which the latest incarnation started. */
+  void rollBackDisk() {
+    replaceDisk(currentStartImage);
+    rollbackGuard.recordRollback(id, cluster.getNetwork().getNextMessageId());
+  }
+
+  private void replaceDisk(DiskImage replacement) {
     crash(FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL), null, -1);
-    image = olderCopy ? previousStartImage : DiskImage.EMPTY;
+    image = replacement;
     diskOrigin = Event.DiskOrigin.REPLACED;
     diskReplaced = true;
   }
@@ -173,7 +186,8 @@ final class ClusterNode implements IncarnationHost {
   }
 
   void receivePacket(Packet packet) {
-    if (incarnation != null) {
+    updateWitnessState();
+    if (incarnation != null && !rollbackGuard.isPacketDropped(packet)) {
       Incarnation receiver = incarnation;
       receiver.submitCall(
           node -> {
@@ -183,8 +197,24 @@ final class ClusterNode implements IncarnationHost {
             }
             receiver.recordEvent(
                 new Event.MessageReceived(packet.id(), packet.sender(), packet.message()));
+            if (recovered) {
+              rollbackGuard.recordHandledPacket(packet);
+            }
             node.receiveMessage(packet.sender(), packet.payload());
           });
+    }
+  }
+
+  /**
+   * Tells the {@link RollbackGuard} if this node has finished the work for the packets it handled.
+   */
+  void updateWitnessState() {
+    if (rollbackGuard.hasUnsavedPackets(id)
+        && incarnation != null
+        && incarnation.isAlive()
+        && incarnation.isIdle()
+        && !storage.hasIoFault()) {
+      rollbackGuard.recordIdleNode(id);
     }
   }
 
@@ -260,6 +290,10 @@ final class ClusterNode implements IncarnationHost {
 
   boolean isRunning() {
     return incarnation != null && incarnation.isAlive();
+  }
+
+  boolean canCrash() {
+    return isRunning() && !rollbackGuard.isExemptFromFaults(id);
   }
 
   boolean wasStarted() {

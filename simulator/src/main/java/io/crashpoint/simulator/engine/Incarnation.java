@@ -185,6 +185,16 @@ final class Incarnation implements NodeEnvironment, NodeObserver {
     return alive;
   }
 
+  /** Returns whether no executor has a running or queued task. */
+  boolean isIdle() {
+    for (SimulatedExecutor executor : backgroundExecutors) {
+      if (!executor.isIdle()) {
+        return false;
+      }
+    }
+    return protocolExecutor.isIdle();
+  }
+
   SimulatedDisk getDisk() {
     return disk;
   }

@@ -50,6 +50,10 @@ final class Network {
     return ++messageCount;
   }
 
+  long getNextMessageId() {
+    return messageCount + 1;
+  }
+
   void sendPacket(Packet packet, long departureMicros) {
     if (packet.receiver() < 0 || packet.receiver() >= nodeCount || isDropped(packet)) {
       return;

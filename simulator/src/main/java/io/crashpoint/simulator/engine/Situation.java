@@ -31,7 +31,8 @@ public enum Situation {
   RECOVERY_FROM_SNAPSHOT,
   RECOVERY_OF_UNSAVED_CONFIGURATION,
   RESTARTED_NODE_LEADS,
-  RESTARTED_NODE_SENDS_SNAPSHOT;
+  RESTARTED_NODE_SENDS_SNAPSHOT,
+  DISK_ROLLBACK;
 
   /** Returns this situation's bit in a set of situations. */
   public long getBit() {

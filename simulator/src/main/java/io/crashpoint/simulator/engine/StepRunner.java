@@ -1,6 +1,7 @@
 package io.crashpoint.simulator.engine;
 
 import io.crashpoint.model.TraceValidator;
+import io.crashpoint.simulator.scenario.Action;
 import io.crashpoint.simulator.scenario.ChangeStage;
 import io.crashpoint.simulator.scenario.Parameter;
 import io.crashpoint.simulator.scenario.Setting;
@@ -89,7 +90,7 @@ final class StepRunner {
                               step.getArgument(Parameter.EXECUTOR), getEndMicros(step))));
       case CRASH -> injectFault(nodes, step, stepIndex);
       case RESTART -> selected.forEach(ClusterNode::start);
-      case LOSE_DISK -> loseDisk(selected, step, stepIndex);
+      case LOSE_DISK, ROLL_BACK_DISK -> loseDisk(selected, step, stepIndex);
       case FILL ->
           new FullSizeFiller(
                   context, cluster, recorder.getStatistics(), filler -> runStep(filler, stepIndex))
@@ -187,6 +188,9 @@ final class StepRunner {
   }
 
   private void changeVoters(long voters, ChangeStage stage) {
+    if (!waitForRollbackDetection()) {
+      return;
+    }
     cluster.startNewNodes(voters);
     waitForLeader();
     Runnable request =
@@ -249,10 +253,15 @@ final class StepRunner {
 
   private void injectFault(long nodes, Step step, int stepIndex) {
     if (step.getArgument(Parameter.AT_CALL) == 0) {
-      if (!isAnyNodeRunning(nodes)) {
+      if (!canAnyNodeCrash(nodes)) {
         cluster
             .getFaultInjector()
-            .recordSkippedStep(step, stepIndex, "none of its nodes was running");
+            .recordSkippedStep(
+                step,
+                stepIndex,
+                cluster.getRollbackGuard().isRollbackPending()
+                    ? "its nodes were down or had a pending rollback"
+                    : "none of its nodes was running");
       }
       cluster.crashNodes(nodes | step.getArgument(Parameter.PEERS), step.getFaultEffect());
     } else {
@@ -272,16 +281,38 @@ final class StepRunner {
       injector.recordSkippedStep(step, stepIndex, "at most one disk is lost in a run");
     } else if (context.getSetting(Setting.VOTERS) < 3) {
       injector.recordSkippedStep(step, stepIndex, "cluster.voters is less than 3");
-    } else {
+    } else if (step.action() == Action.LOSE_DISK) {
       diskLost = true;
       recorder.getStatistics().noteSituation(Situation.LOST_DISK, true);
       nodes.get(0).loseDisk(step.getArgument(Parameter.OLDER_COPY) != 0);
+    } else if (queue.runUntil(
+        () -> isRollbackDetectable(nodes.get(0)), context.getElectionTimeouts(2))) {
+      diskLost = true;
+      recorder.getStatistics().noteSituation(Situation.DISK_ROLLBACK, true);
+      nodes.get(0).rollBackDisk();
+    } else {
+      injector.recordSkippedStep(
+          step, stepIndex, "a peer had handled no message from the node's latest incarnation");
     }
   }
 
-  private boolean isAnyNodeRunning(long nodes) {
+  private boolean isRollbackDetectable(ClusterNode node) {
+    for (ClusterNode peer : cluster.getNodes()) {
+      peer.updateWitnessState();
+    }
+    return cluster.getRollbackGuard().isRollbackDetectable(node.getId());
+  }
+
+  /** Waits until no rollback is pending; returns false on a timeout. */
+  private boolean waitForRollbackDetection() {
+    RollbackGuard guard = cluster.getRollbackGuard();
+    return !guard.isRollbackPending()
+        || queue.runUntil(() -> !guard.isRollbackPending(), context.getElectionTimeouts(8));
+  }
+
+  private boolean canAnyNodeCrash(long nodes) {
     for (ClusterNode node : cluster.selectNodes(nodes)) {
-      if (node.isRunning()) {
+      if (node.canCrash()) {
         return true;
       }
     }

@@ -45,6 +45,10 @@ final class StorageInterceptor {
   @Nullable IoFault interceptCall(
       Incarnation incarnation, int incarnationNumber, Phase phase, StorageCall call) {
     String declaredRole = incarnation.getStorageRole();
+    if (cluster.getRollbackGuard().isExemptFromFaults(nodeId)) {
+      recordCall(call, declaredRole, false);
+      return null;
+    }
     FileRoles.Role role =
         declaredRole == null ? roles.getRole(call.path()) : roles.getRoleByName(declaredRole);
     CallAddress address =
@@ -81,13 +85,17 @@ final class StorageInterceptor {
       cluster.crashNodes(injection.effect().peers(), injection.effect());
       return null;
     }
-    boolean failed = error != null;
     if (call.kind() == CallKind.WRITE && call.path().equals(shortWritePath)) {
       shortWritePath = null;
     }
     if (injection != null) {
       recordIoError(incarnation, address, call, injection);
     }
+    recordCall(call, declaredRole, error != null);
+    return error;
+  }
+
+  private void recordCall(StorageCall call, @Nullable String declaredRole, boolean failed) {
     // How many reads a Files method makes depends on the JDK, so only failed ones enter the trace.
     if (failed || call.kind().isMutation()) {
       cluster
@@ -100,7 +108,6 @@ final class StorageInterceptor {
                   call.length(),
                   failed));
     }
-    return error;
   }
 
   private void recordIoError(

@@ -65,7 +65,11 @@ public enum Action {
       OLDER_COPY,
       Parameter.OPTIONAL),
   FILL("Adds what is missing for a full-size run: writes, snapshots, an install and a crash."),
-  SETTLE("Ends all faults; every member must then catch up. Each scenario ends with this step.");
+  SETTLE("Ends all faults; every member must then catch up. Each scenario ends with this step."),
+  ROLL_BACK_DISK(
+      "Restarts the first of `nodes` with its disk as of its latest start, once every other node can [detect that](disk-models.md#lost-disks). It counts as the run's lost disk.",
+      NODES,
+      Parameter.OPTIONAL);
 
   private final String description;
 

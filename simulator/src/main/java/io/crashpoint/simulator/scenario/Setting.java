@@ -197,7 +197,12 @@ public enum Setting {
       "faults.voter_changes",
       createInteger(0, 1_000),
       "0 | 0 1 1 2 3 | 0 1",
-      "Membership changes: add, remove, replace, overlapping and abandoned.");
+      "Membership changes: add, remove, replace, overlapping and abandoned."),
+  DISK_ROLLBACK_PERCENT(
+      "faults.disk_rollback_percent",
+      PERCENT,
+      "0 | 5 | 2",
+      "Share of runs in which one node returns with an older copy of its disk, if the target supports it and its peers can detect it.");
 
   private final String key;
 

@@ -88,7 +88,9 @@ record ResolvedProfile(
         (setting == Setting.IO_ERRORS
                 && !target.getCapabilities().contains(Capability.IO_ERROR_HANDLING))
             || (setting == Setting.LOST_DISK_PERCENT
-                && !target.getCapabilities().contains(Capability.LOST_DISK_RECOVERY));
+                && !target.getCapabilities().contains(Capability.LOST_DISK_RECOVERY))
+            || (setting == Setting.DISK_ROLLBACK_PERCENT
+                && !target.getCapabilities().contains(Capability.DISK_ROLLBACK_RECOVERY));
     return unsupported ? List.of(0L) : profile.getChoices(setting);
   }
 }

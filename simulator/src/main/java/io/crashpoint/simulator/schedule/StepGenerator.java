@@ -60,6 +60,9 @@ final class StepGenerator {
     if (random.drawPercent(settings.getLong(Setting.LOST_DISK_PERCENT))) {
       episodes.add(this::addLostDisk);
     }
+    if (random.drawPercent(settings.getLong(Setting.DISK_ROLLBACK_PERCENT))) {
+      episodes.add(() -> RollbackGenerator.addEpisode(steps, settings, random, voters));
+    }
     long operationsPerGap = 2 * settings.getLong(Setting.WRITES) / (episodes.size() + 1);
     steps.addStep(Action.ELECT, ALL);
     addUniformFaults(episodes.size());

@@ -1,0 +1,94 @@
+package io.crashpoint.simulator.engine;
+
+import io.crashpoint.trace.NodeSet;
+
+/**
+ * Keeps the rollback of a disk detectable, because no library can handle one that is not.
+ *
+ * <p>A <em>witness</em> of a node has handled a message of that node's current incarnation, and has
+ * then finished all queued tasks without a fault, so what it learned is durable. A disk is rolled
+ * back only when every other started node is a witness. The rollback is then <em>pending</em> until
+ * the node is itself a witness of a later message from a peer. Until then it is exempt from faults
+ * and receives no earlier message, and no further node starts.
+ */
+final class RollbackGuard {
+  /** By sender, the lowest id of a message that counts. */
+  private final long[] firstMessageIds;
+
+  /** By receiver, the senders whose message it handled but may not have saved. */
+  private final long[] handledSenders;
+
+  /** By receiver, the senders of which it is a witness. */
+  private final long[] witnessedSenders;
+
+  private long startedNodes;
+  private int pendingNode = NodeSet.NO_NODE;
+  private long rollbackMessageId;
+
+  RollbackGuard(int nodeCount) {
+    firstMessageIds = new long[nodeCount];
+    handledSenders = new long[nodeCount];
+    witnessedSenders = new long[nodeCount];
+  }
+
+  void recordStart(int node, long nextMessageId) {
+    long nodeBit = NodeSet.createSingleton(node);
+    startedNodes |= nodeBit;
+    firstMessageIds[node] = nextMessageId;
+    handledSenders[node] = 0;
+    for (int receiver = 0; receiver < handledSenders.length; receiver++) {
+      handledSenders[receiver] &= ~nodeBit;
+      witnessedSenders[receiver] &= ~nodeBit;
+    }
+  }
+
+  /** Records that the receiver of {@code packet} handled it after its recovery. */
+  void recordHandledPacket(Packet packet) {
+    if (packet.id() >= firstMessageIds[packet.sender()]) {
+      handledSenders[packet.receiver()] |=
+          NodeSet.createSingleton(packet.sender()) & ~witnessedSenders[packet.receiver()];
+    }
+  }
+
+  boolean hasUnsavedPackets(int node) {
+    return handledSenders[node] != 0;
+  }
+
+  /** Records that {@code node}, which {@link #hasUnsavedPackets}, has no queued task. */
+  void recordIdleNode(int node) {
+    witnessedSenders[node] |= handledSenders[node];
+    handledSenders[node] = 0;
+    if (node == pendingNode) {
+      pendingNode = NodeSet.NO_NODE;
+    }
+  }
+
+  /** Returns whether every other started node is a witness of {@code node}. */
+  boolean isRollbackDetectable(int node) {
+    for (int peer : NodeSet.toArray(startedNodes)) {
+      if (peer != node && !NodeSet.contains(witnessedSenders[peer], node)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void recordRollback(int node, long nextMessageId) {
+    pendingNode = node;
+    rollbackMessageId = nextMessageId;
+    witnessedSenders[node] = 0;
+  }
+
+  boolean isRollbackPending() {
+    return pendingNode != NodeSet.NO_NODE;
+  }
+
+  boolean isExemptFromFaults(int node) {
+    return node == pendingNode;
+  }
+
+  /** Returns whether {@code packet} may predate its sender's knowledge of the lost incarnation. */
+  boolean isPacketDropped(Packet packet) {
+    return packet.receiver() == pendingNode && packet.id() < rollbackMessageId;
+  }
+}
