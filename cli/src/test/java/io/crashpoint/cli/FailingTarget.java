@@ -1,30 +1,26 @@
 package io.crashpoint.cli;
 
-import io.crashpoint.target.Capability;
+import io.crashpoint.target.ForwardingTarget;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.Target;
-import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.Configuration;
-import io.crashpoint.trace.ProtocolProfile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.SortedMap;
 
 /**
  * The Raft target, except in a JVM with the system property failure.log that names an existing
  * file. There each run exits, hangs or exhausts memory, in turn, and appends which to that file.
  */
-public final class FailingTarget implements Target {
-  private final Target delegate =
-      (Target)
-          Class.forName("io.crashpoint.targets.raft.RaftTarget").getConstructor().newInstance();
-
-  public FailingTarget() throws ReflectiveOperationException {}
+public final class FailingTarget extends ForwardingTarget {
+  public FailingTarget() throws ReflectiveOperationException {
+    super(
+        (Target)
+            Class.forName("io.crashpoint.targets.raft.RaftTarget").getConstructor().newInstance());
+  }
 
   @Override
   public void formatNode(NodeEnvironment environment, Configuration initialConfiguration)
@@ -43,31 +39,6 @@ public final class FailingTarget implements Target {
         }
       }
     }
-    delegate.formatNode(environment, initialConfiguration);
-  }
-
-  @Override
-  public TargetNode startNode(NodeEnvironment environment) throws IOException {
-    return delegate.startNode(environment);
-  }
-
-  @Override
-  public ProtocolProfile getProtocolProfile() {
-    return delegate.getProtocolProfile();
-  }
-
-  @Override
-  public Set<Capability> getCapabilities() {
-    return delegate.getCapabilities();
-  }
-
-  @Override
-  public List<String> getDiskModels() {
-    return delegate.getDiskModels();
-  }
-
-  @Override
-  public SortedMap<String, List<String>> getSettingChoices() {
-    return delegate.getSettingChoices();
+    super.formatNode(environment, initialConfiguration);
   }
 }

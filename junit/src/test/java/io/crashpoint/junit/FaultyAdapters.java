@@ -1,30 +1,27 @@
 package io.crashpoint.junit;
 
-import io.crashpoint.target.Capability;
+import io.crashpoint.target.ForwardingTarget;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.NodeObserver;
-import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.targets.raft.RaftTarget;
-import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
-import io.crashpoint.trace.ProtocolProfile;
 import io.crashpoint.trace.RecoveredState;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.List;
-import java.util.Set;
-import java.util.SortedMap;
 
 /** The adapter of the Raft library, each with one mistake that an adapter's author may make. */
 public final class FaultyAdapters {
   private FaultyAdapters() {}
 
   /** Forwards every call, and lets a subclass alter what the adapter reports. */
-  public abstract static class Base implements Target {
-    private final Target delegate = new RaftTarget();
+  public abstract static class Base extends ForwardingTarget {
+    Base() {
+      super(new RaftTarget());
+    }
 
     boolean isReported(Event.Claim claim) {
       return true;
@@ -32,31 +29,6 @@ public final class FaultyAdapters {
 
     RecoveredState alterState(RecoveredState state) {
       return state;
-    }
-
-    @Override
-    public ProtocolProfile getProtocolProfile() {
-      return delegate.getProtocolProfile();
-    }
-
-    @Override
-    public Set<Capability> getCapabilities() {
-      return delegate.getCapabilities();
-    }
-
-    @Override
-    public List<String> getDiskModels() {
-      return delegate.getDiskModels();
-    }
-
-    @Override
-    public SortedMap<String, List<String>> getSettingChoices() {
-      return delegate.getSettingChoices();
-    }
-
-    @Override
-    public void formatNode(NodeEnvironment environment, Configuration initial) throws IOException {
-      delegate.formatNode(environment, initial);
     }
 
     @Override
@@ -72,7 +44,7 @@ public final class FaultyAdapters {
                     ? null
                     : method.invoke(environment.getObserver(), arguments);
               });
-      return delegate.startNode(
+      return super.startNode(
           createProxy(
               NodeEnvironment.class,
               (proxy, method, arguments) ->

@@ -1,0 +1,53 @@
+package io.crashpoint.target;
+
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.ProtocolProfile;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+
+/** Forwards every call to another target. Extend it to vary one aspect of an existing adapter. */
+public abstract class ForwardingTarget implements Target {
+  private final Target delegate;
+
+  protected ForwardingTarget(Target delegate) {
+    this.delegate = delegate;
+  }
+
+  @Override
+  public ProtocolProfile getProtocolProfile() {
+    return delegate.getProtocolProfile();
+  }
+
+  @Override
+  public Set<Capability> getCapabilities() {
+    return delegate.getCapabilities();
+  }
+
+  @Override
+  public List<String> getDiskModels() {
+    return delegate.getDiskModels();
+  }
+
+  @Override
+  public SortedMap<String, List<String>> getSettingChoices() {
+    return delegate.getSettingChoices();
+  }
+
+  @Override
+  public String getFileRole(String path) {
+    return delegate.getFileRole(path);
+  }
+
+  @Override
+  public void formatNode(NodeEnvironment environment, Configuration initialConfiguration)
+      throws IOException {
+    delegate.formatNode(environment, initialConfiguration);
+  }
+
+  @Override
+  public TargetNode startNode(NodeEnvironment environment) throws IOException {
+    return delegate.startNode(environment);
+  }
+}
