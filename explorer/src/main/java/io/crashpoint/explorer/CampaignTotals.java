@@ -2,6 +2,7 @@ package io.crashpoint.explorer;
 
 import io.crashpoint.model.Verdict;
 import io.crashpoint.simulator.config.CampaignConfig;
+import io.crashpoint.simulator.config.ImpliedSituations;
 import io.crashpoint.simulator.config.Option;
 import io.crashpoint.simulator.engine.Situation;
 import io.crashpoint.simulator.scenario.CallAddress;
@@ -132,6 +133,10 @@ public final class CampaignTotals {
                 + "'");
       }
     }
+    double freshShare = 1 - (double) guidedCount / Math.max(1, completedCount);
+    gaps.addAll(
+        ImpliedSituations.listMissingSituations(
+            config, index -> freshShare * profileRunCounts[index], this::getReachCount));
     return gaps;
   }
 

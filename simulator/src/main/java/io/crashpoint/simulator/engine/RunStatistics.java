@@ -82,6 +82,7 @@ public final class RunStatistics {
                   node));
     } else if (event instanceof Event.SnapshotSaved saved) {
       savedSnapshotCount++;
+      noteSituation(Situation.SNAPSHOT, true);
       noteSituation(
           Situation.SNAPSHOT_OF_JOINT_CONFIGURATION,
           saved.snapshot().configuration().outgoingVoters() != 0);

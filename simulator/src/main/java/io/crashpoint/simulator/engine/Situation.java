@@ -32,7 +32,8 @@ public enum Situation {
   RECOVERY_OF_UNSAVED_CONFIGURATION,
   RESTARTED_NODE_LEADS,
   RESTARTED_NODE_SENDS_SNAPSHOT,
-  DISK_ROLLBACK;
+  DISK_ROLLBACK,
+  SNAPSHOT;
 
   /** Returns this situation's bit in a set of situations. */
   public long getBit() {
