@@ -55,24 +55,24 @@ class DiskLossIT {
                     "replay", launcher.writeFile("isolated.yaml", script.formatted("{isolate: C}")))
                 .assertStatus(3)
                 .output())
-        .contains("a peer had handled no message from the node's latest incarnation");
+        .contains("a peer had handled no response from the node's latest incarnation");
   }
 
   @Test
-  void nodeIsExemptFromCrashesUntilAPeerHasReachedIt() throws IOException {
+  void restartsWithoutPeersDoNotHideARollback() throws IOException {
     Launcher launcher = new Launcher(directory);
-    String script =
-        "steps: [{elect: A}, {write: 2}, {wait: 200ms}, %s, {roll_back_disk: B}, {wait: 1s}, {crash: B}]";
+    Path script =
+        launcher.writeFile(
+            "script.yaml",
+            """
+            steps:
+              - [{elect: A}, {write: 2}, {wait: 200ms}, {isolate: C}, {write: 2}, {isolate: A}]
+              - roll_back_disk: B
+              - [%s]
+              - [{wait: 100ms}, {heal: C}, {wait: 2s}]
+            """
+                .formatted("{wait: 100ms}, {crash: B}, ".repeat(12)));
 
-    launcher
-        .runCommand("replay", launcher.writeFile("connected.yaml", script.formatted("{heal: B}")))
-        .assertStatus(0);
-    assertThat(
-            launcher
-                .runCommand(
-                    "replay", launcher.writeFile("isolated.yaml", script.formatted("{isolate: B}")))
-                .assertStatus(3)
-                .output())
-        .contains("pending rollback");
+    launcher.runCommand("check", script, "--strategy", "random", "--runs", 20).assertStatus(0);
   }
 }

@@ -6,7 +6,7 @@ package io.crashpoint.raft;
  *
  * @param storageId drawn at random at each start, so two starts from one disk image differ
  * @param incarnation the hard-state version with which {@code storageId} came into use
- * @param version the durable hard-state version; every start, term and vote increments it
+ * @param version the durable hard-state version; every storage id, term and vote increments it
  * @param catchingUp whether the node lost its disk and counts in no quorum
  */
 public record StorageStamp(long storageId, long incarnation, long version, boolean catchingUp) {

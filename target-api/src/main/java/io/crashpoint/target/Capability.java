@@ -16,8 +16,8 @@ public enum Capability {
    */
   DURABLE_FORMAT,
   /**
-   * A node that returns with an older copy of its disk rejoins without breaking a promise, if each
-   * peer has handled a message from the lost incarnation and finished the tasks that this queued.
+   * A node that returns with an older copy of its disk rejoins without breaking a promise, if every
+   * peer has handled a message that the lost incarnation sent after it had received one.
    */
   DISK_ROLLBACK_RECOVERY
 }

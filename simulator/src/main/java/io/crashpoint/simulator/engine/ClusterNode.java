@@ -75,7 +75,7 @@ final class ClusterNode implements IncarnationHost {
     installing = false;
     installEnding = false;
     storage.resetIncarnationState();
-    rollbackGuard.recordStart(id, cluster.getNetwork().getNextMessageId());
+    rollbackGuard.recordStart(id);
     Incarnation started = new Incarnation(context, this, id, incarnationNumber, image);
     incarnation = started;
     recordEvent(new Event.Started(diskOrigin));
@@ -91,7 +91,7 @@ final class ClusterNode implements IncarnationHost {
    * null.
    */
   void crash(FaultEffect effect, @Nullable CallAddress address, int armingStep) {
-    if (incarnation == null || !canCrash()) {
+    if (incarnation == null || !incarnation.isAlive()) {
       return;
     }
     boolean powerLoss = effect.kind() == FaultKind.POWER_LOSS;
@@ -198,7 +198,7 @@ final class ClusterNode implements IncarnationHost {
             receiver.recordEvent(
                 new Event.MessageReceived(packet.id(), packet.sender(), packet.message()));
             if (recovered) {
-              rollbackGuard.recordHandledPacket(packet);
+              rollbackGuard.recordHandledPacket(packet, cluster.getNetwork().getNextMessageId());
             }
             node.receiveMessage(packet.sender(), packet.payload());
           });
@@ -290,10 +290,6 @@ final class ClusterNode implements IncarnationHost {
 
   boolean isRunning() {
     return incarnation != null && incarnation.isAlive();
-  }
-
-  boolean canCrash() {
-    return isRunning() && !rollbackGuard.isExemptFromFaults(id);
   }
 
   boolean wasStarted() {

@@ -5,15 +5,16 @@ import io.crashpoint.trace.NodeSet;
 /**
  * Keeps the rollback of a disk detectable, because no library can handle one that is not.
  *
- * <p>A <em>witness</em> of a node has handled a message of that node's current incarnation, and has
+ * <p>A <em>response</em> is a message that an incarnation sends after it has handled one. A
+ * <em>witness</em> of a node has handled a response of that node's current incarnation, and has
  * then finished all queued tasks without a fault, so what it learned is durable. A disk is rolled
  * back only when every other started node is a witness. The rollback is then <em>pending</em> until
- * the node is itself a witness of a later message from a peer. Until then it is exempt from faults
- * and receives no earlier message, and no further node starts.
+ * the node is itself a witness of a peer. Until then it receives no message from before the
+ * rollback, and no further node starts.
  */
 final class RollbackGuard {
-  /** By sender, the lowest id of a message that counts. */
-  private final long[] firstMessageIds;
+  /** By sender, the lowest id of a response. */
+  private final long[] firstResponseIds;
 
   /** By receiver, the senders whose message it handled but may not have saved. */
   private final long[] handledSenders;
@@ -26,15 +27,15 @@ final class RollbackGuard {
   private long rollbackMessageId;
 
   RollbackGuard(int nodeCount) {
-    firstMessageIds = new long[nodeCount];
+    firstResponseIds = new long[nodeCount];
     handledSenders = new long[nodeCount];
     witnessedSenders = new long[nodeCount];
   }
 
-  void recordStart(int node, long nextMessageId) {
+  void recordStart(int node) {
     long nodeBit = NodeSet.createSingleton(node);
     startedNodes |= nodeBit;
-    firstMessageIds[node] = nextMessageId;
+    firstResponseIds[node] = Long.MAX_VALUE;
     handledSenders[node] = 0;
     for (int receiver = 0; receiver < handledSenders.length; receiver++) {
       handledSenders[receiver] &= ~nodeBit;
@@ -43,8 +44,10 @@ final class RollbackGuard {
   }
 
   /** Records that the receiver of {@code packet} handled it after its recovery. */
-  void recordHandledPacket(Packet packet) {
-    if (packet.id() >= firstMessageIds[packet.sender()]) {
+  void recordHandledPacket(Packet packet, long nextMessageId) {
+    firstResponseIds[packet.receiver()] =
+        Math.min(firstResponseIds[packet.receiver()], nextMessageId);
+    if (packet.id() >= firstResponseIds[packet.sender()]) {
       handledSenders[packet.receiver()] |=
           NodeSet.createSingleton(packet.sender()) & ~witnessedSenders[packet.receiver()];
     }
@@ -81,10 +84,6 @@ final class RollbackGuard {
 
   boolean isRollbackPending() {
     return pendingNode != NodeSet.NO_NODE;
-  }
-
-  boolean isExemptFromFaults(int node) {
-    return node == pendingNode;
   }
 
   /** Returns whether {@code packet} may predate its sender's knowledge of the lost incarnation. */

@@ -253,15 +253,10 @@ final class StepRunner {
 
   private void injectFault(long nodes, Step step, int stepIndex) {
     if (step.getArgument(Parameter.AT_CALL) == 0) {
-      if (!canAnyNodeCrash(nodes)) {
+      if (!isAnyNodeRunning(nodes)) {
         cluster
             .getFaultInjector()
-            .recordSkippedStep(
-                step,
-                stepIndex,
-                cluster.getRollbackGuard().isRollbackPending()
-                    ? "its nodes were down or had a pending rollback"
-                    : "none of its nodes was running");
+            .recordSkippedStep(step, stepIndex, "none of its nodes was running");
       }
       cluster.crashNodes(nodes | step.getArgument(Parameter.PEERS), step.getFaultEffect());
     } else {
@@ -292,7 +287,7 @@ final class StepRunner {
       nodes.get(0).rollBackDisk();
     } else {
       injector.recordSkippedStep(
-          step, stepIndex, "a peer had handled no message from the node's latest incarnation");
+          step, stepIndex, "a peer had handled no response from the node's latest incarnation");
     }
   }
 
@@ -310,9 +305,9 @@ final class StepRunner {
         || queue.runUntil(() -> !guard.isRollbackPending(), context.getElectionTimeouts(8));
   }
 
-  private boolean canAnyNodeCrash(long nodes) {
+  private boolean isAnyNodeRunning(long nodes) {
     for (ClusterNode node : cluster.selectNodes(nodes)) {
-      if (node.canCrash()) {
+      if (node.isRunning()) {
         return true;
       }
     }

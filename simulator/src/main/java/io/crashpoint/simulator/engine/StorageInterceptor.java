@@ -45,10 +45,6 @@ final class StorageInterceptor {
   @Nullable IoFault interceptCall(
       Incarnation incarnation, int incarnationNumber, Phase phase, StorageCall call) {
     String declaredRole = incarnation.getStorageRole();
-    if (cluster.getRollbackGuard().isExemptFromFaults(nodeId)) {
-      recordCall(call, declaredRole, false);
-      return null;
-    }
     FileRoles.Role role =
         declaredRole == null ? roles.getRole(call.path()) : roles.getRoleByName(declaredRole);
     CallAddress address =

@@ -83,11 +83,24 @@ final class HardStateTracker {
     saveRequiredChange();
   }
 
-  /** Draws a new storage id, under a version above any that this disk has made durable. */
+  /**
+   * Draws a new storage id, under a version above any that this disk has made durable. Unless the
+   * node is catching up, the next write saves it: restarts alone must not raise the version of an
+   * old copy above the one that its peers remember.
+   */
   void startIncarnation() {
     storageId = context.environment().random().nextLong();
     incarnation = version + 1;
-    saveRequiredChange();
+    if (catchingUp) {
+      saveRequiredChange();
+    }
+  }
+
+  /** Saves the storage id, if no write has yet, so that every response carries it. */
+  void saveIncarnationIfNeeded() {
+    if (version < incarnation) {
+      saveRequiredChange();
+    }
   }
 
   /**

@@ -39,7 +39,7 @@ final class RaftCore {
     roles = new RoleManager(replica, installer);
   }
 
-  /** Saves a new incarnation, reads the history, restores the state machine, and then serves. */
+  /** Draws a storage id, reads the history, restores the state machine, and then serves. */
   void continueRecovery() {
     hardState.startIncarnation();
     context
@@ -172,6 +172,7 @@ final class RaftCore {
     if (hardState.isRollbackProven(message.receiverStamp())) {
       startCatchUp(message);
     }
+    hardState.saveIncarnationIfNeeded();
     boolean accepted = hardState.acceptPeerStamp(message.senderId(), message.senderStamp());
 
     if (!accepted) {
