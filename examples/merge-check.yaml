@@ -8,7 +8,7 @@ saved_findings: saved-findings # Copy a fixed bug's findings/ID.yaml here, to ke
 
 require:
   canary: ack-before-log-sync
-  situations: {all: 0.01%, install-keeps-suffix: 0} # Not reached with this library.
+  situations: {all: 0.01%, install-keeps-suffix: 0} # This library skips a snapshot that its log contains.
 
 profiles:
   - {name: small, weight: 199}
