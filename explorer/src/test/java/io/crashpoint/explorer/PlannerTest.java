@@ -40,7 +40,7 @@ class PlannerTest {
         null,
         "",
         "",
-        0,
+        -1L, // Every situation.
         CrashPointCounts.ZERO,
         new long[0],
         discoveries,
