@@ -104,7 +104,7 @@ class ReplayIT {
         .containsSubsequence(
             "  lost ",
             ".snapshot: 0 bytes long",
-            "unsynced  write snapshot/",
+            "unsynced  write data/snapshot/",
             "(SnapshotWriter.java:");
   }
 
