@@ -11,20 +11,25 @@ import io.crashpoint.explorer.ResultStore;
 import io.crashpoint.explorer.RunExecutor;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.Shrinker;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.simulator.config.ConfigReader;
 import io.crashpoint.simulator.config.ScenarioWriter;
 import io.crashpoint.simulator.engine.RunObserver;
+import io.crashpoint.simulator.engine.RunOutcome;
 import io.crashpoint.simulator.engine.Simulation;
 import io.crashpoint.simulator.loading.LoadedTarget;
 import io.crashpoint.simulator.loading.TargetBundle;
 import io.crashpoint.simulator.scenario.CallAddress;
+import io.crashpoint.simulator.scenario.FaultKind;
 import io.crashpoint.simulator.scenario.Phase;
 import io.crashpoint.simulator.scenario.Scenario;
 import io.crashpoint.simulator.schedule.ScenarioFactory;
 import io.crashpoint.simulator.schedule.Schedule;
+import io.crashpoint.simulator.schedule.SeedToken;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -122,13 +127,75 @@ class SearchIT {
   void probesDoNotChangeATrace() {
     RunTask task = new RunTask(0, 0, Schedule.createFresh(0, 5), 0);
     RunResult probed =
-        createExecutor(target, "strategy: recovered-state").executeRun(task, new Knowledge());
+        createExecutor(target, "search: {chosen_faults: false}").executeRun(task, new Knowledge());
     assertThat(probed.crashPoints().recoveries()).isPositive();
     assertThat(probed.traceDigest())
         .isEqualTo(
             createExecutor(target, "strategy: random")
                 .executeRun(task, new Knowledge())
                 .traceDigest());
+  }
+
+  @Test
+  void theSeedOfARunHoldsItsChosenFaults() {
+    RunExecutor executor = createExecutor(target, "name: generated");
+    ScenarioFactory factory = executor.getScenarioFactory();
+    Set<FaultKind> chosenKinds = new HashSet<>();
+    for (int seed = 0; seed < 40; seed++) {
+      RunResult result =
+          executor.executeRun(
+              new RunTask(seed, 0, Schedule.createFresh(0, seed), 0), new Knowledge());
+      Schedule schedule = factory.getSchedule(SeedToken.parse(result.seed()));
+      RunOutcome replay =
+          Simulation.runScenario(target, factory.createScenario(schedule), RunObserver.NONE);
+      assertThat(replay.traceDigest()).isEqualTo(result.traceDigest());
+      assertThat(replay.verdict()).isEqualTo(result.verdict()).isEqualTo(Verdict.PASS);
+      schedule.faults().forEach(fault -> chosenKinds.add(fault.effect().kind()));
+    }
+    assertThat(chosenKinds)
+        .contains(FaultKind.POWER_LOSS, FaultKind.PROCESS_KILL, FaultKind.EIO, FaultKind.ENOSPC);
+  }
+
+  @Test
+  void choosesNoFaultOfAKindThatTheProfileExcludes() {
+    RunExecutor executor = createExecutor(target, "faults: {crashes: 0, io_errors: 0}");
+    for (int seed = 0; seed < 12; seed++) {
+      Schedule planned = Schedule.createFresh(0, seed);
+      assertThat(executor.executeRun(new RunTask(seed, 0, planned, 0), new Knowledge()).seed())
+          .isEqualTo(executor.getScenarioFactory().formatSeed(planned));
+    }
+  }
+
+  @Test
+  void oneRunFindsABugThatNeedsACrashInRecovery() throws IOException, InterruptedException {
+    String script =
+        "traffic: {value_bytes: 2000}\nsteps: [{elect: A}, {write: 6}]\nsearch: {probes: 1000, second_crashes: %s}";
+    RunTask task = new RunTask(0, 0, Schedule.createFresh(0, 1), 0);
+    try (LoadedTarget mutant =
+        loadTarget(Launcher.buildMutant("unseen/torn-tail-repair-not-atomic"))) {
+      assertThat(
+              createExecutor(mutant, script.formatted(false))
+                  .executeRun(task, new Knowledge())
+                  .verdict())
+          .isEqualTo(Verdict.PASS);
+      RunResult result =
+          createExecutor(mutant, script.formatted(true)).executeRun(task, new Knowledge());
+      assertThat(result.verdict()).isEqualTo(Verdict.VIOLATION);
+      assertThat(SeedToken.parse(result.seed()).schedule().faults())
+          .hasSize(2)
+          .last()
+          .satisfies(fault -> assertThat(fault.address().phase()).isEqualTo(Phase.RECOVERY));
+    }
+  }
+
+  @Test
+  void shrinksAwayTheFaultsThatAFindingDoesNotNeed() throws IOException, InterruptedException {
+    String config = "runs: 40\nstrategy: random\nfaults: {crashes: 30}";
+    try (LoadedTarget mutant = loadTarget(Launcher.buildMutant("ack-before-log-sync"))) {
+      FindingGroup group = runCampaign(mutant, config).getFindingGroups().get(0);
+      assertThat(Shrinker.shrinkGroup(createExecutor(mutant, config), group).crashCount())
+          .isEqualTo(1);
+    }
   }
 
   @Test

@@ -10,21 +10,24 @@ import io.crashpoint.simulator.scenario.CallAddress;
 /**
  * A crash point, captured so that it can be probed after the run.
  *
+ * @param chosenFaultCount the faults that the survey injected before it
  * @param peers see {@link CrashContext#describePeers}
  */
 record Candidate(
     CallAddress address,
     int stepIndex,
+    int chosenFaultCount,
     DiskState disk,
     FileRoles roles,
     TraceValidator validator,
     RecoveryObligation obligation,
     long peers) {
-  static Candidate capture(CrashPoint point, int stepIndex) {
+  static Candidate capture(CrashPoint point, int stepIndex, int chosenFaultCount) {
     int node = point.address().node();
     return new Candidate(
         point.address(),
         stepIndex,
+        chosenFaultCount,
         point.disk().captureState(),
         point.roles(),
         point.validator(),

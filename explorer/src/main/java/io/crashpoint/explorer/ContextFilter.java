@@ -18,24 +18,35 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Captures one crash point of each crash context that the campaign has not probed. A context has
- * four keys, from coarse to fine: the call site; the site with the shape of unsynced data; the site
- * with the node's promises; and all of these with the crash that the run descends from.
- */
+/** Captures one crash point of each crash context that the campaign has not probed. */
 final class ContextFilter {
-  static final int LEVEL_COUNT = 4;
 
   private static final int MAX_CONTEXT_COUNT = 384;
 
   /**
    * A captured point with the keys of its context.
    *
+   * @param keys one for each {@link ContextLevel}
    * @param siteCallCount one element: the calls that the run has made at this site
-   * @param afterError whether the node carried on after an I/O error
+   * @param error the I/O error that the incarnation met before this point, or null
    */
-  record Context(Candidate candidate, long[] keys, int[] siteCallCount, boolean afterError) {}
+  record Context(
+      Candidate candidate,
+      long[] keys,
+      int[] siteCallCount,
+      ErrorTracker.@Nullable InjectedError error) {
+    /**
+     * Points after a survived error go first, then rare sites; those of a stopping node go last.
+     */
+    int getRank() {
+      if (error != null) {
+        return error.isSurvived() ? 0 : Integer.MAX_VALUE;
+      }
+      return Integer.highestOneBit(siteCallCount[0] / 4 + 1);
+    }
+  }
 
   private final LongPredicate knownBefore;
   private final long salt;
@@ -57,7 +68,8 @@ final class ContextFilter {
   }
 
   /** Returns whether {@code point} was captured. */
-  boolean capturePoint(CrashPoint point, int stepIndex, boolean afterError) {
+  boolean capturePoint(
+      CrashPoint point, Survey survey, ErrorTracker.@Nullable InjectedError error) {
     CallAddress address = point.address();
     // What a crash left behind matters until the node has made each kind of call once.
     boolean early = address.phase() == Phase.RECOVERY || address.occurrence() == 1;
@@ -66,8 +78,7 @@ final class ContextFilter {
             ? (point.previousFault() == FaultKind.POWER_LOSS ? 1 : 2)
             : 0;
     long site =
-        Digests.combine(
-            CrashContext.hashSite(point), salt + (afterError ? originSignature + 1 : 0));
+        Digests.combine(CrashContext.hashSite(point), salt + (error == null ? 0 : error.site));
     int[] siteCallCount = siteCallCounts.computeIfAbsent(site + history, key -> new int[1]);
     siteCallCount[0]++;
     long writeSize = CrashContext.classifySize(lastWriteBytes[address.node()]);
@@ -89,26 +100,25 @@ final class ContextFilter {
         && !knownBefore.test(fine)
         && contexts.add(
             new Context(
-                Candidate.capture(point, stepIndex),
-                new long[] {site + history, unsynced, Digests.combine(~site, promises), fine},
+                survey.captureCandidate(point),
+                new long[] {
+                  site + history,
+                  Digests.combine(
+                      point.callHash() << 8 | salt, CrashContext.selectDurabilityBits(promises)),
+                  unsynced,
+                  Digests.combine(~site, promises),
+                  fine
+                },
                 siteCallCount,
-                afterError));
+                error));
   }
 
-  /**
-   * Returns the captured contexts: those after an I/O error, then the rarest sites of the run, with
-   * ties in random order.
-   */
+  /** Returns the captured contexts by rank, with ties in random order. */
   List<Context> listContexts(RandomStream random) {
     for (int index = contexts.size() - 1; index > 0; index--) {
       Collections.swap(contexts, index, random.nextInt(index + 1));
     }
-    contexts.sort(
-        Comparator.comparingInt(
-            context ->
-                context.afterError()
-                    ? 0
-                    : Integer.highestOneBit(context.siteCallCount()[0] / 4 + 1)));
+    contexts.sort(Comparator.comparingInt(Context::getRank));
     return contexts;
   }
 }

@@ -3,6 +3,7 @@ package io.crashpoint.explorer;
 import io.crashpoint.model.NodeView;
 import io.crashpoint.model.TraceValidator;
 import io.crashpoint.simulator.engine.CrashPoint;
+import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Phase;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Digests;
@@ -13,7 +14,19 @@ import io.crashpoint.trace.NodeSet;
  * raw index, term, name or payload.
  */
 final class CrashContext {
+  private static final int DURABILITY_BIT_COUNT = 7;
+
   private CrashContext() {}
+
+  /**
+   * Returns a hash of the call's kind, file role and phase; leaders and followers count as one
+   * phase.
+   */
+  static long hashCall(CallAddress address) {
+    Phase phase = address.phase() == Phase.LEADER ? Phase.FOLLOWER : address.phase();
+    return Digests.combine(
+        address.role().hashCode(), ~(address.call().ordinal() * Phase.ANY + phase.ordinal()));
+  }
 
   /** Returns a hash of the protocol phase, the call and the call before it. */
   static long hashSite(CrashPoint point) {
@@ -28,19 +41,25 @@ final class CrashContext {
   static long describeNode(NodeView view, int node) {
     Configuration configuration = view.configuration();
     return packBits(
-        view.lastIndex() > view.durableIndex(),
-        view.acknowledgedIndex() > view.durableIndex(),
         view.acknowledgedIndex() > view.snapshotIndex(),
         view.snapshotIndex() > 0,
-        view.diverged(),
-        view.installing(),
-        view.truncationPending(),
         configuration.outgoingVoters() != 0,
         view.configurationIndex() > view.commitIndex(),
         view.configurationIndex() > view.snapshotIndex(),
         NodeSet.contains(configuration.voters(), node),
+        // The durability bits are the lowest.
+        view.lastIndex() > view.durableIndex(),
+        view.acknowledgedIndex() > view.durableIndex(),
+        view.diverged(),
+        view.installing(),
+        view.truncationPending(),
         view.term() > view.lastTerm(),
         view.term() > view.lastTerm() && view.votedFor() != NodeSet.NO_NODE);
+  }
+
+  /** Returns the bits of a {@link #describeNode} result that say what must survive a crash. */
+  static long selectDurabilityBits(long description) {
+    return description & ((1 << DURABILITY_BIT_COUNT) - 1);
   }
 
   /** Returns bits that describe how the node's peers and the saved history relate to it. */

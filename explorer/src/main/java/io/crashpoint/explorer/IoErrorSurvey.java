@@ -4,8 +4,6 @@ import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.simulator.engine.CrashPoint;
-import io.crashpoint.simulator.engine.InjectedFault;
-import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Fault;
 import io.crashpoint.simulator.scenario.FaultEffect;
 import io.crashpoint.simulator.scenario.FaultKind;
@@ -15,39 +13,31 @@ import io.crashpoint.trace.NodeSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Proposes I/O errors. What a library does after one shows only in a full run, so each class of
- * call earns runs in each protocol state. A library that carries on after an error has handled it
- * or hidden it; such a class earns many more runs, and the crash points that follow are probed
- * first.
+ * Proposes guided runs with an I/O error. What a library does after one shows only in a full run,
+ * so each class of call earns runs in each protocol state, and many more if the library survives
+ * its error.
  */
 final class IoErrorSurvey {
   private static final List<FaultKind> ERRORS =
       List.of(FaultKind.EIO, FaultKind.ENOSPC, FaultKind.SHORT_WRITE);
 
-  /** Mutating calls after an error, beyond which the node is not merely on its way to stopping. */
-  private static final int SURVIVAL_CALL_COUNT = 12;
-
   /** The number of classes into which a survived class is split. */
   private static final int SURVIVED_CLASS_COUNT = 16;
 
-  private final LongPredicate knownBefore;
+  private final ErrorTracker tracker;
   private final Consumer<Discovery> discoveries;
   private final RandomStream random;
   private final @Nullable CrashPoint[] lastPoints = new CrashPoint[NodeSet.MAX_NODE_COUNT];
   private final int[] lastStepIndexes = new int[NodeSet.MAX_NODE_COUNT];
   private final Set<Long> seenSites = new HashSet<>();
-  private @Nullable CallAddress lastError;
-  private int callsSinceError;
 
-  IoErrorSurvey(LongPredicate knownBefore, Consumer<Discovery> discoveries, RandomStream random) {
-    this.knownBefore = knownBefore;
+  IoErrorSurvey(ErrorTracker tracker, Consumer<Discovery> discoveries, RandomStream random) {
+    this.tracker = tracker;
     this.discoveries = discoveries;
     this.random = random;
   }
@@ -81,7 +71,7 @@ final class IoErrorSurvey {
       return;
     }
     long classKey = Digests.combine(site, kind == FaultKind.SHORT_WRITE ? -2 : -1);
-    if (knownBefore.test(computeSurvivalKey(classKey))) {
+    if (tracker.isSurvived(CrashContext.hashCall(last.address()))) {
       classKey = Digests.combine(classKey, random.nextInt(SURVIVED_CLASS_COUNT));
     }
     long state =
@@ -93,44 +83,5 @@ final class IoErrorSurvey {
             new long[] {classKey, Digests.combine(classKey, state)},
             new Fault(last.address(), FaultEffect.create(kind, Loss.ALL)),
             lastStepIndex));
-  }
-
-  void noteFault(InjectedFault fault) {
-    if (fault.effect().kind() == FaultKind.EIO || fault.effect().kind() == FaultKind.ENOSPC) {
-      lastError = fault.address();
-      callsSinceError = 0;
-    }
-  }
-
-  /**
-   * Counts the mutating call at {@code address}, and returns whether its incarnation has met an
-   * error.
-   */
-  boolean countCallAfterError(CallAddress address) {
-    boolean after =
-        lastError != null
-            && lastError.node() == address.node()
-            && lastError.incarnation() == address.incarnation();
-    callsSinceError += after ? 1 : 0;
-    return after;
-  }
-
-  /**
-   * Returns the key to learn if the library carried on after the last addressed fault of {@code
-   * task}.
-   */
-  OptionalLong findSurvivalKey(RunTask task) {
-    List<Fault> faults = task.schedule().faults();
-    boolean survived =
-        callsSinceError > SURVIVAL_CALL_COUNT
-            && !faults.isEmpty()
-            && faults.get(faults.size() - 1).address().equals(lastError);
-    return survived
-        ? OptionalLong.of(computeSurvivalKey(task.originSignature()))
-        : OptionalLong.empty();
-  }
-
-  private static long computeSurvivalKey(long classKey) {
-    return Digests.combine(classKey, -3);
   }
 }

@@ -2,6 +2,7 @@ package io.crashpoint.explorer;
 
 import io.crashpoint.disk.DiskImage;
 import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.DiskState;
 import io.crashpoint.disk.FileSummary;
 import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.simulator.engine.FileRoles;
@@ -34,8 +35,14 @@ final class Prober {
    * @param shape the recovered state relative to the node's promises
    * @param repairs the kinds of mutating call that recovery made
    * @param leftovers the files that it left
+   * @param points the instants at which the recovery may crash again
    */
-  record Probe(String findingId, long shape, long repairs, long leftovers) {}
+  record Probe(
+      String findingId,
+      long shape,
+      long repairs,
+      long leftovers,
+      List<IsolatedNode.RecoveryPoint> points) {}
 
   private record CachedRecovery(
       int node, FaultKind kind, long fingerprint, IsolatedNode.Recovery recovery) {}
@@ -54,12 +61,20 @@ final class Prober {
   }
 
   Probe probeCrash(Candidate candidate, FaultEffect effect) {
+    return probeCrash(candidate, candidate.disk(), effect);
+  }
+
+  /**
+   * Crashes {@code disk}, which a recovery from {@code candidate} left: a recovering node makes no
+   * promise and is released from none.
+   */
+  Probe probeCrash(Candidate candidate, DiskState disk, FaultEffect effect) {
     DiskModel model =
         effect.kind() == FaultKind.POWER_LOSS
             ? scenario.settings().getDiskModel()
             : DiskModel.PROCESS;
     IsolatedNode.Recovery recovery =
-        recoverImage(candidate, effect.kind(), candidate.disk().createImage(model, effect.loss()));
+        recoverImage(candidate, effect.kind(), disk.createImage(model, effect.loss()));
     long leftovers = hashFiles(recovery.files(), candidate.roles());
     if (recovery.state() == null) {
       Event.Failed failure = Objects.requireNonNull(recovery.failure());
@@ -69,7 +84,8 @@ final class Prober {
               : FindingId.compute(
                   candidate.validator().createRecoveryFailure(candidate.obligation(), failure),
                   recovery.failureSite());
-      return new Probe(findingId, failure.kind().ordinal(), recovery.repairHash(), leftovers);
+      return new Probe(
+          findingId, failure.kind().ordinal(), recovery.repairHash(), leftovers, List.of());
     }
     RecoveryCheck check =
         candidate.validator().checkRecovery(candidate.obligation(), recovery.state());
@@ -77,7 +93,8 @@ final class Prober {
         check.violation() == null ? "" : FindingId.compute(check.violation(), ""),
         check.shape(),
         recovery.repairHash(),
-        leftovers);
+        leftovers,
+        recovery.points());
   }
 
   private IsolatedNode.Recovery recoverImage(Candidate candidate, FaultKind kind, DiskImage image) {

@@ -1,20 +1,19 @@
 package io.crashpoint.explorer;
 
 import io.crashpoint.model.Violation;
-import io.crashpoint.simulator.engine.CrashPoint;
-import io.crashpoint.simulator.engine.InjectedFault;
 import io.crashpoint.simulator.engine.RunOutcome;
 import io.crashpoint.simulator.engine.RunStatistics;
 import io.crashpoint.simulator.engine.Simulation;
-import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Fault;
 import io.crashpoint.simulator.scenario.FaultEffect;
 import io.crashpoint.simulator.scenario.Scenario;
 import io.crashpoint.simulator.scenario.Setting;
+import io.crashpoint.simulator.schedule.Reduction;
+import io.crashpoint.simulator.schedule.ScenarioFactory;
 import io.crashpoint.simulator.schedule.Schedule;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,22 +33,28 @@ final class Reproducer {
   /**
    * A run of {@code schedule}.
    *
+   * @param faults those at storage calls, whether the schedule or a step asked for them, but not
+   *     the script's addressed ones
+   * @param effects one for each crash of a node and each I/O error
    * @param lastStepIndex the step in which it ended
    */
   record Trial(
       Schedule schedule,
       Scenario scenario,
       RunOutcome outcome,
-      List<Injection> injectedFaults,
+      List<AnchoredFault> faults,
+      List<FaultEffect> effects,
       int lastStepIndex) {}
-
-  /** A {@link InjectedFault} without its disk, which would keep the run's snapshots in memory. */
-  record Injection(@Nullable CallAddress address, FaultEffect effect) {}
 
   private final RunExecutor executor;
   private final String findingId;
   private final Violation original;
   private long work;
+
+  /**
+   * Whether a probe has shown the finding; points that no probe confirms are then not worth a run.
+   */
+  private boolean shownByProbe;
 
   Reproducer(RunExecutor executor, FindingGroup group) {
     this.executor = executor;
@@ -57,8 +62,9 @@ final class Reproducer {
     original = group.violation();
   }
 
-  Trial runSchedule(Schedule schedule) {
-    return runSchedule(schedule, null, new ArrayList<>());
+  /** Runs the reduced {@code schedule} with its own faults and {@code faults}. */
+  Trial runSchedule(Schedule schedule, List<AnchoredFault> faults) {
+    return runSchedule(schedule, new AnchoredRun(getReduction(schedule), faults, null));
   }
 
   /**
@@ -75,29 +81,54 @@ final class Reproducer {
   }
 
   /**
-   * Returns a run that shows the finding, or null. An edit shifts storage calls, so if {@code
-   * schedule} does not show it, its last fault is tried at other calls of the same kind.
+   * Returns a run of the reduced {@code schedule} with {@code faults} that shows the finding, or
+   * null. An edit shifts storage calls, so the last fault is also tried at other calls of the same
+   * kind.
    */
-  @Nullable Trial reproduceFinding(Schedule schedule) {
+  @Nullable Trial reproduceFinding(Schedule schedule, List<AnchoredFault> faults) {
     if (work > WORK_BUDGET) {
       return null;
     }
-    Trial trial = runSchedule(schedule);
+    Trial trial = runSchedule(schedule, faults);
     if (isReproduced(trial)) {
       return trial;
     }
-    if (schedule.faults().isEmpty()) {
+    if (faults.isEmpty()) {
       return null;
     }
-    Fault last = schedule.faults().get(schedule.faults().size() - 1);
-    Schedule base = schedule.withFaults(schedule.faults().subList(0, schedule.faults().size() - 1));
-    List<Candidate> candidates = new ArrayList<>();
-    Scenario scenario = runSchedule(base, last.address(), candidates).scenario();
-    List<CallAddress> addresses =
-        chooseCandidates(scenario, candidates, last).stream().map(Candidate::address).toList();
-    candidates.clear(); // Frees their disks before the next run.
-    for (CallAddress address : addresses) {
-      trial = runSchedule(base.withFault(new Fault(address, last.effect()), null));
+    return moveFault(
+        schedule,
+        faults.subList(0, faults.size() - 1),
+        faults.get(faults.size() - 1),
+        MAX_RERUN_POINT_COUNT);
+  }
+
+  /**
+   * Returns a run with {@code earlierFaults} that shows the finding, or null. It tries no further
+   * fault; then {@code fault} at a call of its kind whose probe shows the finding; or else at the
+   * {@code rerunCount} calls whose occurrence is nearest to its own.
+   */
+  @Nullable Trial moveFault(
+      Schedule schedule, List<AnchoredFault> earlierFaults, AnchoredFault fault, int rerunCount) {
+    if (work > WORK_BUDGET) {
+      return null;
+    }
+    AnchoredRun run = new AnchoredRun(getReduction(schedule), earlierFaults, fault);
+    Trial trial = runSchedule(schedule, run);
+    if (isReproduced(trial)) {
+      return trial;
+    }
+    List<Schedule> movedSchedules =
+        chooseCandidates(trial.scenario(), run, fault, rerunCount).stream()
+            .map(
+                candidate ->
+                    schedule
+                        .withFaults(run.getChosenFaults().subList(0, candidate.chosenFaultCount()))
+                        .withFault(new Fault(candidate.address(), fault.effect()), null))
+            .toList();
+    run.releaseCandidates();
+    for (Schedule moved : movedSchedules) {
+      trial = runSchedule(moved, List.of());
       if (isReproduced(trial)) {
         return trial;
       }
@@ -105,71 +136,66 @@ final class Reproducer {
     return null;
   }
 
-  /**
-   * Returns a point whose probe shows the finding, or else those whose occurrence is nearest to
-   * that of {@code fault}.
-   */
   private List<Candidate> chooseCandidates(
-      Scenario scenario, List<Candidate> candidates, Fault fault) {
-    if (fault.effect().kind().getIoFault() == null) {
+      Scenario scenario, AnchoredRun run, AnchoredFault fault, int rerunCount) {
+    List<Candidate> candidates = run.getSiteCandidates();
+    if (fault.isCrash()) {
       Prober prober = new Prober(executor.getTarget(), scenario, true);
-      int stride = candidates.size() / MAX_PROBED_POINT_COUNT + 1;
-      for (int index = 0; index < candidates.size(); index += stride) {
-        work += 100 + getSnapshotWork(scenario);
-        if (prober
-            .probeCrash(candidates.get(index), fault.effect())
-            .findingId()
-            .equals(findingId)) {
-          return List.of(candidates.get(index));
+      for (List<Candidate> group : List.of(run.getCandidatesAfterFaults(), candidates)) {
+        int stride = group.size() / MAX_PROBED_POINT_COUNT + 1;
+        for (int index = 0; index < group.size(); index += stride) {
+          work += 100 + getSnapshotWork(scenario);
+          if (prober.probeCrash(group.get(index), fault.effect()).findingId().equals(findingId)) {
+            shownByProbe = true;
+            return List.of(group.get(index));
+          }
         }
       }
     }
     return candidates.stream()
         .filter(
             candidate ->
-                candidate.address().node() == fault.address().node()
+                candidate.address().node() == fault.node()
                     && !candidate.address().equals(fault.address()))
         .sorted(
-            Comparator.comparingInt(
-                candidate ->
-                    Math.abs(candidate.address().occurrence() - fault.address().occurrence())))
-        .limit(MAX_RERUN_POINT_COUNT)
+            Comparator.comparingInt((Candidate candidate) -> -candidate.chosenFaultCount())
+                .thenComparingInt(
+                    candidate ->
+                        Math.abs(candidate.address().occurrence() - fault.address().occurrence())))
+        .limit(shownByProbe ? 0 : rerunCount)
         .toList();
   }
 
-  /**
-   * Runs {@code schedule}, and adds to {@code candidates} each call with the phase, role and kind
-   * of {@code site}.
-   */
-  private Trial runSchedule(
-      Schedule schedule, @Nullable CallAddress site, List<Candidate> candidates) {
-    Scenario scenario = executor.getScenarioFactory().createScenario(schedule);
-    List<Injection> injectedFaults = new ArrayList<>();
-    Survey survey =
-        new Survey() {
-          @Override
-          void surveyPoint(CrashPoint point) {
-            CallAddress address = point.address();
-            if (site != null
-                && address.phase() == site.phase()
-                && address.call() == site.call()
-                && address.role().equals(site.role())) {
-              candidates.add(Candidate.capture(point, getStepIndex()));
-            }
-          }
-
-          @Override
-          public void onFault(InjectedFault fault) {
-            injectedFaults.add(new Injection(fault.address(), fault.effect()));
-          }
-        };
-    RunOutcome outcome = Simulation.runScenario(executor.getTarget(), scenario, survey);
+  private Trial runSchedule(Schedule schedule, AnchoredRun run) {
+    ScenarioFactory factory = executor.getScenarioFactory();
+    Scenario scenario = factory.createScenario(schedule);
+    RunOutcome outcome = Simulation.runScenario(executor.getTarget(), scenario, run);
     RunStatistics statistics = outcome.statistics();
     work +=
         statistics.getEventCount()
             + (statistics.getSavedSnapshotCount() + statistics.getRestoreCount())
                 * getSnapshotWork(scenario);
-    return new Trial(schedule, scenario, outcome, injectedFaults, survey.getStepIndex());
+    List<Fault> scripted =
+        scenario.faults().subList(0, scenario.faults().size() - schedule.faults().size());
+    List<AnchoredFault> faults =
+        run.getAnchoredFaults().stream()
+            .filter(
+                anchored ->
+                    scripted.stream()
+                        .noneMatch(fault -> fault.address().equals(anchored.address())))
+            .toList();
+    Schedule addressed = schedule.withAddedFaults(run.getChosenFaults());
+    return new Trial(
+        addressed,
+        factory.createScenario(addressed),
+        outcome,
+        faults,
+        run.getInjectedEffects(),
+        run.getStepIndex());
+  }
+
+  static Reduction getReduction(Schedule schedule) {
+    return Objects.requireNonNull(schedule.reduction());
   }
 
   private static long getSnapshotWork(Scenario scenario) {

@@ -3,7 +3,6 @@ package io.crashpoint.explorer;
 import io.crashpoint.disk.PagePool;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.simulator.config.CampaignConfig;
-import io.crashpoint.simulator.engine.RunObserver;
 import io.crashpoint.simulator.engine.RunOutcome;
 import io.crashpoint.simulator.engine.Simulation;
 import io.crashpoint.simulator.loading.LoadedTarget;
@@ -85,6 +84,7 @@ public final class RunExecutor {
         };
     RunOutcome outcome = Simulation.runScenario(target, scenario, survey, pagePool);
     Survey.Report report = survey.finishSurvey();
+    schedule = schedule.withAddedFaults(survey.getChosenFaults());
     Verdict verdict = outcome.verdict();
     String message = outcome.message();
 
@@ -96,19 +96,20 @@ public final class RunExecutor {
                     survey.getCrashPointCount(), survey.getInjectedFaultCount(), 0, 0, 0, 0));
     // A violation in a probe becomes an explicit schedule, whose trace replaces this run's unless
     // that shows something new itself.
-    if (report.violatingFault() != null
+    Suspect suspect = report.suspect();
+    if (suspect != null
         && (outcome.violation() == null
             || isKnown.test(FindingId.computeKey(FindingId.compute(outcome))))) {
-      Schedule explicit = schedule.withFault(report.violatingFault(), null);
-      RunOutcome confirmation =
-          Simulation.runScenario(target, factory.createScenario(explicit), RunObserver.NONE);
-      schedule = explicit;
-      outcome = confirmation;
-      verdict = confirmation.violation() == null ? Verdict.INCONCLUSIVE : Verdict.VIOLATION;
+      Schedule explicit = suspect.createSchedule(task.schedule(), survey.getChosenFaults());
+      Survey injector = suspect.createSurvey();
+      outcome = Simulation.runScenario(target, factory.createScenario(explicit), injector);
+      schedule = explicit.withAddedFaults(injector.getChosenFaults());
+      boolean unconfirmed = outcome.violation() == null && suspect.secondCrash() == null;
+      verdict = unconfirmed ? Verdict.INCONCLUSIVE : outcome.verdict();
       message =
-          confirmation.violation() == null
+          unconfirmed
               ? "a probe found a violation that the same crash in the whole cluster does not show"
-              : "";
+              : outcome.message();
     }
     return new RunResult(
         task.runId(),

@@ -3,11 +3,11 @@ package io.crashpoint.explorer;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.simulator.scenario.Action;
-import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Fault;
 import io.crashpoint.simulator.scenario.FaultEffect;
 import io.crashpoint.simulator.scenario.FaultKind;
 import io.crashpoint.simulator.scenario.Parameter;
+import io.crashpoint.simulator.scenario.RandomStream;
 import io.crashpoint.simulator.scenario.Setting;
 import io.crashpoint.simulator.scenario.Settings;
 import io.crashpoint.simulator.scenario.Step;
@@ -15,9 +15,13 @@ import io.crashpoint.simulator.schedule.Reduction;
 import io.crashpoint.simulator.schedule.ScenarioFactory;
 import io.crashpoint.simulator.schedule.Schedule;
 import io.crashpoint.simulator.schedule.SeedToken;
+import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shrinks a violating run greedily: its faults, steps, settings, operation counts and lost writes.
@@ -26,9 +30,12 @@ import java.util.Objects;
 public final class Shrinker {
   private static final int MAX_PASS_COUNT = 4;
   private static final int KILL_LEVEL = 3;
+  private static final int FEW_FAULT_COUNT = 3;
+  private static final int RELOCATION_ATTEMPT_COUNT = 16;
 
   private final Reproducer reproducer;
   private Reproducer.Trial best;
+  private final RandomStream random = new RandomStream(0, "shrinker", 0);
   private long acceptedCount;
 
   private Shrinker(Reproducer reproducer, Reproducer.Trial original) {
@@ -47,7 +54,8 @@ public final class Shrinker {
     Reproducer reproducer = new Reproducer(executor, group);
     Reproducer.Trial original =
         reproducer.runSchedule(
-            schedule.withReduction(Reduction.createIdentity(factory.createScenario(schedule))));
+            schedule.withReduction(Reduction.createIdentity(factory.createScenario(schedule))),
+            List.of());
     if (original.outcome().traceDigest() != group.example().traceDigest()) {
       throw new IllegalStateException(
           "seed "
@@ -58,8 +66,7 @@ public final class Shrinker {
     }
     Reproducer.Trial shrunk = new Shrinker(reproducer, original).shrinkTrial();
     boolean powerLost =
-        shrunk.injectedFaults().stream()
-            .anyMatch(fault -> fault.effect().kind() == FaultKind.POWER_LOSS);
+        shrunk.effects().stream().anyMatch(effect -> effect.kind() == FaultKind.POWER_LOSS);
     return new Finding(
         group,
         factory.formatSeed(shrunk.schedule()),
@@ -67,18 +74,20 @@ public final class Shrinker {
         Objects.requireNonNull(shrunk.outcome().violation()),
         shrunk.outcome().traceDigest(),
         powerLost ? shrunk.scenario().settings().getDiskModel() : DiskModel.PROCESS,
-        shrunk.injectedFaults().size());
+        shrunk.effects().size());
   }
 
   private Reproducer.Trial shrinkTrial() {
     pinFaults();
+    advanceLastFault();
     trySettings(
         1L << Setting.SNAPSHOT_BYTES.ordinal() | 1L << Setting.SNAPSHOT_CHUNK_BYTES.ordinal(), 0);
     long previousCount = -1;
     for (int pass = 0; pass < MAX_PASS_COUNT && previousCount != acceptedCount; pass++) {
       previousCount = acceptedCount;
-      removeFaults();
-      removeSteps();
+      keepLastFaults();
+      removeChunks(() -> best.faults(), faults -> tryEdit(getReduction(), faults));
+      removeChunks(this::getSteps, this::trySteps);
       simplifySettings();
       simplifySteps();
     }
@@ -91,18 +100,6 @@ public final class Shrinker {
    * better; drops what the run never reached.
    */
   private void pinFaults() {
-    List<Fault> scripted =
-        best.scenario()
-            .faults()
-            .subList(0, best.scenario().faults().size() - best.schedule().faults().size());
-    List<Fault> faults = new ArrayList<>();
-    for (Reproducer.Injection injection : best.injectedFaults()) {
-      CallAddress address = injection.address();
-      if (address != null
-          && scripted.stream().noneMatch(fault -> fault.address().equals(address))) {
-        faults.add(new Fault(address, injection.effect()));
-      }
-    }
     List<Reduction.KeptStep> steps = new ArrayList<>();
     for (int index = 0; index < Math.min(getSteps().size(), best.lastStepIndex() + 1); index++) {
       Step step = best.scenario().steps().get(index);
@@ -110,33 +107,82 @@ public final class Shrinker {
         steps.add(getSteps().get(index));
       }
     }
+    List<Fault> faults =
+        best.faults().stream().map(fault -> new Fault(fault.address(), fault.effect())).toList();
     Reproducer.Trial pinned =
         reproducer.runSchedule(
-            best.schedule().withFaults(faults).withReduction(getReduction().withKeptSteps(steps)));
+            best.schedule().withFaults(faults).withReduction(getReduction().withKeptSteps(steps)),
+            List.of());
     if (reproducer.isReproduced(pinned)) {
       best = pinned;
     }
   }
 
-  private void removeFaults() {
-    for (int index = 0; index < best.schedule().faults().size(); index++) {
-      List<Fault> faults = new ArrayList<>(best.schedule().faults());
-      faults.remove(index);
-      if (trySchedule(best.schedule().withFaults(faults))) {
-        index--;
+  /**
+   * Moves the last fault to the earliest point whose probe shows the finding, which drops every
+   * fault after the cause.
+   */
+  private void advanceLastFault() {
+    List<AnchoredFault> faults = best.faults();
+    if (faults.size() > 1) {
+      tryMove(faults.subList(0, faults.size() - 1), faults.get(faults.size() - 1));
+    }
+  }
+
+  /** Most findings need only the last few faults of the node that shows them. */
+  private void keepLastFaults() {
+    int node = Objects.requireNonNull(best.outcome().violation()).node();
+    List<AnchoredFault> own = best.faults().stream().filter(fault -> fault.node() == node).toList();
+    for (int count = 0;
+        count <= Math.min(own.size(), FEW_FAULT_COUNT) && count < best.faults().size();
+        count++) {
+      if (tryEdit(getReduction(), own.subList(own.size() - count, own.size()))) {
+        return;
+      }
+    }
+    if (!own.isEmpty() && !getSteps().isEmpty() && best.faults().size() > FEW_FAULT_COUNT) {
+      relocateFaults(own);
+    }
+  }
+
+  /**
+   * Removing a fault changes all that follows, so the rest may miss the state that they need. This
+   * puts a late one of {@code faults} on every voter, at random calls of its kind, and probes for
+   * the last crash.
+   */
+  private void relocateFaults(List<AnchoredFault> faults) {
+    AnchoredFault last = faults.get(faults.size() - 1);
+    int lastCauseIndex = faults.size() - (last.isCrash() ? 2 : 1);
+    AnchoredFault crash =
+        last.isCrash() ? last : last.withEffect(FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL));
+    for (int attempt = 1; attempt <= RELOCATION_ATTEMPT_COUNT; attempt++) {
+      // Every second attempt takes the last possible cause, every fourth the one before, and so on.
+      AnchoredFault cause =
+          faults.get(Math.max(0, lastCauseIndex - Integer.numberOfTrailingZeros(attempt)));
+      List<AnchoredFault> causes = new ArrayList<>();
+      for (int voter : NodeSet.toArray(best.scenario().settings().getInitialVoters())) {
+        int step = random.nextBoolean() ? cause.step() : random.drawElement(getSteps()).index();
+        causes.add(cause.withPosition(voter, step, 1 + random.nextInt(3)));
+      }
+      if (tryMove(causes, crash)) {
+        return;
       }
     }
   }
 
-  private void removeSteps() {
-    for (int length = Math.max(1, Integer.highestOneBit(getSteps().size()) / 2);
+  /**
+   * Offers {@code edit} the current {@code elements} without each chunk, from halves to single
+   * elements.
+   */
+  private static <T> void removeChunks(Supplier<List<T>> elements, Consumer<List<T>> edit) {
+    for (int length = Math.max(1, Integer.highestOneBit(elements.get().size()) / 2);
         length > 0;
         length /= 2) {
-      for (int end = getSteps().size(); end > 0; end -= length) {
-        List<Reduction.KeptStep> steps = new ArrayList<>(getSteps());
-        if (end <= steps.size()) {
-          steps.subList(Math.max(0, end - length), end).clear();
-          trySteps(steps);
+      for (int end = elements.get().size(); end > 0; end -= length) {
+        List<T> remaining = new ArrayList<>(elements.get());
+        if (end <= remaining.size()) {
+          remaining.subList(Math.max(0, end - length), end).clear();
+          edit.accept(remaining);
         }
       }
     }
@@ -198,8 +244,8 @@ public final class Shrinker {
    * loss; always without peers.
    */
   private void simplifyFaults() {
-    for (int index = 0; index < best.schedule().faults().size(); index++) {
-      Fault fault = best.schedule().faults().get(index);
+    for (int index = 0; index < best.faults().size(); index++) {
+      AnchoredFault fault = best.faults().get(index);
       List<FaultEffect> effects =
           List.of(
               FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL),
@@ -207,9 +253,9 @@ public final class Shrinker {
               FaultEffect.create(fault.effect().kind(), fault.effect().loss()));
       for (FaultEffect effect :
           fault.effect().kind() == FaultKind.POWER_LOSS ? effects : effects.subList(2, 3)) {
-        List<Fault> faults = new ArrayList<>(best.schedule().faults());
-        faults.set(index, new Fault(fault.address(), effect));
-        if (effect.equals(fault.effect()) || trySchedule(best.schedule().withFaults(faults))) {
+        List<AnchoredFault> faults = new ArrayList<>(best.faults());
+        faults.set(index, fault.withEffect(effect));
+        if (effect.equals(fault.effect()) || tryEdit(getReduction(), faults)) {
           break;
         }
       }
@@ -223,15 +269,26 @@ public final class Shrinker {
             reduction.simplifiedSettings() | settings,
             reduction.simplifiedLibrary() | library,
             reduction.keptSteps());
-    return !changed.equals(reduction) && trySchedule(best.schedule().withReduction(changed));
+    return !changed.equals(reduction) && tryEdit(changed, best.faults());
   }
 
   private void trySteps(List<Reduction.KeptStep> steps) {
-    trySchedule(best.schedule().withReduction(getReduction().withKeptSteps(steps)));
+    tryEdit(getReduction().withKeptSteps(steps), best.faults());
   }
 
-  private boolean trySchedule(Schedule schedule) {
-    Reproducer.Trial trial = reproducer.reproduceFinding(schedule);
+  private boolean tryEdit(Reduction reduction, List<AnchoredFault> faults) {
+    return acceptTrial(
+        reproducer.reproduceFinding(
+            best.schedule().withFaults(List.of()).withReduction(reduction), faults));
+  }
+
+  private boolean tryMove(List<AnchoredFault> earlierFaults, AnchoredFault lastFault) {
+    Reproducer.Trial trial =
+        reproducer.moveFault(best.schedule().withFaults(List.of()), earlierFaults, lastFault, 0);
+    return trial != null && trial.faults().size() <= best.faults().size() && acceptTrial(trial);
+  }
+
+  private boolean acceptTrial(Reproducer.@Nullable Trial trial) {
     if (trial == null) {
       return false;
     }
@@ -245,7 +302,7 @@ public final class Shrinker {
   }
 
   private Reduction getReduction() {
-    return Objects.requireNonNull(best.schedule().reduction());
+    return Reproducer.getReduction(best.schedule());
   }
 
   private List<Reduction.KeptStep> getSteps() {

@@ -21,16 +21,16 @@ class Survey implements RunObserver {
   /**
    * What a survey adds to its run's result.
    *
-   * @param violatingFault a crash whose probe showed a violation that the campaign does not know,
-   *     or null
+   * @param suspect set if a probe showed a violation that the campaign does not know
    */
   record Report(
       CrashPointCounts counts,
       long[] probedKeys,
       List<Discovery> discoveries,
-      @Nullable Fault violatingFault,
+      @Nullable Suspect suspect,
       @Nullable RecoveryAnswer recovery) {}
 
+  private final List<Fault> chosenFaults = new ArrayList<>();
   private int stepIndex;
   private long crashPointCount;
   private long injectedFaultCount;
@@ -54,7 +54,30 @@ class Survey implements RunObserver {
     injectedFaultCount += fault.address() == null ? 0 : 1;
   }
 
+  @Override
+  public final @Nullable FaultEffect chooseFault(CrashPoint point) {
+    FaultEffect effect = point.allFaultsInjected() ? selectFault(point) : null;
+    if (effect != null) {
+      chosenFaults.add(new Fault(point.address(), effect));
+    }
+    return effect;
+  }
+
   void surveyPoint(CrashPoint point) {}
+
+  /** Returns a fault to inject at {@code point}, or null. */
+  @Nullable FaultEffect selectFault(CrashPoint point) {
+    return null;
+  }
+
+  final Candidate captureCandidate(CrashPoint point) {
+    return Candidate.capture(point, stepIndex, chosenFaults.size());
+  }
+
+  /** Returns the faults that this survey has injected, in order. */
+  final List<Fault> getChosenFaults() {
+    return chosenFaults;
+  }
 
   /** Does the work that would disturb a run in progress, such as probes. */
   Report finishSurvey() {

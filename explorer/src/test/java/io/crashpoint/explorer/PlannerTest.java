@@ -60,7 +60,9 @@ class PlannerTest {
 
   @Test
   void plansDistinctRunsInProportionToTheWeights() {
-    Planner planner = createPlanner("runs: 1000\nprofiles: [{name: a, weight: 9}, {name: b}]");
+    Planner planner =
+        createPlanner(
+            "runs: 1000\nsearch: {guided_percent: 50}\nprofiles: [{name: a, weight: 9}, {name: b}]");
     List<RunTask> tasks =
         runCampaign(
             planner,

@@ -39,7 +39,7 @@ public enum Option {
   GUIDED_PERCENT(
       "search.guided_percent",
       PERCENT,
-      "50",
+      "25",
       "Share of runs that continue from a new recovered state; the rest use fresh seeds."),
   PROBES(
       "search.probes",
@@ -66,10 +66,20 @@ public enum Option {
       BOOLEAN,
       "true",
       "Reuses a recovery whose disk image is equal in all that it read."),
+  SECOND_CRASHES(
+      "search.second_crashes",
+      BOOLEAN,
+      "true",
+      "Probes also cut the power during and right after the recovery that they run."),
+  CHOSEN_FAULTS(
+      "search.chosen_faults",
+      BOOLEAN,
+      "true",
+      "Some fresh runs get further crashes or I/O errors, at calls that the search chooses as they run."),
   MIN_ROUND_SIZE(
       "search.min_round_size",
       createInteger(1, 100_000),
-      "4",
+      "1",
       "Runs in the first rounds. Lag times this many runs can execute at once from the start."),
   MAX_ROUND_SIZE(
       "search.max_round_size",

@@ -136,7 +136,7 @@ public enum Setting {
   CRASHES(
       "faults.crashes",
       createInteger(0, 1_000),
-      "0 | 1 1 2 4 | 1 1 2",
+      "0 | 1 2 4 12 30 | 1 1 2",
       "Crashes, each at a uniformly drawn storage call."),
   PROCESS_KILL_PERCENT(
       "faults.process_kill_percent",
@@ -161,7 +161,7 @@ public enum Setting {
   IO_ERRORS(
       "faults.io_errors",
       createInteger(0, 1_000),
-      "0 | 0 0 1 | 0 0 0 1",
+      "0 | 0 0 1 8 | 0 0 0 1",
       "Failed storage calls: EIO, ENOSPC or a short write."),
   LOST_DISK_PERCENT(
       "faults.lost_disk_percent",

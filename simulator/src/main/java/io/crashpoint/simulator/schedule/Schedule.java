@@ -38,6 +38,11 @@ public record Schedule(
         reduction);
   }
 
+  /** Returns this schedule with {@code addedFaults} after its own. */
+  public Schedule withAddedFaults(List<Fault> addedFaults) {
+    return withFaults(Stream.concat(faults.stream(), addedFaults.stream()).toList());
+  }
+
   public Schedule withFaults(List<Fault> otherFaults) {
     return new Schedule(profileIndex, seed, branches, otherFaults, reduction);
   }

@@ -65,23 +65,46 @@ final class StepGenerator {
     }
     long operationsPerGap = 2 * settings.getLong(Setting.WRITES) / (episodes.size() + 1);
     steps.addStep(Action.ELECT, ALL);
-    addUniformFaults(episodes.size());
+
+    int[] crashCounts = distributeFaults(Setting.CRASHES, episodes.size() + 1);
+    int[] errorCounts = distributeFaults(Setting.IO_ERRORS, episodes.size() + 1);
+    long callCount = estimateCallCount(episodes.size()) / (fullSize ? 1 : episodes.size() + 1);
+    addUniformFaults(crashCounts[0], errorCounts[0], callCount);
     steps.addWrites(operationsPerGap, true);
-    while (!episodes.isEmpty()) {
+    for (int index = 1; !episodes.isEmpty(); index++) {
+      addUniformFaults(crashCounts[index], errorCounts[index], callCount);
       episodes.remove(random.nextInt(episodes.size())).run();
       steps.addWrites(operationsPerGap, fullSize || random.drawPercent(70));
     }
     return steps.getSteps();
   }
 
-  /** Arms faults at calls drawn uniformly from an estimate of the run's mutating storage calls. */
-  private void addUniformFaults(int episodeCount) {
+  /**
+   * Returns how many of the faults that {@code setting} counts are armed in each part of the run.
+   * The estimate of a full-size run's calls is good enough to arm all at its start.
+   */
+  private int[] distributeFaults(Setting setting, int partCount) {
+    int[] counts = new int[partCount];
+    for (int index = 0; index < settings.getInt(setting); index++) {
+      counts[fullSize ? 0 : random.nextInt(partCount)]++;
+    }
+    return counts;
+  }
+
+  /** Returns an estimate of the run's mutating storage calls. */
+  private long estimateCallCount(int episodeCount) {
     long callsPerNode =
         2 * settings.getLong(Setting.WRITES) / (long) Math.sqrt(settings.getInt(Setting.CLIENTS))
-            + 25L * episodeCount
+            + (fullSize ? 25L : 50L) * episodeCount
             + 10;
-    long callCount = callsPerNode * settings.getLong(Setting.VOTERS);
-    for (int index = 0; index < settings.getInt(Setting.CRASHES); index++) {
+    return callsPerNode * settings.getLong(Setting.VOTERS);
+  }
+
+  /**
+   * Arms faults at calls drawn uniformly from the next {@code callCount} mutating storage calls.
+   */
+  private void addUniformFaults(int crashCount, int errorCount, long callCount) {
+    for (int index = 0; index < crashCount; index++) {
       long group =
           random.nextBoolean()
               ? ALL
@@ -93,7 +116,7 @@ final class StepGenerator {
             ALL, steps.drawCrash(steps.drawDuration(), 0), 8, Phase.RECOVERY.ordinal());
       }
     }
-    for (int index = 0; index < settings.getInt(Setting.IO_ERRORS); index++) {
+    for (int index = 0; index < errorCount; index++) {
       FaultKind kind =
           random.drawElement(List.of(FaultKind.EIO, FaultKind.ENOSPC, FaultKind.SHORT_WRITE));
       steps.addArmedFault(ALL, FaultEffect.create(kind, Loss.ALL), callCount, Phase.ANY);
@@ -107,11 +130,11 @@ final class StepGenerator {
   private void addInstall() {
     long first = drawVoter();
     long second =
-        Long.bitCount(voters) >= 5 && random.drawPercent(fullSize ? 10 : 50)
+        Long.bitCount(voters) >= 5 && steps.drawOption(fullSize ? 10 : 50)
             ? random.drawNodes(voters & ~first, 1)
             : 0;
-    boolean diverged = random.drawPercent(30);
-    boolean down = random.drawPercent(fullSize ? 10 : 25);
+    boolean diverged = steps.drawOption(30);
+    boolean down = steps.drawOption(fullSize ? 10 : 25);
     steps.addStepSometimes(fullSize ? 0 : 30, Action.SNAPSHOT, first);
     steps.addStepSometimes(diverged ? 100 : 0, Action.ELECT, first);
     steps.addStep(Action.ISOLATE, first);
@@ -124,7 +147,7 @@ final class StepGenerator {
       steps.addCrash(first, StepList.UNTIL_RESTART);
     }
     steps.addStep(Action.WRITE, random.drawBetween(4, 24));
-    if (random.drawPercent(60) && remainingVoterChanges > 0) {
+    if (steps.drawOption(60) && remainingVoterChanges > 0) {
       addVoterChange(first | second);
       steps.addStepSometimes(70, Action.WRITE, random.drawBetween(1, 12));
     }
@@ -138,17 +161,17 @@ final class StepGenerator {
           Phase.INSTALL.ordinal());
     }
     steps.addStepSometimes(down ? 100 : 0, Action.RESTART, first);
-    if (!fullSize && random.drawPercent(25)) {
+    if (!fullSize && steps.drawOption(25)) {
       // The node's own snapshot is still being written when the leader's arrives.
       steps.addStep(
           Action.STALL_DISK,
           first,
-          random.drawBetween(1, 4) * settings.getLong(Setting.HEARTBEAT_INTERVAL),
+          random.drawBetween(1, 12) * settings.getLong(Setting.HEARTBEAT_INTERVAL),
           random.nextInt(4));
       steps.addStep(Action.SNAPSHOT, first, 0);
     }
     steps.addStep(Action.HEAL, first);
-    if (!fullSize && random.drawPercent(25)) {
+    if (!fullSize && steps.drawOption(25)) {
       steps.addStep(
           Action.WAIT,
           random.drawBetween(1, 2 * settings.getLong(Setting.HEARTBEAT_INTERVAL) / 1000) * 1000);
@@ -156,7 +179,7 @@ final class StepGenerator {
           random.drawElement(List.of(Action.SNAPSHOT, Action.ELECT)),
           random.nextBoolean() ? first : ALL);
     }
-    if (!fullSize && random.drawPercent(15)) {
+    if (!fullSize && steps.drawOption(15)) {
       addInterruptedTransfer(first);
     }
     steps.addStep(Action.CATCH_UP, first);
@@ -164,9 +187,14 @@ final class StepGenerator {
       steps.addStepSometimes(70, Action.ELECT, first);
       steps.addStep(Action.HEAL, second);
     }
-    if (!fullSize && random.drawPercent(30)) {
+    if (!fullSize && steps.drawOption(30)) {
       steps.addWrites(6, random.nextBoolean());
       steps.addStep(Action.REDELIVER, first, random.nextInt(8));
+    }
+    if (!fullSize && steps.drawOption(25)) {
+      // What the install left in memory shows in the node's next snapshot.
+      steps.addWrites(4, true);
+      steps.addStep(Action.SNAPSHOT, first);
     }
   }
 
@@ -202,6 +230,7 @@ final class StepGenerator {
                         + settings.getLong(Setting.DISK_LATENCY))));
         steps.addCrash(LEADER, steps.drawDuration());
       }
+      case 3 -> addReturningLeader();
       default -> {
         do {
           addDeposedLeader();
@@ -210,9 +239,25 @@ final class StepGenerator {
     }
   }
 
+  /**
+   * A leader that was cut off restarts, wins again with its uncommitted suffix, extends it and is
+   * deposed.
+   */
+  private void addReturningLeader() {
+    long node = drawVoter();
+    steps.addStep(Action.ELECT, node);
+    steps.addStep(Action.ISOLATE, node);
+    steps.addStep(Action.BURST, random.drawBetween(1, 6), node);
+    steps.addStep(Action.WAIT, 5 * settings.getLong(Setting.DISK_LATENCY));
+    steps.addCrash(node, FaultEffect.DEFAULT_DOWNTIME_MICROS);
+    steps.addStep(Action.HEAL, node);
+    steps.addStep(Action.ELECT, node);
+    addDeposedLeader();
+  }
+
   private void addDeposedLeader() {
     long follower = Long.bitCount(voters) >= 5 && random.nextBoolean() ? drawVoter() : 0;
-    if (!fullSize && random.drawPercent(30)) {
+    if (!fullSize && steps.drawOption(30)) {
       steps.addStep(
           Action.SNAPSHOT, random.drawNodes(voters, 1 + random.nextInt(Long.bitCount(voters))));
       steps.addWrites(4, true);
@@ -222,11 +267,11 @@ final class StepGenerator {
         35, Action.STALL_DISK, LEADER | follower, steps.drawElectionSpan(), random.nextInt(4));
     steps.addStep(Action.ISOLATE, LEADER | follower);
     steps.addStep(Action.BURST, random.drawBetween(1, random.nextBoolean() ? 4 : 30), LEADER);
-    if (settings.getLong(Setting.VOTER_CHANGES) > 0 && random.drawPercent(40)) {
+    if (settings.getLong(Setting.VOTER_CHANGES) > 0 && steps.drawOption(40)) {
       steps.addStep(Action.CHANGE_VOTERS, drawNewVoters(0), ChangeStage.FIRST_APPENDED.ordinal());
       steps.addStepSometimes(fullSize ? 0 : 50, Action.SNAPSHOT, LEADER);
     }
-    if (random.drawPercent(25)) {
+    if (steps.drawOption(25)) {
       steps.addStep(Action.WAIT, 5 * settings.getLong(Setting.DISK_LATENCY));
       steps.addCrash(LEADER, steps.drawDuration());
     }

@@ -24,10 +24,20 @@ final class StepList {
   private final List<Step> steps = new ArrayList<>();
   private final Settings settings;
   private final RandomStream random;
+  private final boolean evenOdds;
 
   StepList(Settings settings, RandomStream random) {
     this.settings = settings;
     this.random = random;
+    evenOdds = settings.getLong(Setting.FULL_SIZE) == 0 && random.nextBoolean();
+  }
+
+  /**
+   * Returns whether an episode gets a complication that {@code percent} of episodes have. In half
+   * of the small runs a rare one has even odds, or three of them would seldom coincide.
+   */
+  boolean drawOption(int percent) {
+    return random.drawPercent(evenOdds && percent > 0 ? Math.max(50, percent) : percent);
   }
 
   List<Step> getSteps() {
@@ -39,7 +49,7 @@ final class StepList {
   }
 
   void addStepSometimes(int percent, Action action, long... arguments) {
-    if (random.drawPercent(percent)) {
+    if (drawOption(percent)) {
       addStep(action, arguments);
     }
   }

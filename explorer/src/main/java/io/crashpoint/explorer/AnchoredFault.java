@@ -1,0 +1,28 @@
+package io.crashpoint.explorer;
+
+import io.crashpoint.simulator.scenario.CallAddress;
+import io.crashpoint.simulator.scenario.FaultEffect;
+
+/**
+ * A fault located relative to a step. Unlike an address, it keeps its position when earlier faults
+ * or steps are removed.
+ *
+ * @param site a hash of the call's kind, file role and phase, and of the call before it
+ * @param step the index, before any reduction, of the step during which it was injected
+ * @param callCount the node's calls at {@code site} since that step began, this one included
+ * @param address its address in the run where it was observed
+ */
+record AnchoredFault(
+    int node, long site, int step, int callCount, CallAddress address, FaultEffect effect) {
+  AnchoredFault withEffect(FaultEffect otherEffect) {
+    return new AnchoredFault(node, site, step, callCount, address, otherEffect);
+  }
+
+  AnchoredFault withPosition(int otherNode, int otherStep, int otherCallCount) {
+    return new AnchoredFault(otherNode, site, otherStep, otherCallCount, address, effect);
+  }
+
+  boolean isCrash() {
+    return effect.kind().getIoFault() == null;
+  }
+}

@@ -1,0 +1,164 @@
+package io.crashpoint.explorer;
+
+import io.crashpoint.simulator.engine.CrashPoint;
+import io.crashpoint.simulator.engine.InjectedFault;
+import io.crashpoint.simulator.engine.RunObserver;
+import io.crashpoint.simulator.scenario.CallAddress;
+import io.crashpoint.simulator.scenario.Fault;
+import io.crashpoint.simulator.scenario.FaultEffect;
+import io.crashpoint.simulator.scenario.Phase;
+import io.crashpoint.simulator.schedule.Reduction;
+import io.crashpoint.trace.Digests;
+import io.crashpoint.trace.NodeSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Injects anchored faults into one run of a reduced scenario, and anchors each fault that the run
+ * has.
+ */
+final class AnchoredRun implements RunObserver {
+  private static final class PendingFault {
+    final AnchoredFault anchor;
+    int callCount;
+
+    PendingFault(AnchoredFault anchor) {
+      this.anchor = anchor;
+    }
+  }
+
+  private final List<Reduction.KeptStep> steps;
+  private final @Nullable AnchoredFault movedFault;
+  private final List<PendingFault> pendingFaults = new ArrayList<>();
+  private final Map<Long, Integer> stepCallCounts = new HashMap<>();
+  private final int[] callsSinceFault = new int[NodeSet.MAX_NODE_COUNT];
+  private final List<Fault> chosenFaults = new ArrayList<>();
+  private final List<AnchoredFault> anchoredFaults = new ArrayList<>();
+  private final List<FaultEffect> injectedEffects = new ArrayList<>();
+  private final List<Candidate> siteCandidates = new ArrayList<>();
+  private final List<Candidate> candidatesAfterFaults = new ArrayList<>();
+  private int stepIndex;
+  private long currentSite;
+  private int currentCallCount;
+
+  /** Captures the points to which {@code movedFault} might move, unless it is null. */
+  AnchoredRun(Reduction reduction, List<AnchoredFault> faults, @Nullable AnchoredFault movedFault) {
+    steps = reduction.keptSteps();
+    this.movedFault = movedFault;
+    faults.forEach(fault -> pendingFaults.add(new PendingFault(fault)));
+  }
+
+  @Override
+  public void onStep(int index, long timeMicros) {
+    stepIndex = index;
+    stepCallCounts.clear();
+  }
+
+  @Override
+  public void onCrashPoint(CrashPoint point) {
+    CallAddress address = point.address();
+    currentSite = Digests.combine(CrashContext.hashCall(address), point.previousCallHash());
+    currentCallCount = stepCallCounts.merge(currentSite + address.node(), 1, Integer::sum);
+    if (movedFault == null) {
+      return;
+    }
+    if (currentSite == movedFault.site()) {
+      siteCandidates.add(Candidate.capture(point, stepIndex, chosenFaults.size()));
+    }
+    if (address.call().isMutation()
+        && address.phase() != Phase.RECOVERY
+        && callsSinceFault[address.node()] > 0) {
+      int callCount = callsSinceFault[address.node()]++;
+      if (callCount == 1 || callCount == 4 || callCount == 16) {
+        candidatesAfterFaults.add(Candidate.capture(point, stepIndex, chosenFaults.size()));
+      }
+    }
+  }
+
+  @Override
+  public @Nullable FaultEffect chooseFault(CrashPoint point) {
+    CallAddress address = point.address();
+    PendingFault due = null;
+    boolean firstOfNode = true;
+    for (PendingFault pending : pendingFaults) {
+      AnchoredFault anchor = pending.anchor;
+      if (anchor.node() == address.node()
+          && anchor.site() == currentSite
+          && anchor.step() <= getOriginalStep()) {
+        // A step may hold many recoveries, so a fault in one follows the node's previous fault.
+        boolean reached =
+            address.phase() == Phase.RECOVERY
+                ? firstOfNode && address.occurrence() == anchor.address().occurrence()
+                : ++pending.callCount >= anchor.callCount();
+        due = reached && due == null ? pending : due;
+      }
+      firstOfNode &= anchor.node() != address.node();
+    }
+    if (due == null) {
+      return null;
+    }
+    pendingFaults.remove(due);
+    chosenFaults.add(new Fault(address, due.anchor.effect()));
+    return due.anchor.effect();
+  }
+
+  @Override
+  public void onFault(InjectedFault fault) {
+    injectedEffects.add(fault.effect());
+    callsSinceFault[fault.node()] = 1;
+    CallAddress address = fault.address();
+    if (address != null) {
+      anchoredFaults.add(
+          new AnchoredFault(
+              fault.node(),
+              currentSite,
+              getOriginalStep(),
+              currentCallCount,
+              address,
+              fault.effect()));
+    }
+  }
+
+  /** The last step, which ends all faults, is never part of a reduction. */
+  private int getOriginalStep() {
+    return stepIndex < steps.size() ? steps.get(stepIndex).index() : Integer.MAX_VALUE;
+  }
+
+  int getStepIndex() {
+    return stepIndex;
+  }
+
+  /** Returns the addresses at which the given faults were injected. */
+  List<Fault> getChosenFaults() {
+    return chosenFaults;
+  }
+
+  /** Returns every fault that was injected at a storage call. */
+  List<AnchoredFault> getAnchoredFaults() {
+    return anchoredFaults;
+  }
+
+  /** Returns one effect for each crash of a node and each I/O error. */
+  List<FaultEffect> getInjectedEffects() {
+    return injectedEffects;
+  }
+
+  /** Returns the points at the site of the moved fault, on any node. */
+  List<Candidate> getSiteCandidates() {
+    return siteCandidates;
+  }
+
+  /** Returns a few points soon after each fault, where the window of a bug often opens. */
+  List<Candidate> getCandidatesAfterFaults() {
+    return candidatesAfterFaults;
+  }
+
+  /** Frees the candidates' disks, which keep the run's snapshots in memory. */
+  void releaseCandidates() {
+    siteCandidates.clear();
+    candidatesAfterFaults.clear();
+  }
+}

@@ -1,0 +1,32 @@
+package io.crashpoint.explorer;
+
+import io.crashpoint.simulator.scenario.FaultEffect;
+import io.crashpoint.simulator.scenario.FaultKind;
+
+/** What a crash leaves on a disk that a clean stop at some instant would not. */
+enum Residue {
+  NONE,
+  /** Data or names that recovery can read but a power loss can still take. */
+  UNSYNCED_STATE,
+  /** Some of the unsynced operations or files, without the others. */
+  PARTIAL_OPERATIONS,
+  /** Part of a file's unsynced bytes, which may lie past the end of what recovery accepts. */
+  TORN_DATA;
+
+  static Residue classifyCrash(FaultEffect effect) {
+    if (effect.kind() == FaultKind.PROCESS_KILL) {
+      return UNSYNCED_STATE;
+    }
+    return switch (effect.loss().kind()) {
+      case NONE, ALL, DATA, METADATA -> NONE;
+      case JOURNAL_PREFIX,
+          JOURNAL_PREFIX_WITHOUT_DATA,
+          DROP_OPERATION,
+          KEEP_OPERATION,
+          DROP_FILE,
+          KEEP_FILE ->
+          PARTIAL_OPERATIONS;
+      default -> TORN_DATA;
+    };
+  }
+}

@@ -1,0 +1,57 @@
+package io.crashpoint.explorer;
+
+import io.crashpoint.simulator.engine.CrashPoint;
+import io.crashpoint.simulator.scenario.CallAddress;
+import io.crashpoint.simulator.scenario.Fault;
+import io.crashpoint.simulator.scenario.FaultEffect;
+import io.crashpoint.simulator.schedule.Branch;
+import io.crashpoint.simulator.schedule.Schedule;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A crash whose probe showed a violation.
+ *
+ * @param secondCrash a crash that follows during or right after the recovery, or null
+ */
+record Suspect(Candidate candidate, FaultEffect effect, @Nullable SecondCrash secondCrash) {
+  /**
+   * A crash before the recovering incarnation's mutating call {@code callIndex}, counted from 0.
+   */
+  record SecondCrash(int callIndex, FaultEffect effect) {}
+
+  Fault getFault() {
+    return new Fault(candidate.address(), effect);
+  }
+
+  /**
+   * Returns {@code planned} with the {@code chosenFaults} that precede the crash, the crash, and
+   * steps in which the node recovers before the run ends or replaces its disk.
+   */
+  Schedule createSchedule(Schedule planned, List<Fault> chosenFaults) {
+    return planned
+        .withAddedFaults(chosenFaults.subList(0, candidate.chosenFaultCount()))
+        .withFault(
+            getFault(), new Branch(candidate.stepIndex() + 1, candidate.address().node(), 0));
+  }
+
+  /** Returns a survey that injects the second crash into a run of {@link #createSchedule}. */
+  Survey createSurvey() {
+    CallAddress first = candidate.address();
+    return new Survey() {
+      private int callIndex;
+
+      @Override
+      @Nullable FaultEffect selectFault(CrashPoint point) {
+        CallAddress address = point.address();
+        return secondCrash != null
+                && address.node() == first.node()
+                && address.incarnation() == first.incarnation() + 1
+                && address.call().isMutation()
+                && callIndex++ == secondCrash.callIndex()
+            ? secondCrash.effect()
+            : null;
+      }
+    };
+  }
+}
