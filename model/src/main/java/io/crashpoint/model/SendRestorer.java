@@ -3,10 +3,11 @@ package io.crashpoint.model;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.EventSink;
 import io.crashpoint.trace.NodeSet;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,61 +26,74 @@ final class SendRestorer {
       long missingCount,
       NavigableMap<Long, Event.MessageSent> sendsByMessageId) {}
 
-  /** The read position in one node's events. */
-  private static final class Cursor {
+  /** One node's intervals, and the position of the first read in its events. */
+  private static final class Sender {
+    final List<Interval> intervals = new ArrayList<>();
+
+    /** The start of each interval, once they are sorted. */
+    long[] previousMessageIds = {};
+
     int incarnation;
     long nextSequence;
     Event.@Nullable MessageSent lastSend;
     long missingCountSinceSend;
+
+    /** Returns the interval that starts at or holds {@code messageId}, if any. */
+    @Nullable Interval findInterval(long messageId) {
+      if (previousMessageIds.length != intervals.size()) {
+        intervals.sort(Comparator.comparingLong(Interval::previousMessageId));
+        previousMessageIds = intervals.stream().mapToLong(Interval::previousMessageId).toArray();
+      }
+      int result = Arrays.binarySearch(previousMessageIds, messageId);
+      int index = result >= 0 ? result : -result - 2;
+      return index >= 0 && messageId < intervals.get(index).nextMessageId()
+          ? intervals.get(index)
+          : null;
+    }
   }
 
-  private final Cursor[] cursors =
-      Stream.generate(Cursor::new).limit(NodeSet.MAX_NODE_COUNT).toArray(Cursor[]::new);
-
-  /** For each sender, its intervals by {@link Interval#previousMessageId}. */
-  private final Map<Integer, NavigableMap<Long, Interval>> intervalsBySender = new HashMap<>();
+  private final Sender[] senders =
+      Stream.generate(Sender::new).limit(NodeSet.MAX_NODE_COUNT).toArray(Sender[]::new);
 
   private boolean orderViolated;
 
   /** Takes each event of the first read. */
   void recordInterval(int node, int incarnation, long sequence, Event event) {
-    Cursor cursor = cursors[node];
-    if (incarnation != cursor.incarnation) {
-      cursor.incarnation = incarnation;
-      cursor.lastSend = null;
+    Sender sender = senders[node];
+    if (incarnation != sender.incarnation) {
+      sender.incarnation = incarnation;
+      sender.lastSend = null;
     }
-    cursor.missingCountSinceSend += sequence - cursor.nextSequence;
-    cursor.nextSequence = sequence + 1;
+    sender.missingCountSinceSend += sequence - sender.nextSequence;
+    sender.nextSequence = sequence + 1;
     if (event instanceof Event.MessageSent sent) {
-      if (cursor.lastSend != null) {
-        long previousId = cursor.lastSend.messageId();
+      if (sender.lastSend != null) {
+        long previousId = sender.lastSend.messageId();
         orderViolated |= sent.messageId() <= previousId;
-        if (cursor.missingCountSinceSend > 0) {
-          var interval =
+        if (sender.missingCountSinceSend > 0) {
+          sender.intervals.add(
               new Interval(
-                  previousId, sent.messageId(), cursor.missingCountSinceSend, new TreeMap<>());
-          intervalsBySender.computeIfAbsent(node, key -> new TreeMap<>()).put(previousId, interval);
+                  previousId, sent.messageId(), sender.missingCountSinceSend, new TreeMap<>()));
         }
       }
-      cursor.lastSend = sent;
-      cursor.missingCountSinceSend = 0;
+      sender.lastSend = sent;
+      sender.missingCountSinceSend = 0;
     }
   }
 
   /** Returns whether an event is missing between two sends, and the observed ids do increase. */
   boolean hasIntervals() {
-    return !orderViolated && !intervalsBySender.isEmpty();
+    return !orderViolated && Stream.of(senders).anyMatch(sender -> !sender.intervals.isEmpty());
   }
 
   /** Takes each event of the second read. */
   void recordReceipt(int node, int incarnation, long sequence, Event event) {
     if (event instanceof Event.MessageReceived received) {
       long messageId = received.messageId();
-      Interval interval = findInterval(received.sender(), messageId);
+      Interval interval = senders[received.sender()].findInterval(messageId);
       if (interval != null && messageId > interval.previousMessageId()) {
-        interval
-            .sendsByMessageId()
-            .put(messageId, new Event.MessageSent(messageId, node, received.message()));
+        var sent = new Event.MessageSent(messageId, node, received.message());
+        interval.sendsByMessageId().put(messageId, sent);
       }
     }
   }
@@ -91,15 +105,16 @@ final class SendRestorer {
     int[] sendIncarnations = new int[NodeSet.MAX_NODE_COUNT];
     return (node, incarnation, sequence, event) -> {
       if (sequence > nextSequences[node] && incarnation == sendIncarnations[node]) {
-        Interval interval = findCompleteInterval(node, lastMessageIds[node]);
-        for (long missing = nextSequences[node];
-            interval != null && missing < sequence;
-            missing++) {
-          Event.MessageSent restored =
-              Objects.requireNonNull(interval.sendsByMessageId().higherEntry(lastMessageIds[node]))
-                  .getValue();
-          lastMessageIds[node] = restored.messageId();
-          sink.accept(node, incarnation, missing, restored);
+        Interval interval = senders[node].findInterval(lastMessageIds[node]);
+        if (interval != null && interval.sendsByMessageId().size() == interval.missingCount()) {
+          var sends = interval.sendsByMessageId().tailMap(lastMessageIds[node], false).values();
+          for (Event.MessageSent restored : sends) {
+            if (nextSequences[node] == sequence) {
+              break;
+            }
+            lastMessageIds[node] = restored.messageId();
+            sink.accept(node, incarnation, nextSequences[node]++, restored);
+          }
         }
       }
       if (event instanceof Event.MessageSent sent) {
@@ -109,20 +124,5 @@ final class SendRestorer {
       nextSequences[node] = sequence + 1;
       sink.accept(node, incarnation, sequence, event);
     };
-  }
-
-  /** Returns the interval that follows {@code messageId} if all its missing events are sends. */
-  private @Nullable Interval findCompleteInterval(int sender, long messageId) {
-    Interval interval = findInterval(sender, messageId);
-    return interval != null && interval.sendsByMessageId().size() == interval.missingCount()
-        ? interval
-        : null;
-  }
-
-  /** Returns the interval of {@code sender} that starts at or holds {@code messageId}, if any. */
-  private @Nullable Interval findInterval(int sender, long messageId) {
-    NavigableMap<Long, Interval> intervals = intervalsBySender.get(sender);
-    Map.Entry<Long, Interval> floor = intervals == null ? null : intervals.floorEntry(messageId);
-    return floor != null && messageId < floor.getValue().nextMessageId() ? floor.getValue() : null;
   }
 }

@@ -9,7 +9,7 @@ import java.util.EnumSet;
  * Validates a trace that has no order across nodes and may have gaps. Every rule reads one node's
  * own sequence and facts that hold whenever they were observed, such as an entry's content, so the
  * nodes need no merge. The first pass collects those facts; the second checks each event against
- * all of them.
+ * all of them. Between the two, one more read may restore missing sends.
  */
 public final class UnorderedValidator {
   /** A trace that can be read more than once. */
@@ -40,13 +40,6 @@ public final class UnorderedValidator {
     if (manifest.orderedMessageIds() && restorer.hasIntervals()) {
       source.readEvents(restorer::recordReceipt);
       restored = sink -> source.readEvents(restorer.createRestoringSink(sink));
-      // With fewer gaps, a pass collects more facts.
-      history.propagateFacts();
-      TraceValidator restoredPass = new TraceValidator(createModel(manifest, history));
-      restored.readEvents(restoredPass);
-      if (restoredPass.getFirstViolation() != null) {
-        return restoredPass.finish(firstPass);
-      }
     }
     history.propagateFacts();
     return checkEvents(createModel(manifest, history), restored).finish(firstPass);
