@@ -10,7 +10,7 @@
 !{RecoveredState state = fault.recovered();}
 <div class="columns fault">
   <div>
-    <h3>Storage calls around the ${fault.isCrash() ? "crash" : "I/O error"}</h3>
+    <h3>Storage calls around the ${fault.describeKind()}</h3>
     <ol class="calls">
       @for(int index = 0; index < calls.size(); index++)
         <li><details open="${index == calls.size() - 1}"><summary><code>${calls.get(index).formatCall()}</code></summary>
@@ -19,7 +19,7 @@
       <li class="injection">${fault.formatFault()}</li>
       @if(fault.faultedCall() != null)
         <li class="omitted"><details open><summary><code>${fault.faultedCall().formatCall()}</code>
-          <span class="note">${fault.isCrash() ? "never ran" : "failed"}</span></summary>
+          <span class="note">${fault.describeCallOutcome()}</span></summary>
           @template.frames(fault.faultedCall().frames())</details></li>
       @endif
     </ol>

@@ -153,12 +153,18 @@ class SearchIT {
       schedule.faults().forEach(fault -> chosenKinds.add(fault.effect().kind()));
     }
     assertThat(chosenKinds)
-        .contains(FaultKind.POWER_LOSS, FaultKind.PROCESS_KILL, FaultKind.EIO, FaultKind.ENOSPC);
+        .contains(
+            FaultKind.POWER_LOSS,
+            FaultKind.PROCESS_KILL,
+            FaultKind.EIO,
+            FaultKind.ENOSPC,
+            FaultKind.SLOW_CALL);
   }
 
   @Test
   void choosesNoFaultOfAKindThatTheProfileExcludes() {
-    RunExecutor executor = createExecutor(target, "faults: {crashes: 0, io_errors: 0}");
+    RunExecutor executor =
+        createExecutor(target, "faults: {crashes: 0, io_errors: 0, slow_calls: 0}");
     for (int seed = 0; seed < 12; seed++) {
       Schedule planned = Schedule.createFresh(0, seed);
       assertThat(executor.executeRun(new RunTask(seed, 0, planned, 0), new Knowledge()).seed())

@@ -23,6 +23,6 @@ record AnchoredFault(
   }
 
   boolean isCrash() {
-    return effect.kind().getIoFault() == null;
+    return effect.kind().isCrash();
   }
 }

@@ -38,6 +38,7 @@ final class CrashChooser implements FaultChooser {
   public @Nullable FaultEffect chooseFault(CrashPoint point) {
     CallAddress address = point.address();
     if (crashCount == MAX_CRASH_COUNT
+        || !address.call().isMutation()
         || address.phase() == Phase.RECOVERY
         || ++callCounts[address.node()] < MIN_CALL_COUNT) {
       return null;

@@ -11,6 +11,6 @@ import org.jspecify.annotations.Nullable;
 interface FaultChooser {
   FaultChooser NONE = point -> null;
 
-  /** Returns the fault to inject at the mutating call of {@code point}, or null. */
+  /** Returns the fault to inject at {@code point}, or null. */
   @Nullable FaultEffect chooseFault(CrashPoint point);
 }

@@ -13,7 +13,7 @@ import java.util.TreeMap;
  * @param seed replays the shrunk scenario
  * @param violation what the shrunk scenario shows
  * @param mildestModel the mildest disk model under which it was seen
- * @param crashCount the crashes and I/O errors in the shrunk run
+ * @param crashCount the crashes, I/O errors and slow calls in the shrunk run
  */
 public record Finding(
     FindingGroup group,

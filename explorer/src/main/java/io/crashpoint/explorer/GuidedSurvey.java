@@ -87,7 +87,7 @@ final class GuidedSurvey extends Survey {
     boolean errorsEnabled =
         small
             && (profile.choices().containsKey(Setting.IO_ERRORS)
-                ? Collections.max(profile.getChoices(Setting.IO_ERRORS)) > 0
+                ? isEnabled(profile, Setting.IO_ERRORS)
                 : target.getTarget().getCapabilities().contains(Capability.IO_ERROR_HANDLING));
     errorSurvey =
         errorsEnabled && task.schedule().faults().size() < config.getInt(Option.MAX_FAULTS)
@@ -98,18 +98,22 @@ final class GuidedSurvey extends Survey {
             && profile.steps() == null
             && profile.scenarioSeed() == null
             && task.schedule().faults().isEmpty();
-    chooser =
-        switch (choosing ? random.nextInt(3) : 0) {
-          case 1 ->
-              errorsEnabled
-                  ? new ErrorChooser(contextKeys, errorTracker, random)
-                  : FaultChooser.NONE;
-          case 2 ->
-              manyCrashes && Collections.max(profile.getChoices(Setting.CRASHES)) > 0
-                  ? new CrashChooser(model, random)
-                  : FaultChooser.NONE;
-          default -> FaultChooser.NONE;
-        };
+    List<FaultChooser> choosers = new ArrayList<>(List.of(FaultChooser.NONE));
+    if (errorsEnabled) {
+      choosers.add(new ErrorChooser(contextKeys, errorTracker, random));
+    }
+    if (manyCrashes && isEnabled(profile, Setting.CRASHES)) {
+      choosers.add(new CrashChooser(model, random));
+    }
+    if (small && isEnabled(profile, Setting.SLOW_CALLS)) {
+      choosers.add(
+          new SlowCallChooser(scenario.settings().getLong(Setting.ELECTION_TIMEOUT), random));
+    }
+    chooser = choosing ? random.drawElement(choosers) : FaultChooser.NONE;
+  }
+
+  private static boolean isEnabled(Profile profile, Setting faultCount) {
+    return Collections.max(profile.getChoices(faultCount)) > 0;
   }
 
   @Override
@@ -137,7 +141,7 @@ final class GuidedSurvey extends Survey {
     // An empty log shows little, and the last step is the one without faults.
     if (stepFaultCount == MAX_STEP_FAULT_COUNT
         || faultStepIndex == lastStepIndex
-        || !point.address().call().isMutation()
+        || !point.address().isJdkIndependent()
         || point.validator().getSavedIndex() == 0) {
       return null;
     }

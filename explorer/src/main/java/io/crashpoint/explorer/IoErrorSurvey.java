@@ -1,7 +1,6 @@
 package io.crashpoint.explorer;
 
 import io.crashpoint.disk.CallKind;
-import io.crashpoint.disk.IoFault;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.simulator.engine.CrashPoint;
 import io.crashpoint.simulator.scenario.Fault;
@@ -52,7 +51,9 @@ final class IoErrorSurvey {
     int lastStepIndex = lastStepIndexes[node];
     lastPoints[node] = point;
     lastStepIndexes[node] = stepIndex;
-    if (last == null || last.callHash() != point.previousCallHash()) {
+    if (last == null
+        || !last.address().isJdkIndependent()
+        || last.callHash() != point.previousCallHash()) {
       return;
     }
     long site =
@@ -67,9 +68,7 @@ final class IoErrorSurvey {
     if (!Objects.requireNonNull(kind.getIoFault()).isApplicableTo(last.address().call())) {
       kind = FaultKind.EIO;
     }
-    if (!IoFault.EIO.isApplicableTo(last.address().call())) {
-      return;
-    }
+
     long classKey = Digests.combine(site, kind == FaultKind.SHORT_WRITE ? -2 : -1);
     if (tracker.isSurvived(CrashContext.hashCall(last.address()))) {
       classKey = Digests.combine(classKey, random.nextInt(SURVIVED_CLASS_COUNT));

@@ -126,7 +126,7 @@ public final class Planner {
     if (parent.faults().size() < config.getInt(Option.MAX_FAULTS)) {
       queue.addGuided(parent, discovery);
     }
-    return discovery.fault().effect().kind().getIoFault() == null;
+    return discovery.fault().effect().kind().isCrash();
   }
 
   private Round planRound(long[] newKeys) {

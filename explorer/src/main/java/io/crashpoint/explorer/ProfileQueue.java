@@ -60,7 +60,7 @@ final class ProfileQueue {
       return;
     }
     FaultEffect effect = discovery.fault().effect();
-    boolean crash = effect.kind().getIoFault() == null;
+    boolean crash = effect.kind().isCrash();
     long downtimeMicros =
         random.drawPercent(25)
             ? random.drawBetween(1, 600) * ValueType.MILLISECOND

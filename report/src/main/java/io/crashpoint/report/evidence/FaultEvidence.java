@@ -5,6 +5,7 @@ import io.crashpoint.disk.FileSummary;
 import io.crashpoint.model.NodeView;
 import io.crashpoint.simulator.engine.InjectedFault;
 import io.crashpoint.simulator.scenario.CallAddress;
+import io.crashpoint.simulator.scenario.FaultKind;
 import io.crashpoint.simulator.scenario.ValueType;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.RecoveredState;
@@ -14,7 +15,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One crash or I/O error, and what it did to the disk.
+ * One crash, I/O error or slow call, and what it did to the disk.
  *
  * @param precedingCalls the incarnation's last completed calls that change the disk, oldest first
  * @param faultedCall the call that did not happen or that failed; null for a crash between tasks
@@ -38,7 +39,21 @@ public record FaultEvidence(
   }
 
   public boolean isCrash() {
-    return fault.effect().kind().getIoFault() == null;
+    return fault.effect().kind().isCrash();
+  }
+
+  /** Returns "crash", "I/O error" or "slow call". */
+  public String describeKind() {
+    return isCrash() ? "crash" : isSlowCall() ? "slow call" : "I/O error";
+  }
+
+  /** Returns what became of {@link #faultedCall}. */
+  public String describeCallOutcome() {
+    return isCrash() ? "never ran" : isSlowCall() ? "delayed" : "failed";
+  }
+
+  private boolean isSlowCall() {
+    return fault.effect().kind() == FaultKind.SLOW_CALL;
   }
 
   /** Returns a phrase such as "power-loss (loss: all) on B, phase install". */

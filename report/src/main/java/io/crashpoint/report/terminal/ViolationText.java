@@ -85,11 +85,12 @@ public final class ViolationText {
   }
 
   private void appendFault(FaultEvidence fault) {
-    appendField(fault.isCrash() ? "crash" : "I/O error", fault.formatFault());
+    appendField(fault.describeKind(), fault.formatFault());
     List<TracedCall> preceding = fault.precedingCalls();
     TracedCall last = preceding.isEmpty() ? null : preceding.get(preceding.size() - 1);
     appendCall("  after", last);
-    appendCall(fault.isCrash() ? "  before" : "  failed", fault.faultedCall());
+    appendCall(
+        fault.isCrash() ? "  before" : "  " + fault.describeCallOutcome(), fault.faultedCall());
     appendList("  lost", fault.describeLoss(), MAX_LOSS_COUNT);
     fault.unsyncedWrites().stream()
         .filter(write -> !write.equals(last))

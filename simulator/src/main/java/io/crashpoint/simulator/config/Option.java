@@ -75,7 +75,7 @@ public enum Option {
       "search.chosen_faults",
       BOOLEAN,
       "true",
-      "Some fresh runs get further crashes or I/O errors, at calls that the search chooses as they run."),
+      "Some fresh runs get further crashes, I/O errors or slow calls, at calls that the search chooses as they run."),
   MIN_ROUND_SIZE(
       "search.min_round_size",
       createInteger(1, 100_000),

@@ -63,9 +63,9 @@ final class StepReader {
     }
     if (step.action() == Action.CRASH
         && step.getArgument(Parameter.AT_CALL) == 0
-        && (step.getFaultEffect().kind().getIoFault() != null
+        && (!step.getFaultEffect().kind().isCrash()
             || step.getArgument(Parameter.PHASE) != Phase.ANY)) {
-      throw entry.createError("an I/O error or a phase needs at_call");
+      throw entry.createError("an I/O error, a slow call or a phase needs at_call");
     }
     if (step.action() == Action.CHANGE_VOTERS
         && (step.getArgument(Parameter.TO) == 0

@@ -26,6 +26,7 @@ final class Cluster {
   private @Nullable ClusterNode leader;
   private long highestLeaderTerm;
   private boolean settling;
+  private long slowCallEndMicros;
   private @Nullable FailureCause lastFailure;
 
   Cluster(RunContext context, Recorder recorder) {
@@ -69,6 +70,20 @@ final class Cluster {
     nodes.stream()
         .filter(node -> NodeSet.contains(nodeSet, node.getId()) && !node.wasStarted())
         .forEach(ClusterNode::start);
+  }
+
+  /** Delays the storage call that {@code incarnation} is making, and pauses the effect's peers. */
+  void slowCall(Incarnation incarnation, FaultEffect effect) {
+    incarnation.delayTask(effect.downtimeMicros());
+    slowCallEndMicros = Math.max(slowCallEndMicros, incarnation.getTaskTimeMicros());
+    long pauseEndMicros = context.queue().getNowMicros() + effect.downtimeMicros() * 2 / 3;
+    selectNodes(effect.peers())
+        .forEach(node -> node.withIncarnation(peer -> peer.pauseUntil(pauseEndMicros)));
+  }
+
+  /** Returns the virtual time at which the last slow call returns, or 0. */
+  long getSlowCallEndMicros() {
+    return slowCallEndMicros;
   }
 
   void crashNodes(long selector, FaultEffect effect) {

@@ -4,6 +4,7 @@ import io.crashpoint.disk.IoFault;
 import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Fault;
 import io.crashpoint.simulator.scenario.FaultEffect;
+import io.crashpoint.simulator.scenario.FaultKind;
 import io.crashpoint.simulator.scenario.Parameter;
 import io.crashpoint.simulator.scenario.Step;
 import io.crashpoint.simulator.scenario.ValueType;
@@ -124,13 +125,14 @@ final class FaultInjector {
 
   /** Counts the call at {@code address}; returns the first countdown that is due, or null. */
   private @Nullable Countdown advanceCountdowns(CallAddress address) {
-    // A crash before a read repeats the disk of the crash before the next mutation.
-    if (!address.call().isMutation()) {
+    if (!address.isJdkIndependent()) {
       return null;
     }
     Countdown due = null;
     for (Countdown countdown : countdowns) {
-      if (NodeSet.contains(countdown.nodes, address.node())
+      // A crash before a read repeats the disk of the crash before the next mutation.
+      if ((address.call().isMutation() || countdown.injection.effect().kind() == FaultKind.EIO)
+          && NodeSet.contains(countdown.nodes, address.node())
           && address.phase().matchesFilter(countdown.phase)
           && --countdown.remainingCalls <= 0
           && due == null

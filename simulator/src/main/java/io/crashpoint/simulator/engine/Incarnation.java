@@ -226,6 +226,11 @@ final class Incarnation implements NodeEnvironment, NodeObserver {
     }
   }
 
+  /** Makes the running task take {@code delayMicros} longer. */
+  void delayTask(long delayMicros) {
+    taskElapsedMicros += delayMicros;
+  }
+
   void pauseUntil(long untilMicros) {
     protocolExecutor.blockUntil(untilMicros);
     stallExecutors(0, untilMicros);

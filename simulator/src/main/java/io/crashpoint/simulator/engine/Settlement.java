@@ -27,6 +27,7 @@ final class Settlement {
   private final RunContext context;
   private final Cluster cluster;
   private final TraceValidator validator;
+  private final long startMicros;
   private long previousIndex;
   private long retryTerm;
   private long retryCount;
@@ -36,6 +37,7 @@ final class Settlement {
     this.context = context;
     this.cluster = cluster;
     this.validator = validator;
+    startMicros = context.queue().getNowMicros();
     previousIndex = validator.getSavedIndex();
   }
 
@@ -206,6 +208,10 @@ final class Settlement {
 
   private void reportStall(@Nullable ClusterNode suspect, String problem, long timeoutMicros) {
     if (context.queue().isHalted() || isAnyNodeCorrupted()) {
+      return;
+    }
+    if (cluster.getSlowCallEndMicros() > startMicros) {
+      restartRequired = true; // The bound counts only time without faults.
       return;
     }
     ClusterNode node = Objects.requireNonNullElse(suspect, cluster.getNode(0));

@@ -76,7 +76,7 @@ final class StorageInterceptor {
       injection = new FaultInjector.Injection(chosen, -1);
     }
     IoFault error = injection == null ? null : injection.effect().kind().getIoFault();
-    if (injection != null && error == null) {
+    if (injection != null && injection.effect().kind().isCrash()) {
       cluster.getNode(nodeId).crash(injection.effect(), address, injection.armingStep());
       cluster.crashNodes(injection.effect().peers(), injection.effect());
       return null;
@@ -85,7 +85,19 @@ final class StorageInterceptor {
       shortWritePath = null;
     }
     if (injection != null) {
-      recordIoError(incarnation, address, call, injection);
+      FaultEffect effect = injection.effect();
+      if (error == null) {
+        cluster.slowCall(incarnation, effect);
+      } else {
+        recordIoError(call, effect.kind());
+      }
+      cluster.reportFault(
+          new InjectedFault(
+              nodeId,
+              address,
+              effect,
+              injection.armingStep(),
+              incarnation.getDisk().captureState()));
     }
     recordCall(call, declaredRole, error != null);
     return error;
@@ -106,25 +118,14 @@ final class StorageInterceptor {
     }
   }
 
-  private void recordIoError(
-      Incarnation incarnation,
-      CallAddress address,
-      StorageCall call,
-      FaultInjector.Injection injection) {
-    previousFault = injection.effect().kind();
+  private void recordIoError(StorageCall call, FaultKind kind) {
+    previousFault = kind;
     if (previousFault.getIoFault() == IoFault.SHORT_WRITE) {
       shortWritePath = call.path();
     } else {
       ioErrorInjected = true;
     }
     recorder.getStatistics().noteSituation(Situation.IO_ERROR, true);
-    cluster.reportFault(
-        new InjectedFault(
-            nodeId,
-            address,
-            injection.effect(),
-            injection.armingStep(),
-            incarnation.getDisk().captureState()));
   }
 
   /** Returns whether a storage call of the latest incarnation failed. */

@@ -49,7 +49,7 @@ public enum Action {
       DURATION,
       EXECUTOR),
   CRASH(
-      "Crashes `nodes` now. With `at_call`, the fault is injected at that storage call of any of them, counted from now in `phase`; `kind` may then be an I/O error.",
+      "Crashes `nodes` now. With `at_call`, the fault is injected at that storage call of any of them, counted from now in `phase`; `kind` may then be an I/O error, or a `slow-call` that takes `downtime` and pauses `peers` for two thirds of it. Only calls that change the disk count, except for `eio`.",
       NODES,
       KIND,
       LOSS,

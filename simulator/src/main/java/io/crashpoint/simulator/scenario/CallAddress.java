@@ -28,6 +28,14 @@ public record CallAddress(
         && hashRole(role) == hashRole(other.role);
   }
 
+  /**
+   * Returns whether this names the same call on every JDK: the reads and stats that a Files method
+   * makes differ.
+   */
+  public boolean isJdkIndependent() {
+    return call != CallKind.STAT && (call != CallKind.READ || occurrence == 1);
+  }
+
   /** Returns the call without node and incarnation, such as "install: rename snapshot #1". */
   public String formatCall() {
     return ValueType.formatName(phase)

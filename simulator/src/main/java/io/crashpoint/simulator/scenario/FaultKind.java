@@ -11,12 +11,18 @@ public enum FaultKind {
   POWER_LOSS,
   EIO,
   ENOSPC,
-  SHORT_WRITE;
+  SHORT_WRITE,
+  /** The call succeeds, but returns only after the fault's downtime. */
+  SLOW_CALL;
 
-  /** Returns the error that the call returns, or null for a crash. */
+  public boolean isCrash() {
+    return this == PROCESS_KILL || this == POWER_LOSS;
+  }
+
+  /** Returns the error that the call returns, or null for none. */
   public @Nullable IoFault getIoFault() {
     return switch (this) {
-      case PROCESS_KILL, POWER_LOSS -> null;
+      case PROCESS_KILL, POWER_LOSS, SLOW_CALL -> null;
       case EIO -> IoFault.EIO;
       case ENOSPC -> IoFault.ENOSPC;
       case SHORT_WRITE -> IoFault.SHORT_WRITE;

@@ -202,7 +202,12 @@ public enum Setting {
       "faults.disk_rollback_percent",
       PERCENT,
       "0 | 5 | 2",
-      "Share of runs in which one node returns with an older copy of its disk, if the target supports it and its peers can detect it.");
+      "Share of runs in which one node returns with an older copy of its disk, if the target supports it and its peers can detect it."),
+  SLOW_CALLS(
+      "faults.slow_calls",
+      createInteger(0, 1_000),
+      "0 | 0 0 2 8 | 0",
+      "Storage calls, drawn uniformly, that return only after an election.");
 
   private final String key;
 

@@ -68,11 +68,12 @@ final class StepGenerator {
 
     int[] crashCounts = distributeFaults(Setting.CRASHES, episodes.size() + 1);
     int[] errorCounts = distributeFaults(Setting.IO_ERRORS, episodes.size() + 1);
+    int[] slowCallCounts = distributeFaults(Setting.SLOW_CALLS, episodes.size() + 1);
     long callCount = estimateCallCount(episodes.size()) / (fullSize ? 1 : episodes.size() + 1);
-    addUniformFaults(crashCounts[0], errorCounts[0], callCount);
+    addUniformFaults(crashCounts[0], errorCounts[0], slowCallCounts[0], callCount);
     steps.addWrites(operationsPerGap, true);
     for (int index = 1; !episodes.isEmpty(); index++) {
-      addUniformFaults(crashCounts[index], errorCounts[index], callCount);
+      addUniformFaults(crashCounts[index], errorCounts[index], slowCallCounts[index], callCount);
       episodes.remove(random.nextInt(episodes.size())).run();
       steps.addWrites(operationsPerGap, fullSize || random.drawPercent(70));
     }
@@ -103,7 +104,7 @@ final class StepGenerator {
   /**
    * Arms faults at calls drawn uniformly from the next {@code callCount} mutating storage calls.
    */
-  private void addUniformFaults(int crashCount, int errorCount, long callCount) {
+  private void addUniformFaults(int crashCount, int errorCount, int slowCallCount, long callCount) {
     for (int index = 0; index < crashCount; index++) {
       long group =
           random.nextBoolean()
@@ -120,6 +121,13 @@ final class StepGenerator {
       FaultKind kind =
           random.drawElement(List.of(FaultKind.EIO, FaultKind.ENOSPC, FaultKind.SHORT_WRITE));
       steps.addArmedFault(ALL, FaultEffect.create(kind, Loss.ALL), callCount, Phase.ANY);
+    }
+    for (int index = 0; index < slowCallCount; index++) {
+      steps.addArmedFault(
+          ALL,
+          FaultEffect.drawSlowCall(random, settings.getLong(Setting.ELECTION_TIMEOUT)),
+          callCount,
+          Phase.ANY);
     }
   }
 

@@ -1,0 +1,39 @@
+package io.crashpoint.explorer;
+
+import io.crashpoint.simulator.engine.CrashPoint;
+import io.crashpoint.simulator.scenario.CallAddress;
+import io.crashpoint.simulator.scenario.FaultEffect;
+import io.crashpoint.simulator.scenario.Phase;
+import io.crashpoint.simulator.scenario.RandomStream;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds storage calls in flight while the protocol moves on, usually across an election. Each site
+ * is held at most once in a run, so rare sites get the same share as common ones.
+ */
+final class SlowCallChooser implements FaultChooser {
+  private final long electionTimeoutMicros;
+  private final RandomStream random;
+  private final Set<Long> heldSites = new HashSet<>();
+
+  SlowCallChooser(long electionTimeoutMicros, RandomStream random) {
+    this.electionTimeoutMicros = electionTimeoutMicros;
+    this.random = random;
+  }
+
+  @Override
+  public @Nullable FaultEffect chooseFault(CrashPoint point) {
+    CallAddress address = point.address();
+    // An install makes few calls, and a run has few installs.
+    int percent = address.phase() == Phase.INSTALL ? 25 : 3;
+    if (!address.call().isMutation()
+        || address.phase() == Phase.RECOVERY
+        || !random.drawPercent(percent)
+        || !heldSites.add(CrashContext.hashCall(address))) {
+      return null;
+    }
+    return FaultEffect.drawSlowCall(random, electionTimeoutMicros);
+  }
+}
