@@ -67,8 +67,7 @@ ordered trace, so not in a real cluster's.
 
 ## Open points
 
-- A scripted `crash` whose `at_call` is never reached does nothing, and its run passes. So does a script
-  whose waits time out. `require.situations`, sweeps and addressed faults guard against this.
+- A script whose waits time out passes. `require.situations` guards against this.
 - `validate` passes a trace that holds only one of four nodes. It lists the others as not observed.
 - A short write excuses any later exception of the same incarnation.
 

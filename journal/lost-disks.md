@@ -66,3 +66,24 @@ All involved a lost disk, and the default campaign hit them about once in 200,00
 | `double-vote` | Model | A node caught up under a leader of a lower term than it had voted in, and later voted in that term again. The no-op argument above makes the old vote useless. The model now holds a lost vote against the node until an entry created after the loss is saved |
 | `vote-for-stale-log` | Model | Such a node campaigned in one term twice, and the model judged the grant by the first request. It now uses the newer log |
 | `no-progress`, no quorum | Simulator | The final check wrote once a heartbeat, faster than a disk with 20 ms syncs could follow. It now backs off exponentially |
+
+## Rollbacks in generated runs
+
+An episode that merely orders its steps well cannot keep a rollback detectable: armed crashes, message
+loss, guided faults and the shrinker all disturb it. The engine therefore decides. `RollbackGuard`
+tracks which peers have handled a response of the node's current incarnation and then gone idle, and
+`roll_back_disk` injects nothing unless all have. It reads no stamp, so it suits any library. It is a
+capability of its own, because a library that handles an empty disk by a new identity cannot handle a copy.
+
+Designing the guard exposed a bug that loses data. Every start raised the version. A node on an old
+copy that restarted a few times while cut off overtook the version that its peers remembered; they
+accepted it, and it voted for a log without a saved entry (20 of 20 seeds of the script in `DiskLossIT`).
+
+| Option | Outcome |
+|---|---|
+| Exempt the node from faults until a peer has reached it | Built first, and passed 78,000 runs. It hides the bug. Removed |
+| Keep a history of storage ids in the hard state | The peer has already replaced its evidence with the higher stamp |
+| **Save the new storage id with the first handled message, not at the start** | Chosen. Restarts alone write nothing. The first response after a start waits for one hard-state write, which used to overlap the recovery |
+
+The scenario of the mutant `serves-before-recovery-finishes` had relied on that write to keep the
+recovery open. It now restores a 4 MB snapshot, and fails 40 of 40 seeds.
