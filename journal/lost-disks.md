@@ -87,3 +87,9 @@ accepted it, and it voted for a log without a saved entry (20 of 20 seeds of the
 
 The scenario of the mutant `serves-before-recovery-finishes` had relied on that write to keep the
 recovery open. It now restores a 4 MB snapshot, and fails 40 of 40 seeds.
+
+After the fix, 498,000 runs on 24 campaigns with `faults: {disk_rollback_percent: 100, lost_disk_percent: 0}` raised no alarm
+and left no run undecided. The guard allowed the rollback in 293,389 of them; in the others a peer had not heard from the
+node, or a guided branch had replaced the episode. A third of the campaigns had syncs of 10 or 20 ms with stalls,
+a third had more crashes, I/O errors and message faults, and a third had the defaults. The last 108,000 runs
+included slow calls and read errors. None was full-size.
