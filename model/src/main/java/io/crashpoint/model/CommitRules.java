@@ -138,7 +138,10 @@ final class CommitRules {
               + "} and its voters are "
               + configuration);
     }
-    if (NodeSet.contains(holders, node.id)) {
+    // After a gap, node.durable is only an upper bound; an observed notice also raises what is
+    // owed.
+    if (NodeSet.contains(holders, node.id)
+        && (model.complete || entry.isPrefixOf(node.promises.owed))) {
       node.promises.raiseAcknowledged(entry, term.number);
     }
   }

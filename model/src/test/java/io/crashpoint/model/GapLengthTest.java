@@ -167,6 +167,18 @@ class GapLengthTest {
   }
 
   @Test
+  void assumesNoNoticeForALeadersReplayedAppend() {
+    Script script = skipEvents(Script.createCluster(), A, 2).write(A);
+    long missingSequence = script.nodes[A].sequence;
+    script.write(A).replicate(A, B, C).commit(A, 3).write(A).crash(A).start(A).recover(A, 1);
+    assertCause(
+        script,
+        record ->
+            record.node() == A && record.incarnation() == 1 && record.sequence() == missingSequence,
+        null);
+  }
+
+  @Test
   void keepsPromisesThroughAGapInAnObservedRecovery() {
     Script script = Script.createCluster().write(A).replicate(A, B).crash(B).start(B);
     assertCause(skipEvents(script, B, 9).recover(B, 1), "acknowledged-entries-missing");
