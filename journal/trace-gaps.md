@@ -97,7 +97,7 @@ they are stricter than the complete model, which does not relate a state change 
 the vote is usually explainable: the candidate campaigns after the end of its file, and the tail holds the request.
 
 On new seeds, before the chain check, 93.6% of the unexplained traces were rejected with drops and 96.2% with lost tails.
-With it, and on other seeds again, 94.5% and 97.9%. What is still missed:
+With it, and on other seeds again, 94.5% and 97.9%. What was still missed, before the next section:
 
 - Two or more single gaps between anchors, which are treated as a gap of any length.
 - A gap that must hold a message that a peer recorded. Ids do not say which gap.
@@ -107,6 +107,53 @@ With it, and on other seeds again, 94.5% and 97.9%. What is still missed:
 
 Treating every length exactly needs a search over fillings inside the validator, and that search must be exhaustive to be
 sound. It was not built.
+
+## Closing gaps instead of reasoning across them
+
+The search above never fills a gap that must hold a send which a peer received, while the validator treated that gap as
+any event. Such a gap was in about four of ten misses. Counts are misses with 1% drops on 428 traces, ten patterns each.
+
+| Change | Result |
+|---|---|
+| Together: restore sends from receipts; keep what a node owes through its own commit index; attribute a commit after a gap to the leader; check the voters in the acknowledgement of an install | 170 to 112 |
+| Restored sends alone, switched off on 429 other traces | 177 to 136 |
+| Two single gaps hide only two captures | 13 to 10 for that cause |
+| An observed vote for another candidate precedes a campaign | 30 to 27 for that cause |
+| Check a vote's origin also when its campaign was observed | 46 to 29 for that cause, on another seed |
+| A third pass that collects facts with the restored sends | None on two seeds. Added in 2dfa076, removed in 2b2d149; with an array of intervals, 8.7 ms became 5.8 ms |
+
+Options for locating a missing send:
+
+| Option | Result |
+|---|---|
+| Causal order | Not built: it bounds the send from above only, and an earlier gap can nearly always hold it |
+| Assume ordered ids when the observed ones increase | Rejected: a recorder with two sending threads swaps ids rarely, and the swap may be the unobserved one |
+| A manifest key that declares ordered ids | Chosen. The simulator and the server already had them |
+
+The mutants in `mutants/unseen` showed a miss without any gap: a leader that commits an earlier term's entry by count passed in
+20 of 20 per-node traces, because another leader might have committed it. Only leaders with an entry in its log can have, and
+their last commit index is often observed; now 20 of 20 are rejected. With 1% drops 181 of 193 are still missed, because any earlier
+gap of either leader may hide the commit or a later term.
+
+The denominator is too large. A one-off search with more fillings (a hidden install of any saved entry, a hidden recovery with
+another configuration, a restart and campaign of a crashed peer) explained 112 of 574 misses on two seeds that included the unseen
+mutants. The benchmark keeps its search, so that its figures stay comparable. Lost tails vary most, because the ten patterns of
+one trace agree: a seed used for tuning gave 94.5%.
+
+Two false alarms were older than these changes:
+
+| False alarm | Found by | Fix |
+|---|---|---|
+| A node that granted a vote was never that term's candidate, but it may be after a lost disk | Reading the rule beside `lost-disks.md` | The fact does not hold for a node whose disk was replaced |
+| After a replayed append the durable index is an upper bound, and a commit made it a promise | 1 of 16,510 patterns with 10% drops. One pattern for each of 9,000 traces had not shown it | The leader promises its copy only after an observed notice |
+
+So many patterns for each trace find more than many traces do.
+
+## A trace without a quorum
+
+A leader's file alone used to pass. Requiring every voter would make a silent node inconclusive, and requiring a majority of
+every configuration would do so after any voter change with one. A pass needs a majority of one saved configuration, and a file
+counts only if its node took part in the protocol, so that a file of one line does not.
 
 ## Encodings
 
@@ -125,9 +172,12 @@ and so read memory with a stride. With the trace read back from files, 589,000 e
 was real. Finding what was committed by a term walked every term without an observed commit; a sorted map took the
 pattern without notices from 125-149 ms to 41-50 ms. A shortcut for prefix tests against the root gained nothing measurable.
 
-On a busy machine, 50,000 unordered events take either about 6 ms or about 25 ms in the benchmark. Two guesses were wrong:
-preemption, because thread CPU time shows the same two groups, and too little warm-up, because a third repetition does too.
-A separate loop over stored traces, with a 1 GB initial heap and no simulator in the JVM, took 2.3 to 5.3 ms with the
-single-gap rules and 2.4 to 5.2 ms without them (two alternating runs, traces of 50,000 to 54,000 events); it did not
-include the chain check. Heap growth and recompilation are untested suspects, and a regression is not ruled out: the
-benchmark gave 4.3 to 14.8 ms on an idle machine before these changes, and has not run on an idle one since.
+50,000 unordered events seemed to take either about 6 ms or about 25 ms. Preemption and heap growth were wrong guesses. The
+compilation log showed the cause: each new trace or gap pattern takes a new branch, which discards the three dispatch methods
+with all rules inlined. Recompiling takes about 250 ms for each of two, while the benchmark's 16 repetitions ran in profiling code. Repeating
+the traces three times did not help, because every repetition drew new gaps. The benchmark now runs all cases in rounds until
+the compiler is idle. The unchanged validator then takes 3.8 to 4.4 ms on an idle machine, so it had never been slow.
+
+Tracking sends costs 0.3 ms of that without gaps. A cache for `findSaved` and a bit filter before the lookup of restarts gave
+no gain above the noise of a busy machine, and were not kept. With 30% drops, ten times the events still cost 14 times as much, as
+before these changes; the profile of the long trace adds lookups in each term's hash map of entries.
