@@ -50,6 +50,7 @@ final class ContextFilter {
 
   private final LongPredicate knownBefore;
   private final long salt;
+  private final boolean positional;
   private final long originSignature;
   private final int originNode;
   private final Map<Long, int[]> siteCallCounts = new HashMap<>();
@@ -57,8 +58,12 @@ final class ContextFilter {
   private final Set<Long> seenKeys = new HashSet<>();
   private final List<Context> contexts = new ArrayList<>();
 
-  /** Contexts of runs with different values of {@code salt} are distinct. */
-  ContextFilter(RunTask task, LongPredicate knownBefore, long salt) {
+  /**
+   * Contexts of runs with different values of {@code salt} are distinct; if {@code positional}, so
+   * are those of different nodes and steps.
+   */
+  ContextFilter(RunTask task, LongPredicate knownBefore, long salt, boolean positional) {
+    this.positional = positional;
     this.knownBefore = knownBefore;
     this.salt = salt;
     originSignature = task.originSignature();
@@ -78,7 +83,13 @@ final class ContextFilter {
             ? (point.previousFault() == FaultKind.POWER_LOSS ? 1 : 2)
             : 0;
     long site =
-        Digests.combine(CrashContext.hashSite(point), salt + (error == null ? 0 : error.site));
+        Digests.combine(
+            CrashContext.hashSite(point),
+            salt
+                + (error == null ? 0 : error.site)
+                + (positional
+                    ? CrashContext.hashPosition(address.node(), survey.getStepIndex())
+                    : 0));
     int[] siteCallCount = siteCallCounts.computeIfAbsent(site + history, key -> new int[1]);
     siteCallCount[0]++;
     long writeSize = CrashContext.classifySize(lastWriteBytes[address.node()]);

@@ -18,6 +18,10 @@ final class CrashContext {
 
   private CrashContext() {}
 
+  static long hashPosition(int node, int stepIndex) {
+    return Digests.combine(node, stepIndex);
+  }
+
   /**
    * Returns a hash of the call's kind, file role and phase; leaders and followers count as one
    * phase.

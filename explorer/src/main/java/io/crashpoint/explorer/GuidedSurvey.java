@@ -35,6 +35,8 @@ final class GuidedSurvey extends Survey {
    */
   private static final int MAX_STEP_FAULT_COUNT = 2;
 
+  private static final int FIXED_SCENARIO_PROBE_FACTOR = 64;
+
   private final DiskModel model;
   private final RandomStream random;
   private final KnownKeys contextKeys;
@@ -65,7 +67,11 @@ final class GuidedSurvey extends Survey {
     errorTracker = new ErrorTracker(contextKeys);
     long snapshotBytes = scenario.settings().getLong(Setting.SNAPSHOT_BYTES);
     boolean small = snapshotBytes <= SMALL_SNAPSHOT_BYTES;
-    probeCount = config.getLong(Option.PROBES);
+    Profile profile = config.profiles().get(task.schedule().profileIndex());
+    // A fixed scenario has one run without faults, and what follows a crash depends on its node and
+    // step.
+    boolean positional = profile.scenarioSeed() != null && task.schedule().faults().isEmpty();
+    probeCount = config.getLong(Option.PROBES) * (positional ? FIXED_SCENARIO_PROBE_FACTOR : 1);
     maxRecoveryCount = Math.max(1, PROBE_BYTE_BUDGET / (snapshotBytes + 1));
     // Repeated damage to synced bytes can legally stop a whole cluster.
     boolean manyCrashes = small && model != DiskModel.CORRUPT;
@@ -76,28 +82,32 @@ final class GuidedSurvey extends Survey {
             contextKeys,
             new KnownKeys(knownBefore),
             config.isEnabled(Option.SIGNATURE),
+            positional,
             manyCrashes && config.isEnabled(Option.SECOND_CRASHES) ? 2 * probeCount : 0);
     boolean contexts = config.isEnabled(Option.CONTEXTS);
     filter =
         contexts
-            ? new ContextFilter(task, knownBefore, 2L * model.ordinal() + (small ? 0 : 1))
+            ? new ContextFilter(
+                task, knownBefore, 2L * model.ordinal() + (small ? 0 : 1), positional)
             : null;
     sampleSize = Math.min(probeCount, contexts ? (small ? 1 : 0) : maxRecoveryCount);
-    Profile profile = config.profiles().get(task.schedule().profileIndex());
     boolean errorsEnabled =
         small
             && (profile.choices().containsKey(Setting.IO_ERRORS)
                 ? isEnabled(profile, Setting.IO_ERRORS)
                 : target.getTarget().getCapabilities().contains(Capability.IO_ERROR_HANDLING));
+    boolean moreFaultsAllowed = task.schedule().faults().size() < config.getInt(Option.MAX_FAULTS);
     errorSurvey =
-        errorsEnabled && task.schedule().faults().size() < config.getInt(Option.MAX_FAULTS)
+        errorsEnabled && moreFaultsAllowed
             ? new IoErrorSurvey(errorTracker, evaluator::addDiscovery, random)
             : null;
+    // A script's own run has only the script's faults, so its guided runs take the chosen ones.
+    boolean generated = profile.steps() == null && profile.scenarioSeed() == null;
     boolean choosing =
         config.isEnabled(Option.CHOSEN_FAULTS)
-            && profile.steps() == null
-            && profile.scenarioSeed() == null
-            && task.schedule().faults().isEmpty();
+            && (generated
+                ? task.schedule().faults().isEmpty()
+                : !task.schedule().branches().isEmpty() && moreFaultsAllowed);
     List<FaultChooser> choosers = new ArrayList<>(List.of(FaultChooser.NONE));
     if (errorsEnabled) {
       choosers.add(new ErrorChooser(contextKeys, errorTracker, random));
@@ -112,8 +122,10 @@ final class GuidedSurvey extends Survey {
     chooser = choosing ? random.drawElement(choosers) : FaultChooser.NONE;
   }
 
+  /** Returns whether {@code profile} permits the faults that {@code faultCount} counts. */
   private static boolean isEnabled(Profile profile, Setting faultCount) {
-    return Collections.max(profile.getChoices(faultCount)) > 0;
+    return !profile.choices().containsKey(faultCount)
+        || Collections.max(profile.getChoices(faultCount)) > 0;
   }
 
   @Override

@@ -24,6 +24,7 @@ final class ProbeEvaluator {
   private final KnownKeys contexts;
   private final KnownKeys signatures;
   private final boolean logicalSignatures;
+  private final boolean positional;
   private final long secondCrashBudget;
   private final Set<CallAddress> probedAddresses = new HashSet<>();
   private final List<Discovery> discoveries = new ArrayList<>();
@@ -31,7 +32,8 @@ final class ProbeEvaluator {
   private @Nullable Suspect suspect;
 
   /**
-   * {@code secondCrashBudget} is the number of recoveries that may follow a crash in a recovery.
+   * {@code secondCrashBudget} is the number of recoveries that may follow a crash in a recovery. If
+   * {@code positional}, a signature includes its node and step.
    */
   ProbeEvaluator(
       Prober prober,
@@ -39,7 +41,9 @@ final class ProbeEvaluator {
       KnownKeys contexts,
       KnownKeys signatures,
       boolean logicalSignatures,
+      boolean positional,
       long secondCrashBudget) {
+    this.positional = positional;
     this.prober = prober;
     this.model = model;
     this.contexts = contexts;
@@ -57,6 +61,9 @@ final class ProbeEvaluator {
     }
     probeSecondCrashes(candidate, effect, probe);
     long[] keys = computeSignatures(candidate, effect, probe);
+    if (positional) {
+      keys[1] += CrashContext.hashPosition(candidate.address().node(), candidate.stepIndex());
+    }
     // A guided run extends the planned schedule, which lacks the faults that were chosen on the
     // way.
     return candidate.chosenFaultCount() > 0

@@ -22,9 +22,10 @@ final class ProfileQueue {
   private static final int IO_ERROR_PERCENT = 30;
 
   /**
-   * A fixed scenario reaches each signature only once, so each gets several different follow-ups.
+   * A fixed scenario reaches each signature only once, so each gets several runs: one with the
+   * scenario's own later steps, the others with generated ones.
    */
-  private static final int FIXED_SCENARIO_FOLLOW_UP_COUNT = 8;
+  private static final int FIXED_SCENARIO_FOLLOW_UP_COUNT = 4;
 
   private final CampaignConfig config;
   private final int profileIndex;
@@ -54,7 +55,9 @@ final class ProfileQueue {
    */
   void addGuided(Schedule parent, Discovery discovery) {
     if (hasOneScenario()) {
-      for (int index = 0; index < FIXED_SCENARIO_FOLLOW_UP_COUNT; index++) {
+      required.add(
+          new Frontier.Entry(parent.withFault(discovery.fault(), null), discovery.signatures()[0]));
+      for (int index = 1; index < FIXED_SCENARIO_FOLLOW_UP_COUNT; index++) {
         addRequired(parent, discovery);
       }
       return;
