@@ -31,8 +31,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -85,7 +87,7 @@ class SearchIT {
         .flatMap(result -> result.discoveries().stream())
         .filter(
             discovery ->
-                discovery.fault().effect().kind().getIoFault() == null
+                discovery.fault().effect().kind().isCrash()
                     && filter.test(discovery.fault().address()))
         .map(discovery -> discovery.signatures()[1])
         .collect(Collectors.toSet());
@@ -191,6 +193,41 @@ class SearchIT {
           .hasSize(2)
           .last()
           .satisfies(fault -> assertThat(fault.address().phase()).isEqualTo(Phase.RECOVERY));
+    }
+  }
+
+  @Test
+  void anArmedFaultDoesNotHideTheViolationOfASecondCrash()
+      throws IOException, InterruptedException {
+    // No node restarts in the script, so its kill is still armed when the probed node recovers.
+    // The slow call precedes the probed crash, so the confirming run must keep it.
+    String script =
+"""
+traffic: {value_bytes: 2000}
+search: {probes: 1000}
+steps:
+  - elect: A
+  - crash: {nodes: C, kind: slow-call, at_call: 1}
+  - crash: {nodes: all, kind: process-kill, phase: recovery, at_call: 1, optional: true}
+  - write: 6
+""";
+    try (LoadedTarget mutant =
+        loadTarget(Launcher.buildMutant("unseen/torn-tail-repair-not-atomic"))) {
+      RunExecutor executor = createExecutor(mutant, script);
+      RunResult result =
+          executor.executeRun(new RunTask(0, 0, Schedule.createFresh(0, 1), 0), new Knowledge());
+      assertThat(result.verdict()).isEqualTo(Verdict.VIOLATION);
+
+      // The shrinker first replays the seed, and throws if its trace digest differs.
+      FindingGroup group =
+          new FindingGroup(
+              result.findingId(),
+              Objects.requireNonNull(result.violation()),
+              result,
+              0,
+              1,
+              new TreeSet<>());
+      assertThat(Shrinker.shrinkGroup(executor, group).crashCount()).isEqualTo(2);
     }
   }
 

@@ -100,11 +100,15 @@ public final class RunExecutor {
     if (suspect != null
         && (outcome.violation() == null
             || isKnown.test(FindingId.computeKey(FindingId.compute(outcome))))) {
-      Schedule explicit = suspect.createSchedule(task.schedule(), survey.getChosenFaults());
-      Survey injector = suspect.createSurvey();
-      outcome = Simulation.runScenario(target, factory.createScenario(explicit), injector);
-      schedule = explicit.withAddedFaults(injector.getChosenFaults());
-      boolean unconfirmed = outcome.violation() == null && suspect.secondCrash() == null;
+      SuspectRun.Result explicit =
+          SuspectRun.confirmSuspect(
+              target,
+              factory,
+              suspect,
+              suspect.createSchedule(task.schedule(), survey.getChosenFaults()));
+      outcome = explicit.outcome();
+      schedule = explicit.schedule();
+      boolean unconfirmed = outcome.violation() == null;
       verdict = unconfirmed ? Verdict.INCONCLUSIVE : outcome.verdict();
       message =
           unconfirmed

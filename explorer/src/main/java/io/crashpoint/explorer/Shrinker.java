@@ -52,10 +52,11 @@ public final class Shrinker {
     ScenarioFactory factory = executor.getScenarioFactory();
     Schedule schedule = factory.getSchedule(SeedToken.parse(group.example().seed()));
     Reproducer reproducer = new Reproducer(executor, group);
+    Reduction reduction =
+        Objects.requireNonNullElseGet(
+            schedule.reduction(), () -> Reduction.createIdentity(factory.createScenario(schedule)));
     Reproducer.Trial original =
-        reproducer.runSchedule(
-            schedule.withReduction(Reduction.createIdentity(factory.createScenario(schedule))),
-            List.of());
+        reproducer.runSchedule(schedule.withReduction(reduction), List.of());
     if (original.outcome().traceDigest() != group.example().traceDigest()) {
       throw new IllegalStateException(
           "seed "
@@ -102,8 +103,7 @@ public final class Shrinker {
   private void pinFaults() {
     List<Reduction.KeptStep> steps = new ArrayList<>();
     for (int index = 0; index < Math.min(getSteps().size(), best.lastStepIndex() + 1); index++) {
-      Step step = best.scenario().steps().get(index);
-      if (step.action() != Action.CRASH || step.getArgument(Parameter.AT_CALL) == 0) {
+      if (!best.scenario().steps().get(index).isArmedFault()) {
         steps.add(getSteps().get(index));
       }
     }

@@ -1,7 +1,5 @@
 package io.crashpoint.explorer;
 
-import io.crashpoint.simulator.engine.CrashPoint;
-import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.Fault;
 import io.crashpoint.simulator.scenario.FaultEffect;
 import io.crashpoint.simulator.schedule.Branch;
@@ -33,25 +31,5 @@ record Suspect(Candidate candidate, FaultEffect effect, @Nullable SecondCrash se
         .withAddedFaults(chosenFaults.subList(0, candidate.chosenFaultCount()))
         .withFault(
             getFault(), new Branch(candidate.stepIndex() + 1, candidate.address().node(), 0));
-  }
-
-  /** Returns a survey that injects the second crash into a run of {@link #createSchedule}. */
-  Survey createSurvey() {
-    CallAddress first = candidate.address();
-    return new Survey() {
-      private int callIndex;
-
-      @Override
-      @Nullable FaultEffect selectFault(CrashPoint point) {
-        CallAddress address = point.address();
-        return secondCrash != null
-                && address.node() == first.node()
-                && address.incarnation() == first.incarnation() + 1
-                && address.call().isMutation()
-                && callIndex++ == secondCrash.callIndex()
-            ? secondCrash.effect()
-            : null;
-      }
-    };
   }
 }

@@ -48,6 +48,11 @@ public record Step(Action action, List<Long> arguments) {
     return new Step(action, Collections.unmodifiableList(changed));
   }
 
+  /** Returns whether this step injects its fault at a later storage call. */
+  public boolean isArmedFault() {
+    return action == Action.CRASH && getArgument(Parameter.AT_CALL) > 0;
+  }
+
   /** Returns whether a run in which this step injects no fault is inconclusive. */
   public boolean isFaultRequired() {
     int index = action.getParameters().indexOf(Parameter.OPTIONAL);

@@ -1,0 +1,93 @@
+package io.crashpoint.explorer;
+
+import io.crashpoint.simulator.engine.CrashPoint;
+import io.crashpoint.simulator.engine.InjectedFault;
+import io.crashpoint.simulator.engine.RunObserver;
+import io.crashpoint.simulator.engine.RunOutcome;
+import io.crashpoint.simulator.engine.Simulation;
+import io.crashpoint.simulator.loading.LoadedTarget;
+import io.crashpoint.simulator.scenario.CallAddress;
+import io.crashpoint.simulator.scenario.Fault;
+import io.crashpoint.simulator.scenario.FaultEffect;
+import io.crashpoint.simulator.scenario.Scenario;
+import io.crashpoint.simulator.schedule.Reduction;
+import io.crashpoint.simulator.schedule.ScenarioFactory;
+import io.crashpoint.simulator.schedule.Schedule;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Repeats the crashes of a {@link Suspect} in the whole cluster, which gives a replayable seed. */
+final class SuspectRun implements RunObserver {
+  /** {@code schedule} replays to {@code outcome} without an observer. */
+  record Result(Schedule schedule, RunOutcome outcome) {}
+
+  private final Suspect suspect;
+
+  /** The faults that steps with at_call injected before the first crash. */
+  private final List<Fault> earlierArmedFaults = new ArrayList<>();
+
+  private final List<Fault> chosenFaults = new ArrayList<>();
+  private boolean firstCrashInjected;
+  private int callIndex;
+
+  private SuspectRun(Suspect suspect) {
+    this.suspect = suspect;
+  }
+
+  /**
+   * Runs {@code schedule}, which {@link Suspect#createSchedule} returned. A fault that an earlier
+   * step armed can interrupt the recovery that the probe ran undisturbed, so a run without a
+   * violation is repeated with no armed fault after the first crash.
+   */
+  static Result confirmSuspect(
+      LoadedTarget target, ScenarioFactory factory, Suspect suspect, Schedule schedule) {
+    SuspectRun first = new SuspectRun(suspect);
+    Result result = first.runSchedule(target, factory, schedule);
+    if (result.outcome().violation() != null) {
+      return result;
+    }
+    Scenario scenario = factory.createScenario(schedule);
+    Reduction identity = Reduction.createIdentity(scenario);
+    List<Reduction.KeptStep> steps =
+        identity.keptSteps().stream()
+            .filter(step -> !scenario.steps().get(step.index()).isArmedFault())
+            .toList();
+    Schedule disarmed =
+        schedule
+            .withFaults(first.earlierArmedFaults)
+            .withAddedFaults(schedule.faults())
+            .withReduction(identity.withKeptSteps(steps));
+    return new SuspectRun(suspect).runSchedule(target, factory, disarmed);
+  }
+
+  private Result runSchedule(LoadedTarget target, ScenarioFactory factory, Schedule schedule) {
+    RunOutcome outcome = Simulation.runScenario(target, factory.createScenario(schedule), this);
+    return new Result(schedule.withAddedFaults(chosenFaults), outcome);
+  }
+
+  @Override
+  public void onFault(InjectedFault fault) {
+    CallAddress address = fault.address();
+    firstCrashInjected |= suspect.candidate().address().equals(address);
+    if (!firstCrashInjected && address != null && fault.armingStep() >= 0) {
+      earlierArmedFaults.add(new Fault(address, fault.effect()));
+    }
+  }
+
+  @Override
+  public @Nullable FaultEffect chooseFault(CrashPoint point) {
+    Suspect.SecondCrash secondCrash = suspect.secondCrash();
+    CallAddress first = suspect.candidate().address();
+    CallAddress address = point.address();
+    if (secondCrash == null
+        || address.node() != first.node()
+        || address.incarnation() != first.incarnation() + 1
+        || !address.call().isMutation()
+        || callIndex++ != secondCrash.callIndex()) {
+      return null;
+    }
+    chosenFaults.add(new Fault(address, secondCrash.effect()));
+    return secondCrash.effect();
+  }
+}
