@@ -42,6 +42,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks properties of the search on the real library, in this process. */
@@ -238,6 +239,31 @@ steps:
       FindingGroup group = runCampaign(mutant, config).getFindingGroups().get(0);
       assertThat(Shrinker.shrinkGroup(createExecutor(mutant, config), group).crashCount())
           .isEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ack-before-log-sync,POWER_LOSS", "unseen/failed-log-sync-retried,EIO"})
+  void keepsAnIoErrorOnlyIfTheFindingNeedsIt(String mutantName, FaultKind expectedKind)
+      throws IOException, InterruptedException {
+    String config =
+"""
+runs: 4
+strategy: random
+steps:
+  - elect: A
+  - write: 2
+  - wait: 200ms
+  - crash: {nodes: B, kind: eio, at_call: 2}
+  - write: 1
+  - wait: 200ms
+  - crash: {nodes: B, kind: process-kill, optional: true}
+""";
+    try (LoadedTarget mutant = loadTarget(Launcher.buildMutant(mutantName))) {
+      FindingGroup group = runCampaign(mutant, config).getFindingGroups().get(0);
+      assertThat(Shrinker.shrinkGroup(createExecutor(mutant, config), group).scenario().faults())
+          .extracting(fault -> fault.effect().kind())
+          .containsExactly(expectedKind);
     }
   }
 

@@ -240,19 +240,24 @@ public final class Shrinker {
   }
 
   /**
-   * Tries, for each crash, a process kill, then a power loss that loses everything, then its own
-   * loss; always without peers.
+   * Returns the effects to try instead of {@code effect}, simplest first and all without peers. A
+   * power loss precedes an I/O error, which would wrongly suggest a bug in error handling.
    */
+  private static List<FaultEffect> listSimplerEffects(FaultEffect effect) {
+    FaultEffect kill = FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL);
+    FaultEffect powerLoss = FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL);
+    FaultEffect withoutPeers = FaultEffect.create(effect.kind(), effect.loss());
+    return switch (effect.kind()) {
+      case POWER_LOSS -> List.of(kill, powerLoss, withoutPeers);
+      case EIO, ENOSPC, SHORT_WRITE -> List.of(powerLoss, withoutPeers);
+      case PROCESS_KILL, SLOW_CALL -> List.of(withoutPeers);
+    };
+  }
+
   private void simplifyFaults() {
     for (int index = 0; index < best.faults().size(); index++) {
       AnchoredFault fault = best.faults().get(index);
-      List<FaultEffect> effects =
-          List.of(
-              FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL),
-              FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL),
-              FaultEffect.create(fault.effect().kind(), fault.effect().loss()));
-      for (FaultEffect effect :
-          fault.effect().kind() == FaultKind.POWER_LOSS ? effects : effects.subList(2, 3)) {
+      for (FaultEffect effect : listSimplerEffects(fault.effect())) {
         List<AnchoredFault> faults = new ArrayList<>(best.faults());
         faults.set(index, fault.withEffect(effect));
         if (effect.equals(fault.effect()) || tryEdit(getReduction(), faults)) {
