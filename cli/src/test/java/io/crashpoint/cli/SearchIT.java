@@ -139,6 +139,17 @@ class SearchIT {
                 .traceDigest());
   }
 
+  @ParameterizedTest
+  @CsvSource({"power-loss,1", "slow-call,0", "short-write,0"})
+  void countsAFaultAsProbedOnlyIfItIsACrash(String kind, long expectedCount) {
+    String config = "strategy: random\nsteps: [{crash: {nodes: B, kind: %s, at_call: 1}}, {write: 2}]";
+    RunResult result =
+        createExecutor(target, config.formatted(kind))
+            .executeRun(new RunTask(0, 0, Schedule.createFresh(0, 1), 0), new Knowledge());
+    assertThat(result.verdict()).isEqualTo(Verdict.PASS);
+    assertThat(result.crashPoints().probed()).isEqualTo(expectedCount);
+  }
+
   @Test
   void theSeedOfARunHoldsItsChosenFaults() {
     RunExecutor executor = createExecutor(target, "name: generated");

@@ -93,7 +93,7 @@ public final class RunExecutor {
             .counts()
             .add(
                 new CrashPointCounts(
-                    survey.getCrashPointCount(), survey.getInjectedFaultCount(), 0, 0, 0, 0));
+                    survey.getCrashPointCount(), survey.getInjectedCrashCount(), 0, 0, 0, 0));
     // A violation in a probe becomes an explicit schedule, whose trace replaces this run's unless
     // that shows something new itself.
     Suspect suspect = report.suspect();

@@ -33,7 +33,7 @@ class Survey implements RunObserver {
   private final List<Fault> chosenFaults = new ArrayList<>();
   private int stepIndex;
   private long crashPointCount;
-  private long injectedFaultCount;
+  private long injectedCrashCount;
 
   @Override
   public final void onStep(int index, long timeMicros) {
@@ -51,7 +51,7 @@ class Survey implements RunObserver {
 
   @Override
   public void onFault(InjectedFault fault) {
-    injectedFaultCount += fault.address() == null ? 0 : 1;
+    injectedCrashCount += fault.address() != null && fault.effect().kind().isCrash() ? 1 : 0;
   }
 
   @Override
@@ -107,7 +107,7 @@ class Survey implements RunObserver {
     return crashPointCount;
   }
 
-  final long getInjectedFaultCount() {
-    return injectedFaultCount;
+  final long getInjectedCrashCount() {
+    return injectedCrashCount;
   }
 }
