@@ -73,7 +73,7 @@ final class CampaignReview {
     checks.addAll(TotalsChecks.listChecks(campaign.config(), totals));
     confirmGroups(
         totals.getFindingGroups().stream()
-            .map(group -> new FindingConfirmer.Suspect(group, campaign, true))
+            .map(group -> new FindingConfirmer.PendingGroup(group, campaign, true))
             .toList());
     if (inputs.earlierFindings() != null) {
       rerunFindings(inputs.earlierFindings());
@@ -122,12 +122,14 @@ final class CampaignReview {
             .toList());
     confirmGroups(
         totals.getFindingGroups().stream()
-            .map(group -> new FindingConfirmer.Suspect(group, build.createCampaign(config), false))
+            .map(
+                group ->
+                    new FindingConfirmer.PendingGroup(group, build.createCampaign(config), false))
             .toList());
   }
 
   private void rerunFindings(List<FindingFile> files) throws InterruptedException {
-    List<FindingConfirmer.Suspect> suspects = new ArrayList<>();
+    List<FindingConfirmer.PendingGroup> pendingGroups = new ArrayList<>();
     for (Future<FindingRerun.Result> future :
         Parallel.mapElements(files, threadCount, file -> FindingRerun.rerunFinding(build, file))) {
       try {
@@ -141,26 +143,28 @@ final class CampaignReview {
             .groups()
             .forEach(
                 group ->
-                    suspects.add(new FindingConfirmer.Suspect(group, result.campaign(), false)));
+                    pendingGroups.add(
+                        new FindingConfirmer.PendingGroup(group, result.campaign(), false)));
       } catch (ExecutionException exception) {
         checks.add(
             new Check(
                 "earlier findings", Verdict.ERROR, "a rerun failed with " + exception.getCause()));
       }
     }
-    confirmGroups(suspects);
+    confirmGroups(pendingGroups);
   }
 
-  private void confirmGroups(List<FindingConfirmer.Suspect> suspects) throws InterruptedException {
-    List<FindingConfirmer.Suspect> unseen =
-        suspects.stream().filter(suspect -> seenIds.add(suspect.group().id())).toList();
+  private void confirmGroups(List<FindingConfirmer.PendingGroup> pendingGroups)
+      throws InterruptedException {
+    List<FindingConfirmer.PendingGroup> unseen =
+        pendingGroups.stream().filter(pending -> seenIds.add(pending.group().id())).toList();
     if (!failFast) {
       confirmer.confirmGroups(unseen, threadCount);
       return;
     }
-    for (FindingConfirmer.Suspect suspect : unseen) {
+    for (FindingConfirmer.PendingGroup pending : unseen) {
       if (!isStopped()) {
-        confirmer.confirmGroups(List.of(suspect), 1);
+        confirmer.confirmGroups(List.of(pending), 1);
       }
     }
   }

@@ -36,7 +36,7 @@ final class FindingConfirmer {
    * @param isMain whether that is the campaign that the user asked for, and not an included or
    *     rerun file
    */
-  record Suspect(FindingGroup group, Campaign campaign, boolean isMain) {}
+  record PendingGroup(FindingGroup group, Campaign campaign, boolean isMain) {}
 
   private final Build build;
   private final ReplayCommands commands;
@@ -51,12 +51,13 @@ final class FindingConfirmer {
     this.outputDirectory = outputDirectory;
   }
 
-  /** Confirms {@code suspects}, whose ids must differ, and writes a file for each finding. */
-  void confirmGroups(List<Suspect> suspects, int threadCount) throws InterruptedException {
+  /** Confirms {@code pendingGroups}, whose ids must differ, and writes a file for each finding. */
+  void confirmGroups(List<PendingGroup> pendingGroups, int threadCount)
+      throws InterruptedException {
     List<Future<ReportedFinding>> futures =
-        Parallel.mapElements(suspects, threadCount, this::confirmGroup);
-    for (int index = 0; index < suspects.size(); index++) {
-      FindingGroup group = suspects.get(index).group();
+        Parallel.mapElements(pendingGroups, threadCount, this::confirmGroup);
+    for (int index = 0; index < pendingGroups.size(); index++) {
+      FindingGroup group = pendingGroups.get(index).group();
       try {
         findings.add(futures.get(index).get());
       } catch (ExecutionException exception) {
@@ -72,27 +73,28 @@ final class FindingConfirmer {
     }
   }
 
-  private ReportedFinding confirmGroup(Suspect suspect) throws IOException, InterruptedException {
+  private ReportedFinding confirmGroup(PendingGroup pending)
+      throws IOException, InterruptedException {
     long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     Finding finding =
-        Shrinker.shrinkGroup(new RunExecutor(suspect.campaign(), build.target()), suspect.group());
+        Shrinker.shrinkGroup(new RunExecutor(pending.campaign(), build.target()), pending.group());
     double shrinkSeconds =
         (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos) / 1e9;
     Path file = OutputDirectory.locateFinding(outputDirectory, finding.group().id());
-    if (!suspect.isMain()) {
-      finding = replaceSeed(finding, suspect.campaign());
+    if (!pending.isMain()) {
+      finding = replaceSeed(finding, pending.campaign());
     }
     Path unconfirmed =
         Files.writeString(
             file.resolveSibling(finding.group().id() + ".unconfirmed"),
-            finding.formatFile(suspect.campaign()));
+            finding.formatFile(pending.campaign()));
     try {
       Evidence evidence = replayFinding(finding, unconfirmed);
       Files.move(unconfirmed, file, StandardCopyOption.ATOMIC_MOVE);
       return new ReportedFinding(
           finding,
           evidence,
-          suspect.isMain() ? commands.configFile() : file,
+          pending.isMain() ? commands.configFile() : file,
           commands.formatFileCommand(file),
           shrinkSeconds);
     } finally {
@@ -113,7 +115,7 @@ final class FindingConfirmer {
         finding.violation(),
         finding.traceDigest(),
         finding.mildestModel(),
-        finding.crashCount());
+        finding.faultCount());
   }
 
   private Evidence replayFinding(Finding finding, Path file)

@@ -142,7 +142,8 @@ class SearchIT {
   @ParameterizedTest
   @CsvSource({"power-loss,1", "slow-call,0", "short-write,0"})
   void countsAFaultAsProbedOnlyIfItIsACrash(String kind, long expectedCount) {
-    String config = "strategy: random\nsteps: [{crash: {nodes: B, kind: %s, at_call: 1}}, {write: 2}]";
+    String config =
+        "strategy: random\nsteps: [{crash: {nodes: B, kind: %s, at_call: 1}}, {write: 2}]";
     RunResult result =
         createExecutor(target, config.formatted(kind))
             .executeRun(new RunTask(0, 0, Schedule.createFresh(0, 1), 0), new Knowledge());
@@ -239,7 +240,7 @@ steps:
               0,
               1,
               new TreeSet<>());
-      assertThat(Shrinker.shrinkGroup(executor, group).crashCount()).isEqualTo(2);
+      assertThat(Shrinker.shrinkGroup(executor, group).faultCount()).isEqualTo(2);
     }
   }
 
@@ -248,7 +249,7 @@ steps:
     String config = "runs: 40\nstrategy: random\nfaults: {crashes: 30}";
     try (LoadedTarget mutant = loadTarget(Launcher.buildMutant("ack-before-log-sync"))) {
       FindingGroup group = runCampaign(mutant, config).getFindingGroups().get(0);
-      assertThat(Shrinker.shrinkGroup(createExecutor(mutant, config), group).crashCount())
+      assertThat(Shrinker.shrinkGroup(createExecutor(mutant, config), group).faultCount())
           .isEqualTo(1);
     }
   }

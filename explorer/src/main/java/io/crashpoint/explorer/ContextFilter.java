@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Captures one crash point of each crash context that the campaign has not probed. */
 final class ContextFilter {
-
   private static final int MAX_CONTEXT_COUNT = 384;
 
   /**

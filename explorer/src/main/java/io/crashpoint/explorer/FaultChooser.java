@@ -5,8 +5,8 @@ import io.crashpoint.simulator.scenario.FaultEffect;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Injects faults into a fresh run as it goes. A guided run repeats its parent to try one fault;
- * this tries dozens in one run, without waiting for a round.
+ * Selects faults while a run executes. A planned fault costs a run and a round; a chooser tries
+ * dozens in one run.
  */
 interface FaultChooser {
   FaultChooser NONE = point -> null;

@@ -13,7 +13,7 @@ import java.util.TreeMap;
  * @param seed replays the shrunk scenario
  * @param violation what the shrunk scenario shows
  * @param mildestModel the mildest disk model under which it was seen
- * @param crashCount the crashes, I/O errors and slow calls in the shrunk run
+ * @param faultCount the crashes, I/O errors and slow calls in the shrunk run
  */
 public record Finding(
     FindingGroup group,
@@ -22,7 +22,7 @@ public record Finding(
     Violation violation,
     long traceDigest,
     DiskModel mildestModel,
-    int crashCount) {
+    int faultCount) {
   /** Returns the content of the finding's self-contained file. */
   public String formatFile(Campaign campaign) {
     SortedMap<String, String> fields = new TreeMap<>();

@@ -147,7 +147,7 @@ final class ProbeEvaluator {
     return new long[] {classKey, Digests.combine(classKey, state)};
   }
 
-  /** Returns the recoveries executed after a first crash. */
+  /** Returns the recoveries that probes executed, without those after a second crash. */
   long getFirstRecoveryCount() {
     return prober.getRecoveryCount() - secondRecoveryCount;
   }

@@ -130,7 +130,7 @@ public final class SummaryWriter {
         .put("first_run_id", finding.group().firstRunId())
         .put("disk_model", ValueType.formatName(finding.mildestModel()))
         .put("step_count", finding.scenario().steps().size())
-        .put("crash_count", finding.crashCount())
+        .put("crash_count", finding.faultCount())
         .put("shrink_cpu_seconds", reported.shrinkCpuSeconds())
         .put("replay", reported.replayCommand());
     finding.group().profiles().forEach(object.putArray("profiles")::add);

@@ -24,20 +24,20 @@ final class StepList {
   private final List<Step> steps = new ArrayList<>();
   private final Settings settings;
   private final RandomStream random;
-  private final boolean evenOdds;
+  private final boolean rareOptionsBoosted;
 
   StepList(Settings settings, RandomStream random) {
     this.settings = settings;
     this.random = random;
-    evenOdds = settings.getLong(Setting.FULL_SIZE) == 0 && random.nextBoolean();
+    rareOptionsBoosted = settings.getLong(Setting.FULL_SIZE) == 0 && random.nextBoolean();
   }
 
   /**
-   * Returns whether an episode gets a complication that {@code percent} of episodes have. In half
-   * of the small runs a rare one has even odds, or three of them would seldom coincide.
+   * Returns true with a probability of {@code percent}. In half of the small runs a positive {@code
+   * percent} is raised to at least 50, because three rare options would seldom coincide.
    */
   boolean drawOption(int percent) {
-    return random.drawPercent(evenOdds && percent > 0 ? Math.max(50, percent) : percent);
+    return random.drawPercent(rareOptionsBoosted && percent > 0 ? Math.max(50, percent) : percent);
   }
 
   List<Step> getSteps() {
