@@ -219,8 +219,8 @@ class SearchIT {
 traffic: {value_bytes: 2000}
 search: {probes: 1000}
 steps:
-  - elect: A
   - crash: {nodes: C, kind: slow-call, at_call: 1}
+  - elect: A
   - crash: {nodes: all, kind: process-kill, phase: recovery, at_call: 1, optional: true}
   - write: 6
 """;
@@ -230,6 +230,9 @@ steps:
       RunResult result =
           executor.executeRun(new RunTask(0, 0, Schedule.createFresh(0, 1), 0), new Knowledge());
       assertThat(result.verdict()).isEqualTo(Verdict.VIOLATION);
+      assertThat(SeedToken.parse(result.seed()).schedule().faults())
+          .extracting(fault -> fault.effect().kind())
+          .containsExactly(FaultKind.SLOW_CALL, FaultKind.POWER_LOSS, FaultKind.POWER_LOSS);
 
       // The shrinker first replays the seed, and throws if its trace digest differs.
       FindingGroup group =
