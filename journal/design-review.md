@@ -66,3 +66,63 @@ A whole run then took 7.9 minutes and 64 CPU minutes, with the machine still loa
 Any change to the generator acts as a new seed. All 48 patches behaved as expected on seeds 1, 2 and 3.
 The slowest detections took 1,983, 8,250 and 2,859 of the 20,000 runs allowed. The last two were
 `torn-tail-left-in-place`, which is therefore the likeliest to fail after an unrelated change.
+
+## Second review: chosen faults, second crashes, slow calls and anchored shrinking
+
+A model that wrote none of it read the changes from commit 3dae82d to 49d9fbf in `explorer`, `simulator`, `cli`,
+`fleet`, `ledger`, `raft` and `model`. The model's new rules for gaps were read, but not tested independently.
+
+### Fixed
+
+| Problem | Evidence | Fix |
+|---|---|---|
+| A probe's violation after a second crash was reported as a pass if the run in the whole cluster did not repeat it | 11 of 237 such probes, on five mutants of recovery. In 9 a fault that an earlier step had armed interrupted the recovery | `SuspectRun` repeats the run with the earlier armed faults as addresses and none armed. If that shows nothing either, the run is inconclusive: 1 of 2,711 runs on the two affected mutants |
+| `ReplayIT` failed: the first finding of `ack-before-log-sync` was a failed sync, which suggests a bug in error handling | The default campaign with `--fail-fast` | The shrinker tries a power loss in place of an I/O error. The test is unchanged |
+| `crash_points.probed` counted slow calls and I/O errors, where no recovery is checked | Reading | Only crashes count |
+| `Finding.crashCount` counted every kind of fault; `cli` had a second, unrelated `Suspect` | Reading | `faultCount`, `PendingGroup`. The key `crash_count` stays |
+
+The first fix could have been the verdict alone. That would have left a detection as an inconclusive run, in a
+context that the campaign never probes again.
+
+### Suspicions that runs did not confirm
+
+| Suspicion | Runs |
+|---|---|
+| Chosen faults and slow calls cause false alarms together with other faults | The good library passed 3,803 runs with a disk rollback in each, 3,651 with a lost disk in each, 5,268 with the `corrupt` model, 3,000 with one voter, and 3,000 each of three scripts (older copy, rollback, `corrupt`) |
+| The search depends on the JDK, through the call that precedes a site | 1,000 runs gave one campaign digest on JDK 17 and 25 |
+| A fixed build cannot pass a shrunk finding's required steps | Of 9 findings rerun with `--baseline` on the good library, 5 were fixed and 4 not reproduced. Those 4 name a call that the good library never makes; none failed on a step |
+
+### Changed tests
+
+| Test | Judgement |
+|---|---|
+| `PlannerTest` | As strict. It names the former default of `guided_percent`; its results claim every situation, and `ImpliedSituationsTest` and `ExitStatusIT` test a missing one |
+| `SearchIT.probesDoNotChangeATrace` | As strict for probes. `theSeedOfARunHoldsItsChosenFaults` covers the runs that it now excludes |
+| `SettlementIT`, `FleetIT`, the model's tests | Cases were only added. `LegalBehaviourTest` keeps 2,000 attempts without ordered ids |
+| `ReplayIT` | One path gained the data directory |
+| The scenarios of `serves-before-recovery-finishes` and `compaction-after-failed-snapshot-save` | `mutants/verify` passes for both. The optional kill cannot hide anything, since the mutant must still fail |
+
+Six new tests of `SearchIT`, `SettlementIT` and `FleetIT` failed when the code that they cover was removed.
+
+### Is `random` a fair opponent?
+
+Both strategies have the same generator, fresh seeds, fault kinds and rules, and a random loss draws from the same
+kinds of file damage as the probes. Faults at storage calls in 1,000 small runs of seed 7010, not counting probes:
+
+| Strategy | Crashes | in an install | I/O errors | in an install | Slow calls | in an install |
+|---|---|---|---|---|---|---|
+| `random` | 11,295 | 116 | 2,194 | 43 | 2,273 | 39 |
+| `recovered-state` | 14,453 | 286 | 2,623 | 175 | 4,941 | 847 |
+
+The counts of crashes and errors are close. Two advantages of the default are not due to recovered states: twice the
+slow calls, aimed at installs by a fixed percentage, and the follow-up steps, which only guided runs have. A gain on
+a bug that needs a slow call in an install should be attributed to the former.
+
+### Left as it is
+
+- The shrinker may move an I/O error to a read other than a site's first, and a sweep crashes at every read and
+  stat. Such an address depends on how the JDK splits reads. None of 6 shrunk findings of a read error had one, and JDK 17 and 25 made equally
+  many calls for the bundled library.
+- The constructor of `GuidedSurvey` both sizes the probe budgets and selects the `FaultChooser`.
+- With many chosen faults, the seed of an unshrunk run reaches 834 characters.
+- The 25 largest repeated runs of lines are declarations, constructors, overloads and tests.
