@@ -28,22 +28,24 @@ final class ContextFilter {
    * A captured point with the keys of its context.
    *
    * @param keys one for each {@link ContextLevel}
-   * @param siteCallCount one element: the calls that the run has made at this site
+   * @param sequenceCount one element: how often the run has made this sequence of three calls on
+   *     this file role
    * @param error the I/O error that the incarnation met before this point, or null
    */
   record Context(
       Candidate candidate,
       long[] keys,
-      int[] siteCallCount,
+      int[] sequenceCount,
       ErrorTracker.@Nullable InjectedError error) {
     /**
-     * Points after a survived error go first, then rare sites; those of a stopping node go last.
+     * Points after a survived error go first, then rare sequences; those of a stopping node go
+     * last.
      */
     int getRank() {
       if (error != null) {
         return error.isSurvived() ? 0 : Integer.MAX_VALUE;
       }
-      return Integer.highestOneBit(siteCallCount[0] / 4 + 1);
+      return Integer.highestOneBit(sequenceCount[0] / 4 + 1);
     }
   }
 
@@ -52,7 +54,8 @@ final class ContextFilter {
   private final boolean positional;
   private final long originSignature;
   private final int originNode;
-  private final Map<Long, int[]> siteCallCounts = new HashMap<>();
+  private final Map<Long, int[]> sequenceCounts = new HashMap<>();
+  private final Map<Long, long[]> sequencesByNodeRole = new HashMap<>();
   private final long[] lastWriteBytes = new long[NodeSet.MAX_NODE_COUNT];
   private final Set<Long> seenKeys = new HashSet<>();
   private final List<Context> contexts = new ArrayList<>();
@@ -89,8 +92,9 @@ final class ContextFilter {
                 + (positional
                     ? CrashContext.hashPosition(address.node(), survey.getStepIndex())
                     : 0));
-    int[] siteCallCount = siteCallCounts.computeIfAbsent(site + history, key -> new int[1]);
-    siteCallCount[0]++;
+    long sequence = appendToSequence(point);
+    int[] sequenceCount = sequenceCounts.computeIfAbsent(sequence, key -> new int[1]);
+    sequenceCount[0]++;
     long writeSize = CrashContext.classifySize(lastWriteBytes[address.node()]);
     lastWriteBytes[address.node()] = address.call() == CallKind.WRITE ? point.call().length() : 0;
     if (contexts.size() == MAX_CONTEXT_COUNT) {
@@ -104,7 +108,7 @@ final class ContextFilter {
         CrashContext.describeNode(point.validator().getNodeView(address.node()), address.node());
     long fine =
         Digests.combine(
-            Digests.combine(unsynced, promises),
+            Digests.combine(unsynced + sequence, promises),
             early && address.node() == originNode ? originSignature : 0);
     return seenKeys.add(fine)
         && !knownBefore.test(fine)
@@ -119,8 +123,21 @@ final class ContextFilter {
                   Digests.combine(~site, promises),
                   fine
                 },
-                siteCallCount,
+                sequenceCount,
                 error));
+  }
+
+  /**
+   * Returns a hash of the file role of {@code point}, and the kinds of its node's last three calls
+   * on that role.
+   */
+  private long appendToSequence(CrashPoint point) {
+    long role = point.address().role().hashCode();
+    long[] kinds =
+        sequencesByNodeRole.computeIfAbsent(
+            role * NodeSet.MAX_NODE_COUNT + point.address().node(), key -> new long[1]);
+    kinds[0] = (kinds[0] << 8 | point.address().call().ordinal()) & 0xffffff;
+    return Digests.combine(role, kinds[0]);
   }
 
   /** Returns the captured contexts by rank, with ties in random order. */
