@@ -88,7 +88,7 @@ context that the campaign never probes again.
 
 | Suspicion | Runs |
 |---|---|
-| Chosen faults and slow calls cause false alarms together with other faults | The good library passed 3,803 runs with a disk rollback in each, 3,651 with a lost disk in each, 5,268 with the `corrupt` model, 3,000 with one voter, and 3,000 each of three scripts (older copy, rollback, `corrupt`) |
+| Chosen faults and slow calls cause false alarms together with other faults | The good library passed 3,803 runs with a disk rollback in each, 3,651 with a lost disk in each, 5,268 with the `corrupt` model, 3,000 with one voter, and 3,000 each of three scripts (older copy, rollback, `corrupt`). Each of the six legal variants passed 3,000 |
 | The search depends on the JDK, through the call that precedes a site | 1,000 runs gave one campaign digest on JDK 17 and 25 |
 | A fixed build cannot pass a shrunk finding's required steps | Of 9 findings rerun with `--baseline` on the good library, 5 were fixed and 4 not reproduced. Those 4 name a call that the good library never makes; none failed on a step |
 
@@ -101,6 +101,7 @@ context that the campaign never probes again.
 | `SettlementIT`, `FleetIT`, the model's tests | Cases were only added. `LegalBehaviourTest` keeps 2,000 attempts without ordered ids |
 | `ReplayIT` | One path gained the data directory |
 | The scenarios of `serves-before-recovery-finishes` and `compaction-after-failed-snapshot-save` | `mutants/verify` passes for both. The optional kill cannot hide anything, since the mutant must still fail |
+| The legal variant `alternating-hard-state-files` | Rightly changed: recovery no longer writes the hard state, so the variant had acted on an unsynced write |
 
 Six new tests of `SearchIT`, `SettlementIT` and `FleetIT` failed when the code that they cover was removed.
 
