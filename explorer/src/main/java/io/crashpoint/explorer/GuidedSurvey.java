@@ -3,17 +3,15 @@ package io.crashpoint.explorer;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.simulator.config.CampaignConfig;
 import io.crashpoint.simulator.config.Option;
-import io.crashpoint.simulator.config.Profile;
 import io.crashpoint.simulator.engine.CrashPoint;
 import io.crashpoint.simulator.engine.InjectedFault;
 import io.crashpoint.simulator.loading.LoadedTarget;
 import io.crashpoint.simulator.scenario.FaultEffect;
+import io.crashpoint.simulator.scenario.FaultKind;
 import io.crashpoint.simulator.scenario.RandomStream;
 import io.crashpoint.simulator.scenario.Scenario;
 import io.crashpoint.simulator.scenario.Setting;
-import io.crashpoint.target.Capability;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -23,19 +21,11 @@ import org.jspecify.annotations.Nullable;
  * contexts, coarsest novelty first. One skipped point is probed as an audit.
  */
 final class GuidedSurvey extends Survey {
-  /** Snapshot bytes that the probes of one run may load. */
-  private static final long PROBE_BYTE_BUDGET = 40_000_000;
-
-  /** Snapshots above this size make an audit, or any fault beyond one guided crash, too costly. */
-  private static final long SMALL_SNAPSHOT_BYTES = 1 << 20;
-
   /**
    * Spreads chosen faults over a run's episodes; a burst of them stops all progress, and is hard to
    * shrink.
    */
   private static final int MAX_STEP_FAULT_COUNT = 2;
-
-  private static final int FIXED_SCENARIO_PROBE_FACTOR = 64;
 
   private final DiskModel model;
   private final RandomStream random;
@@ -45,8 +35,7 @@ final class GuidedSurvey extends Survey {
   private final ErrorTracker errorTracker;
   private final @Nullable IoErrorSurvey errorSurvey;
   private final FaultChooser chooser;
-  private final long probeCount;
-  private final long maxRecoveryCount;
+  private final SurveyPlan plan;
   private final long sampleSize;
   private final List<Candidate> uniformSample = new ArrayList<>();
   private final int lastStepIndex;
@@ -65,16 +54,7 @@ final class GuidedSurvey extends Survey {
     lastStepIndex = scenario.steps().size() - 1;
     contextKeys = new KnownKeys(knownBefore);
     errorTracker = new ErrorTracker(contextKeys);
-    long snapshotBytes = scenario.settings().getLong(Setting.SNAPSHOT_BYTES);
-    boolean small = snapshotBytes <= SMALL_SNAPSHOT_BYTES;
-    Profile profile = config.profiles().get(task.schedule().profileIndex());
-    // A fixed scenario has one run without faults, and what follows a crash depends on its node and
-    // step.
-    boolean positional = profile.scenarioSeed() != null && task.schedule().faults().isEmpty();
-    probeCount = config.getLong(Option.PROBES) * (positional ? FIXED_SCENARIO_PROBE_FACTOR : 1);
-    maxRecoveryCount = Math.max(1, PROBE_BYTE_BUDGET / (snapshotBytes + 1));
-    // Repeated damage to synced bytes can legally stop a whole cluster.
-    boolean manyCrashes = small && model != DiskModel.CORRUPT;
+    plan = SurveyPlan.createPlan(target.getTarget(), config, task.schedule(), scenario.settings());
     evaluator =
         new ProbeEvaluator(
             new Prober(target, scenario, config.isEnabled(Option.EXACT_SKIPS)),
@@ -82,50 +62,32 @@ final class GuidedSurvey extends Survey {
             contextKeys,
             new KnownKeys(knownBefore),
             config.isEnabled(Option.SIGNATURE),
-            positional,
-            manyCrashes && config.isEnabled(Option.SECOND_CRASHES) ? 2 * probeCount : 0);
+            plan.positional(),
+            plan.secondCrashBudget());
     boolean contexts = config.isEnabled(Option.CONTEXTS);
-    filter =
-        contexts
-            ? new ContextFilter(
-                task, knownBefore, 2L * model.ordinal() + (small ? 0 : 1), positional)
-            : null;
-    sampleSize = Math.min(probeCount, contexts ? (small ? 1 : 0) : maxRecoveryCount);
-    boolean errorsEnabled =
-        small
-            && (profile.choices().containsKey(Setting.IO_ERRORS)
-                ? isEnabled(profile, Setting.IO_ERRORS)
-                : target.getTarget().getCapabilities().contains(Capability.IO_ERROR_HANDLING));
-    boolean moreFaultsAllowed = task.schedule().faults().size() < config.getInt(Option.MAX_FAULTS);
+    long salt = 2L * model.ordinal() + (plan.small() ? 0 : 1);
+    filter = contexts ? new ContextFilter(task, knownBefore, salt, plan.positional()) : null;
+    sampleSize =
+        Math.min(plan.probeCount(), contexts ? (plan.small() ? 1 : 0) : plan.maxRecoveryCount());
     errorSurvey =
-        errorsEnabled && moreFaultsAllowed
+        plan.proposeErrors()
             ? new IoErrorSurvey(errorTracker, evaluator::addDiscovery, random)
             : null;
-    // A script's own run has only the script's faults, so its guided runs take the chosen ones.
-    boolean generated = profile.steps() == null && profile.scenarioSeed() == null;
-    boolean choosing =
-        config.isEnabled(Option.CHOSEN_FAULTS)
-            && (generated
-                ? task.schedule().faults().isEmpty()
-                : !task.schedule().branches().isEmpty() && moreFaultsAllowed);
-    List<FaultChooser> choosers = new ArrayList<>(List.of(FaultChooser.NONE));
-    if (errorsEnabled) {
-      choosers.add(new ErrorChooser(contextKeys, errorTracker, random));
-    }
-    if (manyCrashes && isEnabled(profile, Setting.CRASHES)) {
-      choosers.add(new CrashChooser(model, random));
-    }
-    if (small && isEnabled(profile, Setting.SLOW_CALLS)) {
-      choosers.add(
-          new SlowCallChooser(scenario.settings().getLong(Setting.ELECTION_TIMEOUT), random));
-    }
-    chooser = choosing ? random.drawElement(choosers) : FaultChooser.NONE;
+    chooser = drawChooser(scenario.settings().getLong(Setting.ELECTION_TIMEOUT));
   }
 
-  /** Returns whether {@code profile} permits the faults that {@code faultCount} counts. */
-  private static boolean isEnabled(Profile profile, Setting faultCount) {
-    return !profile.choices().containsKey(faultCount)
-        || Collections.max(profile.getChoices(faultCount)) > 0;
+  /** No chooser is as likely as each permitted one. */
+  private FaultChooser drawChooser(long electionTimeoutMicros) {
+    List<FaultKind> kinds = plan.chosenKinds();
+    int index = kinds.isEmpty() ? 0 : random.nextInt(kinds.size() + 1);
+    if (index == 0) {
+      return FaultChooser.NONE;
+    }
+    return switch (kinds.get(index - 1)) {
+      case EIO, ENOSPC, SHORT_WRITE -> new ErrorChooser(contextKeys, errorTracker, random);
+      case POWER_LOSS, PROCESS_KILL -> new CrashChooser(model, random);
+      case SLOW_CALL -> new SlowCallChooser(electionTimeoutMicros, random);
+    };
   }
 
   @Override
@@ -184,7 +146,8 @@ final class GuidedSurvey extends Survey {
     for (ContextLevel level : ContextLevel.values()) {
       long limit =
           Math.min(
-              maxRecoveryCount, evaluator.getFirstRecoveryCount() + level.getBudget(probeCount));
+              plan.maxRecoveryCount(),
+              evaluator.getFirstRecoveryCount() + level.getBudget(plan.probeCount()));
       // One new violation is enough for a run; further probes would only delay its report.
       for (int index = 0;
           index < contexts.size()
@@ -219,7 +182,7 @@ final class GuidedSurvey extends Survey {
     List<FaultEffect> effects = level.selectCrashes(listCrashes(context.candidate().disk(), model));
     int first = random.nextInt(effects.size());
     for (int index = 0;
-        index < effects.size() && evaluator.getFirstRecoveryCount() < maxRecoveryCount;
+        index < effects.size() && evaluator.getFirstRecoveryCount() < plan.maxRecoveryCount();
         index++) {
       evaluator.probeCrash(context.candidate(), effects.get((first + index) % effects.size()));
     }
