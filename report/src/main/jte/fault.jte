@@ -22,6 +22,10 @@
           <span class="note">${fault.describeCallOutcome()}</span></summary>
           @template.frames(fault.faultedCall().frames())</details></li>
       @endif
+      @for(TracedCall call : fault.followingCalls())
+        <li><details open><summary><code>${call.formatCall()}</code></summary>
+          @template.frames(call.frames())</details></li>
+      @endfor
     </ol>
     @for(TracedCall write : fault.unsyncedWrites())
       <h3>Written and not synced</h3>

@@ -60,6 +60,25 @@ class ReplayIT {
   }
 
   @Test
+  void explainsWhatTheLibraryDidAfterAnIoError() throws IOException {
+    Path script =
+        launcher.writeFile(
+            "read-error.yaml",
+            """
+        runs: 1
+        library: {segment_bytes: 128}
+        steps: [{elect: A}, {write: 12}, {snapshot: B}, {wait: 200ms}, {crash: B}]
+        addressed_faults:
+          - {node: B, incarnation: 2, phase: recovery, role: snapshot/N.snapshot, call: open, occurrence: 1, kind: eio}
+        """);
+    Path library = Launcher.buildMutant("unseen/unreadable-snapshot-deleted-at-recovery");
+
+    assertThat(launcher.runCommand("replay", script, "--library", library).assertStatus(1).output())
+        .containsSubsequence(
+            "I/O error", "failed    open data/snapshot/", "then      delete data/snapshot/");
+  }
+
+  @Test
   void printedCommandReplaysInAShellWithTheSameExplanation() {
     assertThat(checkOutput).contains(finding.get("replay").asText());
     String output =

@@ -10,6 +10,7 @@ import io.crashpoint.simulator.engine.CrashPoint;
 import io.crashpoint.simulator.engine.InjectedFault;
 import io.crashpoint.simulator.engine.RunObserver;
 import io.crashpoint.simulator.engine.RunOutcome;
+import io.crashpoint.simulator.scenario.CallAddress;
 import io.crashpoint.simulator.scenario.FaultKind;
 import io.crashpoint.simulator.scenario.Scenario;
 import io.crashpoint.trace.Event;
@@ -32,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class EvidenceRecorder implements RunObserver {
   private static final int MAX_PRECEDING_CALL_COUNT = 4;
-  private static final int MAX_FAULT_COUNT = 32;
+  private static final int MAX_FOLLOWING_CALL_COUNT = 3;
+  private static final int MAX_FAULT_COUNT = 128;
   private static final int MAX_EVENT_COUNT = 20_000;
 
   private record CapturedCall(StorageCall call, Throwable stack) {}
@@ -78,6 +80,7 @@ final class EvidenceRecorder implements RunObserver {
             powerLoss ? scenario.settings().getDiskModel() : DiskModel.PROCESS,
             getMutations(fault.node()).stream().map(this::resolveCall).toList(),
             fault.address() == null || pendingCall == null ? null : resolveCall(pendingCall),
+            List.of(),
             powerLoss ? listUnsyncedWrites(fault) : List.of(),
             validator != null && recoveredNodes.contains(fault.node())
                 ? validator.getNodeView(fault.node())
@@ -109,6 +112,7 @@ final class EvidenceRecorder implements RunObserver {
         && pendingCall != null) {
       appendBounded(getMutations(node), pendingCall, MAX_PRECEDING_CALL_COUNT);
       trackWrite(node, pendingCall);
+      appendFollowingCall(node, incarnation, pendingCall);
     }
     boolean violated = validator != null && validator.getFirstViolation() != null;
     // The stack of a recovery or a failure shows only how the library reports it.
@@ -119,6 +123,21 @@ final class EvidenceRecorder implements RunObserver {
       appendBounded(
           events, new Evidence.TimedEvent(timeMicros, stepIndex, node, event), MAX_EVENT_COUNT);
     }
+  }
+
+  /** How a library handles an I/O error shows in the calls after it. */
+  private void appendFollowingCall(int node, int incarnation, CapturedCall call) {
+    faults.replaceAll(
+        evidence -> {
+          CallAddress address = evidence.fault().address();
+          return address != null
+                  && address.node() == node
+                  && address.incarnation() == incarnation
+                  && evidence.fault().effect().kind().getIoFault() != null
+                  && evidence.followingCalls().size() < MAX_FOLLOWING_CALL_COUNT
+              ? evidence.withFollowingCall(resolveCall(call))
+              : evidence;
+        });
   }
 
   Evidence createEvidence(RunOutcome outcome) {

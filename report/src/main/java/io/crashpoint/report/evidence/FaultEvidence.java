@@ -12,6 +12,7 @@ import io.crashpoint.trace.RecoveredState;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param precedingCalls the incarnation's last completed calls that change the disk, oldest first
  * @param faultedCall the call that did not happen or that failed; null for a crash between tasks
+ * @param followingCalls after an I/O error, the incarnation's next calls that change the disk
  * @param unsyncedWrites for a power loss, the last write to each file that held unsynced data
  * @param viewBefore the node as the model knew it at that instant, or null during a recovery
  * @param recovered what the node's next finished recovery returned, or null
@@ -28,6 +30,7 @@ public record FaultEvidence(
     DiskModel model,
     List<TracedCall> precedingCalls,
     @Nullable TracedCall faultedCall,
+    List<TracedCall> followingCalls,
     List<TracedCall> unsyncedWrites,
     @Nullable NodeView viewBefore,
     @Nullable RecoveredState recovered) {
@@ -93,6 +96,19 @@ public record FaultEvidence(
 
   FaultEvidence withRecovered(RecoveredState state) {
     return new FaultEvidence(
-        fault, model, precedingCalls, faultedCall, unsyncedWrites, viewBefore, state);
+        fault,
+        model,
+        precedingCalls,
+        faultedCall,
+        followingCalls,
+        unsyncedWrites,
+        viewBefore,
+        state);
+  }
+
+  FaultEvidence withFollowingCall(TracedCall call) {
+    List<TracedCall> calls = Stream.concat(followingCalls.stream(), Stream.of(call)).toList();
+    return new FaultEvidence(
+        fault, model, precedingCalls, faultedCall, calls, unsyncedWrites, viewBefore, recovered);
   }
 }

@@ -73,6 +73,13 @@ public final class ViolationText {
         "node", NodeSet.formatNode(violation.node()) + ", incarnation " + violation.incarnation());
     result.appendFrames(evidence.violationFrames());
     evidence.selectFaults(MAX_FAULT_COUNT).forEach(result::appendFault);
+    if (evidence.faults().size() > MAX_FAULT_COUNT) {
+      result.appendField(
+          "",
+          "and "
+              + (evidence.faults().size() - MAX_FAULT_COUNT)
+              + " more; the finding's file lists every fault");
+    }
     if (evidence.faults().isEmpty()) {
       result.appendField("crash", "none is needed");
       result.appendCall("  last call", evidence.lastCall());
@@ -91,6 +98,7 @@ public final class ViolationText {
     appendCall("  after", last);
     appendCall(
         fault.isCrash() ? "  before" : "  " + fault.describeCallOutcome(), fault.faultedCall());
+    fault.followingCalls().forEach(call -> appendCall("  then", call));
     appendList("  lost", fault.describeLoss(), MAX_LOSS_COUNT);
     fault.unsyncedWrites().stream()
         .filter(write -> !write.equals(last))

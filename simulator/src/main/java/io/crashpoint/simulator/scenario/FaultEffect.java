@@ -28,6 +28,12 @@ public record FaultEffect(FaultKind kind, Loss loss, long downtimeMicros, long p
 
   @Override
   public String toString() {
+    if (kind == FaultKind.SLOW_CALL) {
+      return "slow-call ("
+          + ValueType.DURATION.format(downtimeMicros)
+          + (peers == 0 ? "" : ", pausing " + new ValueType.Nodes().format(peers))
+          + ")";
+    }
     return ValueType.formatName(kind)
         + (kind == FaultKind.POWER_LOSS ? " (loss: " + loss + ")" : "");
   }
