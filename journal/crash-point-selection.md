@@ -82,7 +82,7 @@ not, with one follow-up for each signature or with eight.
 
 ## What the benchmark said
 
-The figures are in `docs/search.md`. Two expectations were wrong. The ratio to `random` is 3.4, not 10,
+At commit 8eb08b2, with 42 mutants and 1 to 4 crashes a run, two expectations were wrong. The ratio to `random` is 3.4, not 10,
 because a detection ends while the JVM is still cold. And contexts, guided runs and the richer signature
 each gain nothing measurable by themselves on these 42 mutants: probing anywhere is what counts. They
 stay because they cost nothing measurable either.
@@ -90,8 +90,8 @@ stay because they cost nothing measurable either.
 JIT options on the same 420 trials, as the geometric mean of total CPU seconds: the launcher's flags
 8.5; five times later C2 thresholds 8.2; C1 only 6.0. C1 loses beyond about 500 runs (40 s against 33 s)
 and is twice as slow on a clean campaign, so it is not the default. Starting with C1 and restarting the
-JVM through the ledger would get both, and is untried.
+JVM through the ledger would get both (`chosen-faults.md`).
 
 `benchmarks/pruning` first limited the default to one fault, which ended it after a quarter of the
 exhaustive strategy's runs; four mutants were then found only by `exhaustive`. With equal run counts
-three remain.
+three remain. `chosen-faults.md` continues from here.

@@ -96,3 +96,20 @@ The 1,000 machines were started, and then stood idle for about 18 minutes before
 launched. Start-up and idle time used 476 of the 500 core-hours allowed for the night, so they were
 released without a result. The largest measured fleet has 100 workers. Start-up alone costs about 170
 core-hours, so the next attempt must launch the store in the same step that finishes the start.
+
+## The night on 119 machines
+
+Only 24 core-hours were left for the night, so the fleet was sized for its worst case, in which every
+step runs to its timeout: 112 workers and seven 2-core machines. The whole sequence was scripted,
+rehearsed in network namespaces on one machine, and started without a pause between its steps. It
+used 13 core-hours, so a fleet of about 200 workers would have fitted had we known the speed.
+
+The figures are in `docs/fleet.md`. What they showed:
+
+- The rehearsal found that a worker's executor JVM never got the launcher's compiler options. With them
+  a cold worker gave 10.4 and 10.8 results a second, against 8.4 and 8.5.
+- The primary used 1.1 cores at about 900 real results a second, and 1.8 cores at 5,400 synthetic ones.
+  Batches of real results were small (about 6 runs) and carry signatures. So the synthetic test
+  flatters the store, and 1,000 warm workers would need a larger primary or larger batches.
+- New recovered states did not dry up: a third of the last tenth's runs still found one, because a
+  full-size run affords only two probes.

@@ -84,3 +84,19 @@ search landed in between.
 | `torn-tail-left-in-place` | 2,477 | 569 |
 | `directory-sync-skipped-on-clean-start` | 831 | 354 |
 | The other ten | at most 168 | at most 68 |
+
+## A second set
+
+Sixteen more were written in the same way, 13 of them late or in need of two faults, while chosen faults and
+second crashes were tuned on the first 42. Nobody who worked on the search read them until both builds below
+had run, with 5 seeds and at most 1,500 runs.
+
+| Build | Found in all 5 seeds | Geometric mean of runs, on the ten that needed over 30 at first |
+|---|---|---|
+| 3dae82d, before that tuning | 13 of 16 | 188 |
+| 8ebe3ac, after it | 14 of 16 | 38 |
+
+With the default 15,000 runs, 8ebe3ac found the other two in all 5 seeds too, so its blind score is 16 of 16:
+`unreadable-snapshot-deleted-at-recovery` in up to 4,045 runs and `term-change-unfreezes-log-during-install` in
+up to 7,357. They showed two missing kinds: errors on reads, and a storage call that stays in flight across
+an election (`chosen-faults.md`).
