@@ -2,14 +2,70 @@
 
 ## Problem
 
-The project's tests were written together with its code, and share its assumptions. This check started
-from the documents alone, and drove the built command with throwaway scripts on one loaded 32-core
-machine, over loopback. Explanations of causes are model-labelled.
+The project's tests were written together with its code, and share its assumptions. Each check below
+started from the documents, and drove the built command with throwaway scripts that share no code with
+the model, on one loaded 32-core machine, over loopback. Explanations of causes are model-labelled.
+
+## Second check: chosen faults, slow calls and disk rollbacks
+
+It found no wrong answer. It ran on `9ffd946`, and again on `e610176`, which changes only the text of
+reports and the docs. The last column says which commit has which result.
+
+| Promise | Method | Result | Commit |
+|---|---|---|---|
+| Saved writes survive, reads are linearizable, a refused write has no effect, and the voters are the newest configuration | Three clusters of five voters and a spare, with snapshots unpadded, of 20 MB and of 2 MB. 24 HTTP clients sent puts, reads and compare-and-sets, 40% of them to two keys. Each cluster had eight faults twice, listed below | 390,162 calls and 97,997 acknowledged writes: none lost, stale, forked, out of order or applied after a refusal. No node exited by itself | Two on the first, one on the second |
+| `validate` raises no false alarm | Those traces, 5.6 million events. Then 35 copies with 0.1% to 30% of lines dropped, bursts dropped at elections and installs, heads and tails of incarnations cut, files cut inside a line, or one node removed | All pass. One node's file alone is inconclusive | 33 copies on the first, 2 on the second |
+| The same with rare faults | 79 simulated traces, 30 of them with the longest seeds, without `step` and with three patterns of drops | All pass | First |
+| The good library raises no alarm | 40,000 default runs with a new seed, and the deciding case's 18,786 | All pass | First; the deciding case on both |
+| Seeds and findings replay exactly | The 30 longest seeds of a campaign, with up to 44 slow calls, 30 random ones and the longest full-size ones; a finding of each of 8 mutants, by seed and by file. Fresh JVMs: JDK 17 with G1, a Turkish locale and sequential identity hashes; JDK 25 with the serial collector, an Arabic locale and one processor | 162 of 162 digests and verdicts equal; 240 of 240 on the first commit, with a mutant's campaign | Both |
+| A campaign is a function of build, config, seed and run count | 6,000 runs on JDK 17 and 25, with 1 and 16 threads, and with three `kill -9` on 2 threads and a resume on 5 | One digest, and `runs.ndjson` equal byte for byte. A resume after a later kill took 53 CPU seconds instead of about 110, so it did reuse results | Both; the later kill on the first |
+| No result is lost or counted twice | `fleet up` with four workers. Killed: workers, their child JVMs, coordinators, all workers and coordinators at once, the submitter, and the single PostgreSQL server. Paused: workers and coordinators | `postgres` (17 and 10 faults), `postgres-ha` (8) and `sqlite` with a mutant (8 faults, 570 violated runs of 4,000): every run id once, and the digest and `runs.ndjson` of one process | First; `postgres` on both |
+| A campaign that did not test what it asked for is no pass | 19 configurations: unreached crashes, slow calls, I/O errors and addresses, an undetectable rollback, empty and cut sweeps, unmet requirements, and such a script in an included file or in one of two profiles | All exit with 3 and name the cause; the controls with a reached or optional fault pass | Both |
+| The same for a library or a trace | A library that ignores snapshot requests, one that ignores voter changes, and a time limit before the run count | Exit 3. An empty trace is exit 2 | First |
+| The getting-started page works as written | Every step, with `jdb` and the release archive | One wrong path and an outdated example, both fixed | First; the archive on the second |
+
+The eight cluster faults: `kill -9` of the leader, of two voters and of all nodes; a paused leader; a wiped
+directory with a second kill soon after the start; a voter change with a retained voter down, then killed
+again soon after its start; an older copy of a disk; and an older copy beside a stale majority.
+
+Not checked: several machines, power loss and partitions on the real cluster, a failover of
+`postgres-ha`, and the Kafka and MicroRaft targets.
+
+### Can the check fail?
+
+The history checker uses zones for registers with unique values, a version chain for compare-and-set
+keys, and the real-time order of acknowledged indexes. It found 90 of 90 stale reads injected into
+the recorded histories.
+
+The last cluster fault aims at `5df1701`. Two voters stop while the other three save writes. Those
+three then stop too, and one returns on an older copy, restarts four times alone, and meets the two
+stale voters. In all six trials it reported `catching_up`, and the three had no leader after seven
+seconds. With that commit reverted they elected one: the checker reported 1,946 errors, and `validate`
+a violation.
+
+### Are the findings understandable?
+
+Both findings were correct, and the good library broke no rule in any of 13 mutant findings. Three
+things were missing, and `09188a0` added them:
+
+| Mutant | Missing |
+|---|---|
+| `unreadable-snapshot-deleted-at-recovery` | The calls after the I/O error. The report ended at the failed open, one call before the deletion that is the bug |
+| `term-change-unfreezes-log-during-install` | The slow call's duration and paused peers, and that the terminal showed only 3 of 22 faults |
+
+### Open points
+
+- Findings that need a slow call can shrink poorly. With `--fail-fast` and six seeds, that mutant's findings
+  kept 4, 6, 7, 58, 61 and 120 steps, and 3 to 32 faults. The long ones replay, but a reader cannot follow them.
+- A script whose waits time out still passes.
+- On JDK 25, a campaign that loads SQLite prints the JVM's warning about native access.
+
+## First check
 
 The fault runs and replays used commit `1d158c4`. **They were not repeated on the final commit.** Only
 the fixes below and the deciding case were checked on later ones, up to `e5fc5d6`.
 
-## Promises and results
+### Promises and results
 
 | Promise | Method | Result |
 |---|---|---|
@@ -24,7 +80,7 @@ the fixes below and the deciding case were checked on later ones, up to `e5fc5d6
 Not checked: `postgres-ha`, several machines, a fleet with a mutant, 8 threads against 1, and 20 MB
 snapshots on the real cluster.
 
-## Defects found and fixed
+### Defects found and fixed
 
 1. **An I/O error excused every later stall or endless loop of that incarnation**, even a short write
    that the library had handled. Now a stalled node is restarted and the final checks begin again, and
@@ -40,7 +96,7 @@ snapshots on the real cluster.
 The first two showed only in the runs that *passed* with a mutant that should always fail. The mutant
 itself counted as caught, so a detection table would not have shown them.
 
-## Are the replaced checks as strict?
+### Are the replaced checks as strict?
 
 Two commits changed the final checks and the vote rules to end false alarms. Each row is a new patch
 to the library, except the last. The table counts violated runs; every run asks for a lost disk.
@@ -65,7 +121,7 @@ three others that were inspected showed defects 1 and 2.
 The second commit narrows one rule: a second vote after a lost disk is now checked only in a complete,
 ordered trace, so not in a real cluster's.
 
-## Open points
+### Open points
 
 - A script whose waits time out passes. `require.situations` guards against this.
 - `validate` passes a trace that holds only one of four nodes. It lists the others as not observed.
