@@ -72,7 +72,8 @@ On 14 of the harder mutants the median shrunk finding had 8 faults, and the wors
 
 The median is now 2 on those mutants. About one first finding in twelve still keeps over 10 faults when
 the budget ends, mostly where the bug needs no fault and the faults only made its timing. A campaign without
-`--fail-fast` shrinks its shortest example, not its first.
+`--fail-fast` shrinks its shortest example, not its first. Three times the budget took the findings with 10 or more
+faults from 11 of 70 to 8 on the seven worst mutants, so the budget stayed.
 
 ## Fixed scenarios
 
@@ -86,3 +87,10 @@ depends on the node and the step, so its signatures now include them. No mutant 
 The denser faults raised `no-progress` in 5 of 10,000 runs of `alternating-hard-state-files`. The checker was
 right. The library's recovery had stopped rewriting the hard state, so the variant could act on an in-place
 write that a kill had left unsynced, and lose it in a later power loss. The variant now rewrites it.
+
+## The ratio
+
+The benchmark ran twice. With seeds 301 to 310, before contexts were ranked by their last three calls, the
+factor over `random` on the two hard mutants was 4.9 (13.1 against 64.1 seconds). With seeds 401 to 410,
+after it, it was 15.8. The ranking was found by studying one of those two, and `random` was unluckier in
+the second set, so the figure for the five hardest in `docs/search.md` says more about a new bug.

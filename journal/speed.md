@@ -92,3 +92,11 @@ copies scale by only 4.2.
   run used up the shrinker's budget before it tried a smaller snapshot. After both were fixed, two of four mutants still
   failed at 2.3 GB. We suspected captured crash points, but the same finding shrank when run alone: after `--fail-fast`,
   a run in progress was still holding its snapshots. The runner now waits for it.
+
+## A faster machine has a worse ratio
+
+The many-fault search left the frozen workload unchanged: alternately on one idle machine, 3dae82d gave ratios of 1.84,
+1.83 and 1.81, and e610176 gave 1.80, 1.80 and 1.84. A machine whose CRC-32C runs at 27 GB/s gave 2.7 to 3.4 with less
+CPU time a schedule. There copies and checksums take 33% of the profile, about the floor; compilation, page faults and
+collection 15%; and the rest is the same flat cost for each event. A ratio of 2 there needs that cost halved, and no
+single method offers more than 2%.
