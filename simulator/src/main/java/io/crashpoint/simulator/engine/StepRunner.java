@@ -252,7 +252,7 @@ final class StepRunner {
   }
 
   private void injectFault(long nodes, Step step, int stepIndex) {
-    if (step.getArgument(Parameter.AT_CALL) == 0) {
+    if (!step.isArmedFault()) {
       if (!isAnyNodeRunning(nodes)) {
         cluster
             .getFaultInjector()

@@ -30,12 +30,8 @@ public record Schedule(
    */
   public Schedule withFault(Fault fault, @Nullable Branch branch) {
     List<Branch> allBranches = Stream.concat(branches.stream(), Stream.ofNullable(branch)).toList();
-    return new Schedule(
-        profileIndex,
-        seed,
-        allBranches,
-        Stream.concat(faults.stream(), Stream.of(fault)).toList(),
-        reduction);
+    return new Schedule(profileIndex, seed, allBranches, faults, reduction)
+        .withAddedFaults(List.of(fault));
   }
 
   /** Returns this schedule with {@code addedFaults} after its own. */

@@ -3,11 +3,9 @@ package io.crashpoint.simulator.schedule;
 import static io.crashpoint.simulator.schedule.StepList.ALL;
 import static io.crashpoint.simulator.schedule.StepList.LEADER;
 
-import io.crashpoint.disk.Loss;
 import io.crashpoint.simulator.scenario.Action;
 import io.crashpoint.simulator.scenario.ChangeStage;
 import io.crashpoint.simulator.scenario.FaultEffect;
-import io.crashpoint.simulator.scenario.FaultKind;
 import io.crashpoint.simulator.scenario.Phase;
 import io.crashpoint.simulator.scenario.RandomStream;
 import io.crashpoint.simulator.scenario.Setting;
@@ -57,78 +55,26 @@ final class StepGenerator {
     if (settings.getLong(Setting.RANDOM_STEPS) > 0) {
       episodes.add(this::addRandomSteps);
     }
+    DiskLossGenerator diskLosses = new DiskLossGenerator(settings, random, steps);
     if (random.drawPercent(settings.getLong(Setting.LOST_DISK_PERCENT))) {
-      episodes.add(this::addLostDisk);
+      episodes.add(() -> diskLosses.addLostDisk(voters));
     }
     if (random.drawPercent(settings.getLong(Setting.DISK_ROLLBACK_PERCENT))) {
-      episodes.add(() -> RollbackGenerator.addEpisode(steps, settings, random, voters));
+      episodes.add(() -> diskLosses.addRollback(voters));
     }
     long operationsPerGap = 2 * settings.getLong(Setting.WRITES) / (episodes.size() + 1);
     steps.addStep(Action.ELECT, ALL);
 
-    int[] crashCounts = distributeFaults(Setting.CRASHES, episodes.size() + 1);
-    int[] errorCounts = distributeFaults(Setting.IO_ERRORS, episodes.size() + 1);
-    int[] slowCallCounts = distributeFaults(Setting.SLOW_CALLS, episodes.size() + 1);
-    long callCount = estimateCallCount(episodes.size()) / (fullSize ? 1 : episodes.size() + 1);
-    addUniformFaults(crashCounts[0], errorCounts[0], slowCallCounts[0], callCount);
+    UniformFaultGenerator faults =
+        new UniformFaultGenerator(settings, random, steps, episodes.size());
+    faults.addFaults(0, voters);
     steps.addWrites(operationsPerGap, true);
     for (int index = 1; !episodes.isEmpty(); index++) {
-      addUniformFaults(crashCounts[index], errorCounts[index], slowCallCounts[index], callCount);
+      faults.addFaults(index, voters);
       episodes.remove(random.nextInt(episodes.size())).run();
       steps.addWrites(operationsPerGap, fullSize || random.drawPercent(70));
     }
     return steps.getSteps();
-  }
-
-  /**
-   * Returns how many of the faults that {@code setting} counts are armed in each part of the run.
-   * The estimate of a full-size run's calls is good enough to arm all at its start.
-   */
-  private int[] distributeFaults(Setting setting, int partCount) {
-    int[] counts = new int[partCount];
-    for (int index = 0; index < settings.getInt(setting); index++) {
-      counts[fullSize ? 0 : random.nextInt(partCount)]++;
-    }
-    return counts;
-  }
-
-  /** Returns an estimate of the run's mutating storage calls. */
-  private long estimateCallCount(int episodeCount) {
-    long callsPerNode =
-        2 * settings.getLong(Setting.WRITES) / (long) Math.sqrt(settings.getInt(Setting.CLIENTS))
-            + (fullSize ? 25L : 50L) * episodeCount
-            + 10;
-    return callsPerNode * settings.getLong(Setting.VOTERS);
-  }
-
-  /**
-   * Arms faults at calls drawn uniformly from the next {@code callCount} mutating storage calls.
-   */
-  private void addUniformFaults(int crashCount, int errorCount, int slowCallCount, long callCount) {
-    for (int index = 0; index < crashCount; index++) {
-      long group =
-          random.nextBoolean()
-              ? ALL
-              : random.drawNodes(voters, Math.max(1, (Long.bitCount(voters) - 3) / 2));
-      long peers = random.drawPercent(settings.getLong(Setting.GROUP_CRASH_PERCENT)) ? group : 0;
-      steps.addArmedFault(ALL, steps.drawCrash(steps.drawDuration(), peers), callCount, Phase.ANY);
-      if (random.drawPercent(settings.getLong(Setting.RECOVERY_CRASH_PERCENT))) {
-        steps.addArmedFault(
-            ALL, steps.drawCrash(steps.drawDuration(), 0), 8, Phase.RECOVERY.ordinal());
-      }
-    }
-    for (int index = 0; index < errorCount; index++) {
-      FaultKind kind =
-          random.drawElement(List.of(FaultKind.EIO, FaultKind.ENOSPC, FaultKind.SHORT_WRITE));
-      steps.addArmedFault(ALL, FaultEffect.create(kind, Loss.ALL), callCount, Phase.ANY);
-    }
-    for (int index = 0; index < slowCallCount; index++) {
-      steps.addArmedFault(
-          ALL,
-          FaultEffect.drawSlowCall(random, settings.getLong(Setting.ELECTION_TIMEOUT)),
-          callCount,
-          Phase.ANY);
-    }
   }
 
   /**
@@ -288,32 +234,6 @@ final class StepGenerator {
     steps.addStepSometimes(25, Action.ELECT, ALL);
     steps.addStepSometimes(
         20, Action.STALL_DISK, drawVoter(), steps.drawDuration(), random.nextInt(4));
-    steps.addStep(Action.HEAL, ALL);
-  }
-
-  /**
-   * A voter loses its disk, often while its copy is needed for a majority and no leader can repair
-   * it.
-   */
-  private void addLostDisk() {
-    long node = drawVoter();
-    if (fullSize || random.drawPercent(30)) {
-      steps.addStep(Action.LOSE_DISK, node);
-      return;
-    }
-    long lagging = random.drawNodes(voters & ~node, (Long.bitCount(voters) - 1) / 2);
-    long leader = random.drawNodes(voters & ~node & ~lagging, 1);
-    steps.addStep(Action.ELECT, leader);
-    steps.addStep(Action.ISOLATE, lagging);
-    steps.addWrites(6, true);
-    steps.addStep(Action.ISOLATE, voters & ~node & ~lagging);
-    steps.addStep(Action.LOSE_DISK, node);
-    steps.addStep(Action.HEAL, lagging);
-    steps.addStep(Action.WAIT, steps.drawElectionSpan());
-    if (random.nextBoolean()) {
-      steps.addCrash(node, steps.drawDuration());
-      steps.addStep(Action.WAIT, steps.drawElectionSpan());
-    }
     steps.addStep(Action.HEAL, ALL);
   }
 

@@ -8,15 +8,43 @@ import io.crashpoint.simulator.scenario.RandomStream;
 import io.crashpoint.simulator.scenario.Setting;
 import io.crashpoint.simulator.scenario.Settings;
 
-/**
- * Generates an episode in which a voter returns with an older copy of its disk. The engine skips a
- * rollback that is not detectable, so no order of steps can cause a false alarm.
- */
-final class RollbackGenerator {
-  private RollbackGenerator() {}
+/** Generates the episodes in which a voter returns with an empty disk or an older copy of it. */
+final class DiskLossGenerator {
+  private final Settings settings;
+  private final RandomStream random;
+  private final StepList steps;
+  private final boolean fullSize;
 
-  static void addEpisode(StepList steps, Settings settings, RandomStream random, long voters) {
-    boolean fullSize = settings.getLong(Setting.FULL_SIZE) != 0;
+  DiskLossGenerator(Settings settings, RandomStream random, StepList steps) {
+    this.settings = settings;
+    this.random = random;
+    this.steps = steps;
+    fullSize = settings.getLong(Setting.FULL_SIZE) != 0;
+  }
+
+  /**
+   * A voter loses its disk, often while its copy is needed for a majority and no leader can repair
+   * it.
+   */
+  void addLostDisk(long voters) {
+    long node = random.drawNodes(voters, 1);
+    if (fullSize || random.drawPercent(30)) {
+      steps.addStep(Action.LOSE_DISK, node);
+      return;
+    }
+    long lagging = random.drawNodes(voters & ~node, (Long.bitCount(voters) - 1) / 2);
+    long leader = random.drawNodes(voters & ~node & ~lagging, 1);
+    steps.addStep(Action.ELECT, leader);
+    steps.addStep(Action.ISOLATE, lagging);
+    steps.addWrites(6, true);
+    addLossWithoutLeader(Action.LOSE_DISK, node, lagging, voters);
+  }
+
+  /**
+   * A voter returns with an older copy of its disk. The engine skips a rollback that is not
+   * detectable, so no order of steps can cause a false alarm.
+   */
+  void addRollback(long voters) {
     long node = random.drawNodes(voters, 1);
     steps.addStep(Action.HEAL, ALL);
     // The copy is the disk at the node's latest start, so a restart gives it a history.
@@ -41,8 +69,13 @@ final class RollbackGenerator {
     if (random.nextBoolean()) {
       steps.addCrash(lagging, steps.drawDuration());
     }
+    addLossWithoutLeader(Action.ROLL_BACK_DISK, node, lagging, voters);
+  }
+
+  /** After {@code loss}, {@code node} reaches only the {@code lagging} voters, and may restart. */
+  private void addLossWithoutLeader(Action loss, long node, long lagging, long voters) {
     steps.addStep(Action.ISOLATE, voters & ~node & ~lagging);
-    steps.addStep(Action.ROLL_BACK_DISK, node);
+    steps.addStep(loss, node);
     steps.addStep(Action.HEAL, lagging);
     steps.addStep(Action.WAIT, steps.drawElectionSpan());
     if (random.nextBoolean()) {
