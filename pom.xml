@@ -23,6 +23,8 @@
     <module>targets/raft</module>
     <module>targets/kafka</module>
     <module>targets/microraft</module>
+    <module>scenario</module>
+    <module>sandbox</module>
     <module>simulator</module>
     <module>explorer</module>
     <module>ledger</module>
@@ -68,6 +70,16 @@
       <dependency>
         <groupId>io.crashpoint</groupId>
         <artifactId>crashpoint-target-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.crashpoint</groupId>
+        <artifactId>crashpoint-scenario</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.crashpoint</groupId>
+        <artifactId>crashpoint-sandbox</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

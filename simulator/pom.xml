@@ -9,52 +9,20 @@
   </parent>
 
   <artifactId>crashpoint-simulator</artifactId>
-  <description>Virtual time, network, clients, faults, probes and class loading</description>
+  <description>One run of a cluster: virtual time, network, clients and faults</description>
 
   <dependencies>
-    <dependency>
-      <groupId>io.crashpoint</groupId>
-      <artifactId>crashpoint-trace</artifactId>
-    </dependency>
     <dependency>
       <groupId>io.crashpoint</groupId>
       <artifactId>crashpoint-model</artifactId>
     </dependency>
     <dependency>
       <groupId>io.crashpoint</groupId>
-      <artifactId>crashpoint-disk</artifactId>
+      <artifactId>crashpoint-scenario</artifactId>
     </dependency>
     <dependency>
       <groupId>io.crashpoint</groupId>
-      <artifactId>crashpoint-target-api</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.yaml</groupId>
-      <artifactId>snakeyaml</artifactId>
-      <version>2.7</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-rng-core</artifactId>
-      <version>1.7</version>
-    </dependency>
-    <dependency>
-      <groupId>org.ow2.asm</groupId>
-      <artifactId>asm-commons</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.dynatrace.hash4j</groupId>
-      <artifactId>hash4j</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.networknt</groupId>
-      <artifactId>json-schema-validator</artifactId>
-      <version>1.5.9</version>
-      <scope>test</scope>
+      <artifactId>crashpoint-sandbox</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,5 @@
 @import io.crashpoint.model.Answer
-@import static io.crashpoint.simulator.scenario.ValueType.formatName
+@import static io.crashpoint.scenario.step.ValueType.formatName
 @param String name
 @param Answer answer
 @param String expected

@@ -1,5 +1,5 @@
 @import io.crashpoint.report.*
-@import static io.crashpoint.simulator.scenario.ValueType.formatName
+@import static io.crashpoint.scenario.step.ValueType.formatName
 @param CampaignReport report
 @param ReportedFinding finding
 !{String severity = formatName(finding.getRule().getSeverity());}

@@ -2,11 +2,11 @@
 @import io.crashpoint.report.*
 @import io.crashpoint.report.html.GrowthPlot
 @import io.crashpoint.report.terminal.SweepTable
-@import io.crashpoint.simulator.config.Profile
-@import io.crashpoint.simulator.engine.Situation
+@import io.crashpoint.scenario.config.Profile
+@import io.crashpoint.scenario.config.Situation
 @import java.util.*
 @import static io.crashpoint.report.Formats.*
-@import static io.crashpoint.simulator.scenario.ValueType.formatName
+@import static io.crashpoint.scenario.step.ValueType.formatName
 @param CampaignReport report
 !{CampaignTotals totals = report.totals();}
 @for(Map.Entry<String, List<SweepRow>> sweep : SweepTable.groupRows(totals.getSweepRows()).entrySet())

@@ -2,7 +2,7 @@
 @import io.crashpoint.report.*
 @import io.crashpoint.report.evidence.*
 @import io.crashpoint.report.html.SpaceTimeDiagram
-@import io.crashpoint.simulator.scenario.Fault
+@import io.crashpoint.scenario.step.Fault
 @import io.crashpoint.trace.NodeSet
 @import static io.crashpoint.report.Formats.*
 @param CampaignReport report

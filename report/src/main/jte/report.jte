@@ -4,7 +4,7 @@
 @import io.crashpoint.model.Verdict
 @import io.crashpoint.report.*
 @import static io.crashpoint.report.Formats.*
-@import static io.crashpoint.simulator.scenario.ValueType.formatName
+@import static io.crashpoint.scenario.step.ValueType.formatName
 @param CampaignReport report
 @param boolean live
 !{CampaignTotals totals = report.totals();}

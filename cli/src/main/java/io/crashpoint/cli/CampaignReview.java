@@ -12,7 +12,7 @@ import io.crashpoint.report.FindingStatus;
 import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.report.TotalsChecks;
 import io.crashpoint.report.Usage;
-import io.crashpoint.simulator.config.CampaignConfig;
+import io.crashpoint.scenario.config.CampaignConfig;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;

@@ -1,10 +1,10 @@
 package io.crashpoint.cli;
 
 import io.crashpoint.explorer.RunExecutor;
-import io.crashpoint.simulator.config.CampaignConfig;
-import io.crashpoint.simulator.config.ConfigException;
-import io.crashpoint.simulator.config.ConfigReader;
-import io.crashpoint.simulator.config.Policy;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.ConfigException;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.config.Policy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -5,7 +5,7 @@ import io.crashpoint.fleet.coordinator.CoordinatorSettings;
 import io.crashpoint.launcher.ProcessSupervisor;
 import io.crashpoint.ledger.Fingerprints;
 import io.crashpoint.ledger.Ledger;
-import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.scenario.step.ValueType;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;

@@ -3,7 +3,7 @@ package io.crashpoint.cli;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.ledger.Fingerprints;
-import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.scenario.step.ValueType;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -4,8 +4,8 @@ import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.DiskState;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.FindingGroup;
-import io.crashpoint.explorer.Knowledge;
 import io.crashpoint.explorer.RunExecutor;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
@@ -13,19 +13,19 @@ import io.crashpoint.model.Verdict;
 import io.crashpoint.report.EarlierFinding;
 import io.crashpoint.report.FindingStatus;
 import io.crashpoint.report.Formats;
-import io.crashpoint.simulator.config.Option;
-import io.crashpoint.simulator.config.Profile;
-import io.crashpoint.simulator.config.Strategy;
+import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.config.Profile;
+import io.crashpoint.scenario.config.Strategy;
+import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.engine.CrashPoint;
 import io.crashpoint.simulator.engine.RunObserver;
 import io.crashpoint.simulator.engine.RunOutcome;
 import io.crashpoint.simulator.engine.Simulation;
-import io.crashpoint.simulator.scenario.CallAddress;
-import io.crashpoint.simulator.scenario.Fault;
-import io.crashpoint.simulator.scenario.FaultEffect;
-import io.crashpoint.simulator.scenario.FaultKind;
-import io.crashpoint.simulator.scenario.Scenario;
-import io.crashpoint.simulator.schedule.Schedule;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -138,7 +138,7 @@ final class FindingRerun {
   }
 
   private RunResult runSchedule(Schedule schedule) {
-    RunResult result = executor.executeRun(new RunTask(0, 0, schedule, 0), new Knowledge());
+    RunResult result = executor.executeRun(new RunTask(0, 0, schedule, 0), new CoverageMap());
     if (result.violation() != null) {
       groups.putIfAbsent(
           result.findingId(),

@@ -7,7 +7,7 @@ import io.crashpoint.fleet.client.LedgerAudit;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.ledger.CampaignState;
 import io.crashpoint.ledger.CampaignStatus;
-import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.scenario.step.ValueType;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

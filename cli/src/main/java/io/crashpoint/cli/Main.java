@@ -1,7 +1,7 @@
 package io.crashpoint.cli;
 
-import io.crashpoint.simulator.config.ConfigException;
-import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.scenario.config.ConfigException;
+import io.crashpoint.scenario.step.ValueType;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -5,7 +5,7 @@ import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.JUnitWriter;
 import io.crashpoint.report.SummaryWriter;
 import io.crashpoint.report.html.HtmlReport;
-import io.crashpoint.simulator.config.ConfigException;
+import io.crashpoint.scenario.config.ConfigException;
 import java.io.BufferedWriter;
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package io.crashpoint.cli;
 
 import io.crashpoint.report.ReplayCommands;
-import io.crashpoint.simulator.config.CampaignConfig;
-import io.crashpoint.simulator.loading.TargetBundle;
+import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.scenario.config.CampaignConfig;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.crashpoint.cli;
 
 import io.crashpoint.explorer.verification.CheckResult;
 import io.crashpoint.explorer.verification.TargetVerifier;
-import io.crashpoint.simulator.config.ConfigReader;
-import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.step.ValueType;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

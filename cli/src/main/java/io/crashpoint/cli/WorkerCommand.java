@@ -4,7 +4,7 @@ import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.fleet.worker.Worker;
 import io.crashpoint.fleet.worker.WorkerSettings;
 import io.crashpoint.launcher.ProcessSupervisor;
-import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.scenario.step.ValueType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

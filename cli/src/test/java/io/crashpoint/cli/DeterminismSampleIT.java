@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.crashpoint.explorer.Knowledge;
+import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.RunExecutor;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.Check;
-import io.crashpoint.simulator.config.ConfigReader;
-import io.crashpoint.simulator.schedule.Schedule;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.generation.Schedule;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -25,7 +25,7 @@ class DeterminismSampleIT {
                   ConfigReader.parse("test", "strategy: random\nsteps: [{write: 1}]")),
               build.target());
       RunResult result =
-          executor.executeRun(new RunTask(0, 0, Schedule.createFresh(0, 1), 0), new Knowledge());
+          executor.executeRun(new RunTask(0, 0, Schedule.createFresh(0, 1), 0), new CoverageMap());
       ObjectNode altered = new ObjectMapper().valueToTree(result);
       altered.put("traceDigest", result.traceDigest() + 1);
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.crashpoint.simulator.loading.TargetBundle;
+import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.target.Target;
 import java.io.IOException;
 import java.io.InputStream;

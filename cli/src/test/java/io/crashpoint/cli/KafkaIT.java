@@ -3,11 +3,11 @@ package io.crashpoint.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.crashpoint.simulator.config.ConfigReader;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.generation.Schedule;
 import io.crashpoint.simulator.engine.RunObserver;
 import io.crashpoint.simulator.engine.Simulation;
-import io.crashpoint.simulator.schedule.ScenarioFactory;
-import io.crashpoint.simulator.schedule.Schedule;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.CampaignTotals;
+import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.FindingGroup;
-import io.crashpoint.explorer.Knowledge;
 import io.crashpoint.explorer.LocalRunner;
 import io.crashpoint.explorer.ResultStore;
 import io.crashpoint.explorer.RunExecutor;
@@ -13,20 +13,20 @@ import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.Shrinker;
 import io.crashpoint.model.Verdict;
-import io.crashpoint.simulator.config.ConfigReader;
-import io.crashpoint.simulator.config.ScenarioWriter;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.config.ScenarioWriter;
+import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.generation.SeedToken;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.engine.RunObserver;
 import io.crashpoint.simulator.engine.RunOutcome;
 import io.crashpoint.simulator.engine.Simulation;
-import io.crashpoint.simulator.loading.LoadedTarget;
-import io.crashpoint.simulator.loading.TargetBundle;
-import io.crashpoint.simulator.scenario.CallAddress;
-import io.crashpoint.simulator.scenario.FaultKind;
-import io.crashpoint.simulator.scenario.Phase;
-import io.crashpoint.simulator.scenario.Scenario;
-import io.crashpoint.simulator.schedule.ScenarioFactory;
-import io.crashpoint.simulator.schedule.Schedule;
-import io.crashpoint.simulator.schedule.SeedToken;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -84,7 +84,7 @@ class SearchIT {
         .mapToObj(
             seed ->
                 executor.executeRun(
-                    new RunTask(0, 0, Schedule.createFresh(0, seed), 0), new Knowledge()))
+                    new RunTask(0, 0, Schedule.createFresh(0, seed), 0), new CoverageMap()))
         .flatMap(result -> result.discoveries().stream())
         .filter(
             discovery ->
@@ -130,12 +130,13 @@ class SearchIT {
   void probesDoNotChangeATrace() {
     RunTask task = new RunTask(0, 0, Schedule.createFresh(0, 5), 0);
     RunResult probed =
-        createExecutor(target, "search: {chosen_faults: false}").executeRun(task, new Knowledge());
+        createExecutor(target, "search: {chosen_faults: false}")
+            .executeRun(task, new CoverageMap());
     assertThat(probed.crashPoints().recoveries()).isPositive();
     assertThat(probed.traceDigest())
         .isEqualTo(
             createExecutor(target, "strategy: random")
-                .executeRun(task, new Knowledge())
+                .executeRun(task, new CoverageMap())
                 .traceDigest());
   }
 
@@ -146,7 +147,7 @@ class SearchIT {
         "strategy: random\nsteps: [{crash: {nodes: B, kind: %s, at_call: 1}}, {write: 2}]";
     RunResult result =
         createExecutor(target, config.formatted(kind))
-            .executeRun(new RunTask(0, 0, Schedule.createFresh(0, 1), 0), new Knowledge());
+            .executeRun(new RunTask(0, 0, Schedule.createFresh(0, 1), 0), new CoverageMap());
     assertThat(result.verdict()).isEqualTo(Verdict.PASS);
     assertThat(result.crashPoints().probed()).isEqualTo(expectedCount);
   }
@@ -159,7 +160,7 @@ class SearchIT {
     for (int seed = 0; seed < 40; seed++) {
       RunResult result =
           executor.executeRun(
-              new RunTask(seed, 0, Schedule.createFresh(0, seed), 0), new Knowledge());
+              new RunTask(seed, 0, Schedule.createFresh(0, seed), 0), new CoverageMap());
       Schedule schedule = factory.getSchedule(SeedToken.parse(result.seed()));
       RunOutcome replay =
           Simulation.runScenario(target, factory.createScenario(schedule), RunObserver.NONE);
@@ -182,7 +183,7 @@ class SearchIT {
         createExecutor(target, "faults: {crashes: 0, io_errors: 0, slow_calls: 0}");
     for (int seed = 0; seed < 12; seed++) {
       Schedule planned = Schedule.createFresh(0, seed);
-      assertThat(executor.executeRun(new RunTask(seed, 0, planned, 0), new Knowledge()).seed())
+      assertThat(executor.executeRun(new RunTask(seed, 0, planned, 0), new CoverageMap()).seed())
           .isEqualTo(executor.getScenarioFactory().formatSeed(planned));
     }
   }
@@ -196,11 +197,11 @@ class SearchIT {
         loadTarget(Launcher.buildMutant("unseen/torn-tail-repair-not-atomic"))) {
       assertThat(
               createExecutor(mutant, script.formatted(false))
-                  .executeRun(task, new Knowledge())
+                  .executeRun(task, new CoverageMap())
                   .verdict())
           .isEqualTo(Verdict.PASS);
       RunResult result =
-          createExecutor(mutant, script.formatted(true)).executeRun(task, new Knowledge());
+          createExecutor(mutant, script.formatted(true)).executeRun(task, new CoverageMap());
       assertThat(result.verdict()).isEqualTo(Verdict.VIOLATION);
       assertThat(SeedToken.parse(result.seed()).schedule().faults())
           .hasSize(2)
@@ -228,7 +229,7 @@ steps:
         loadTarget(Launcher.buildMutant("unseen/torn-tail-repair-not-atomic"))) {
       RunExecutor executor = createExecutor(mutant, script);
       RunResult result =
-          executor.executeRun(new RunTask(0, 0, Schedule.createFresh(0, 1), 0), new Knowledge());
+          executor.executeRun(new RunTask(0, 0, Schedule.createFresh(0, 1), 0), new CoverageMap());
       assertThat(result.verdict()).isEqualTo(Verdict.VIOLATION);
       assertThat(SeedToken.parse(result.seed()).schedule().faults())
           .extracting(fault -> fault.effect().kind())

@@ -1,7 +1,7 @@
 package io.crashpoint.explorer;
 
-import io.crashpoint.simulator.scenario.CallAddress;
-import io.crashpoint.simulator.scenario.FaultEffect;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.FaultEffect;
 
 /**
  * A fault located relative to a step. Unlike an address, it keeps its position when earlier faults

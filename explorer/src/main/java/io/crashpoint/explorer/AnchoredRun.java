@@ -1,13 +1,13 @@
 package io.crashpoint.explorer;
 
+import io.crashpoint.scenario.generation.Reduction;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.simulator.engine.CrashPoint;
 import io.crashpoint.simulator.engine.InjectedFault;
 import io.crashpoint.simulator.engine.RunObserver;
-import io.crashpoint.simulator.scenario.CallAddress;
-import io.crashpoint.simulator.scenario.Fault;
-import io.crashpoint.simulator.scenario.FaultEffect;
-import io.crashpoint.simulator.scenario.Phase;
-import io.crashpoint.simulator.schedule.Reduction;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.crashpoint.explorer;
 
-import io.crashpoint.simulator.config.CampaignConfig;
+import io.crashpoint.scenario.config.CampaignConfig;
 
 /**
  * All that a campaign's results depend on.

@@ -1,11 +1,11 @@
 package io.crashpoint.explorer;
 
 import io.crashpoint.model.Verdict;
-import io.crashpoint.simulator.config.CampaignConfig;
-import io.crashpoint.simulator.config.ImpliedSituations;
-import io.crashpoint.simulator.config.Option;
-import io.crashpoint.simulator.engine.Situation;
-import io.crashpoint.simulator.scenario.CallAddress;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.ImpliedSituations;
+import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.trace.Digests;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,6 +1,6 @@
 package io.crashpoint.explorer;
 
-import io.crashpoint.simulator.scenario.FaultEffect;
+import io.crashpoint.scenario.step.FaultEffect;
 import java.util.List;
 
 /**

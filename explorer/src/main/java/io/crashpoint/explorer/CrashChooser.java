@@ -1,11 +1,11 @@
 package io.crashpoint.explorer;
 
 import io.crashpoint.disk.DiskModel;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.engine.CrashPoint;
-import io.crashpoint.simulator.scenario.CallAddress;
-import io.crashpoint.simulator.scenario.FaultEffect;
-import io.crashpoint.simulator.scenario.Phase;
-import io.crashpoint.simulator.scenario.RandomStream;
 import io.crashpoint.trace.NodeSet;
 import java.util.HashMap;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.crashpoint.explorer;
 
 import io.crashpoint.model.NodeView;
 import io.crashpoint.model.TraceValidator;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.simulator.engine.CrashPoint;
-import io.crashpoint.simulator.scenario.CallAddress;
-import io.crashpoint.simulator.scenario.Phase;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.NodeSet;

@@ -2,11 +2,11 @@ package io.crashpoint.explorer;
 
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.disk.Loss;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.engine.CrashPoint;
-import io.crashpoint.simulator.scenario.CallAddress;
-import io.crashpoint.simulator.scenario.FaultEffect;
-import io.crashpoint.simulator.scenario.FaultKind;
-import io.crashpoint.simulator.scenario.RandomStream;
 import io.crashpoint.trace.Digests;
 import org.jspecify.annotations.Nullable;
 

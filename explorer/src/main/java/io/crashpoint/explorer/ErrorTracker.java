@@ -1,8 +1,8 @@
 package io.crashpoint.explorer;
 
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.simulator.engine.InjectedFault;
-import io.crashpoint.simulator.scenario.CallAddress;
-import io.crashpoint.simulator.scenario.FaultKind;
 import io.crashpoint.trace.NodeSet;
 import org.jspecify.annotations.Nullable;
 

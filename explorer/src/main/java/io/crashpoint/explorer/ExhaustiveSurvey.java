@@ -2,19 +2,19 @@ package io.crashpoint.explorer;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.model.RecoveryCheck;
-import io.crashpoint.simulator.config.CampaignConfig;
-import io.crashpoint.simulator.config.Option;
-import io.crashpoint.simulator.config.ScenarioWriter;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.config.ScenarioWriter;
+import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.simulator.engine.CrashPoint;
 import io.crashpoint.simulator.engine.InjectedFault;
-import io.crashpoint.simulator.scenario.CallAddress;
-import io.crashpoint.simulator.scenario.Fault;
-import io.crashpoint.simulator.scenario.FaultEffect;
-import io.crashpoint.simulator.scenario.Phase;
-import io.crashpoint.simulator.scenario.RandomStream;
-import io.crashpoint.simulator.scenario.Scenario;
-import io.crashpoint.simulator.scenario.ValueType;
-import io.crashpoint.simulator.schedule.Schedule;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.RecoveredState;
 import java.util.ArrayList;
@@ -30,7 +30,7 @@ final class ExhaustiveSurvey extends Survey {
   private final List<Fault> faults;
   private final DiskModel model;
   private final RandomStream sample;
-  private final List<Discovery> discoveries = new ArrayList<>();
+  private final List<CorpusCandidate> discoveries = new ArrayList<>();
   private long lastDiskVersion = -1;
   private boolean lastFaultInjected;
   private @Nullable RecoveryAnswer recovery;
@@ -56,7 +56,7 @@ final class ExhaustiveSurvey extends Survey {
       for (FaultEffect effect : listCrashes(point.disk().captureState(), model)) {
         if (isSampled(point.address())) {
           discoveries.add(
-              new Discovery(new long[0], new Fault(point.address(), effect), getStepIndex()));
+              new CorpusCandidate(new long[0], new Fault(point.address(), effect), getStepIndex()));
         }
       }
     }

@@ -2,8 +2,8 @@ package io.crashpoint.explorer;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.model.Violation;
-import io.crashpoint.simulator.config.ScenarioWriter;
-import io.crashpoint.simulator.scenario.Scenario;
+import io.crashpoint.scenario.config.ScenarioWriter;
+import io.crashpoint.scenario.step.Scenario;
 import java.util.SortedMap;
 import java.util.TreeMap;
 

@@ -24,7 +24,7 @@ public final class FindingId {
     return outcome.violation() == null ? "" : compute(outcome.violation(), outcome.failureSite());
   }
 
-  /** Returns the key under which {@link Knowledge} holds {@code findingId}. */
+  /** Returns the key under which {@link CoverageMap} holds {@code findingId}. */
   public static long computeKey(String findingId) {
     return Digests.combine(-1, findingId.hashCode());
   }

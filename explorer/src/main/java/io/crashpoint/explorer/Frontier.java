@@ -1,6 +1,6 @@
 package io.crashpoint.explorer;
 
-import io.crashpoint.simulator.schedule.Schedule;
+import io.crashpoint.scenario.generation.Schedule;
 import io.crashpoint.trace.Digests;
 import java.util.ArrayDeque;
 import java.util.Comparator;

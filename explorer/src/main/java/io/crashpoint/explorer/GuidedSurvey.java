@@ -1,16 +1,16 @@
 package io.crashpoint.explorer;
 
 import io.crashpoint.disk.DiskModel;
-import io.crashpoint.simulator.config.CampaignConfig;
-import io.crashpoint.simulator.config.Option;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.engine.CrashPoint;
 import io.crashpoint.simulator.engine.InjectedFault;
-import io.crashpoint.simulator.loading.LoadedTarget;
-import io.crashpoint.simulator.scenario.FaultEffect;
-import io.crashpoint.simulator.scenario.FaultKind;
-import io.crashpoint.simulator.scenario.RandomStream;
-import io.crashpoint.simulator.scenario.Scenario;
-import io.crashpoint.simulator.scenario.Setting;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;

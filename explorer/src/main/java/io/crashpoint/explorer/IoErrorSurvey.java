@@ -2,11 +2,11 @@ package io.crashpoint.explorer;
 
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.Loss;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.engine.CrashPoint;
-import io.crashpoint.simulator.scenario.Fault;
-import io.crashpoint.simulator.scenario.FaultEffect;
-import io.crashpoint.simulator.scenario.FaultKind;
-import io.crashpoint.simulator.scenario.RandomStream;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.NodeSet;
 import java.util.HashSet;
@@ -29,13 +29,13 @@ final class IoErrorSurvey {
   private static final int SURVIVED_CLASS_COUNT = 16;
 
   private final ErrorTracker tracker;
-  private final Consumer<Discovery> discoveries;
+  private final Consumer<CorpusCandidate> discoveries;
   private final RandomStream random;
   private final @Nullable CrashPoint[] lastPoints = new CrashPoint[NodeSet.MAX_NODE_COUNT];
   private final int[] lastStepIndexes = new int[NodeSet.MAX_NODE_COUNT];
   private final Set<Long> seenSites = new HashSet<>();
 
-  IoErrorSurvey(ErrorTracker tracker, Consumer<Discovery> discoveries, RandomStream random) {
+  IoErrorSurvey(ErrorTracker tracker, Consumer<CorpusCandidate> discoveries, RandomStream random) {
     this.tracker = tracker;
     this.discoveries = discoveries;
     this.random = random;
@@ -78,7 +78,7 @@ final class IoErrorSurvey {
             | phase << 4
             | kind.ordinal();
     discoveries.accept(
-        new Discovery(
+        new CorpusCandidate(
             new long[] {classKey, Digests.combine(classKey, state)},
             new Fault(last.address(), FaultEffect.create(kind, Loss.ALL)),
             lastStepIndex));

@@ -1,8 +1,8 @@
 package io.crashpoint.explorer;
 
-import io.crashpoint.simulator.config.CampaignConfig;
-import io.crashpoint.simulator.config.Option;
-import io.crashpoint.simulator.schedule.Schedule;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.generation.Schedule;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +21,7 @@ public final class Planner {
   private static final int OPEN_FRACTION_DIVISOR = 3;
 
   private final CampaignConfig config;
-  private final Knowledge knowledge = new Knowledge();
+  private final CoverageMap knowledge = new CoverageMap();
   private final CampaignTotals totals;
   private final ArrayDeque<Round> openRounds = new ArrayDeque<>();
   private final List<ProfileQueue> queues;
@@ -53,7 +53,7 @@ public final class Planner {
   }
 
   /** Returns the knowledge of all planned rounds, for runs in this process. */
-  public Knowledge getKnowledge() {
+  public CoverageMap getKnowledge() {
     return knowledge;
   }
 
@@ -91,7 +91,7 @@ public final class Planner {
         learnKey(FindingId.computeKey(result.findingId()), newKeys);
       }
       int newStateCount = 0;
-      for (Discovery discovery : result.discoveries()) {
+      for (CorpusCandidate discovery : result.discoveries()) {
         newStateCount += addDiscovery(task.schedule(), discovery, newKeys) ? 1 : 0;
       }
       totals.addResult(task, result, newStateCount);
@@ -114,7 +114,7 @@ public final class Planner {
   /**
    * Queues the run that {@code discovery} earns, and returns whether it is a new recovered state.
    */
-  private boolean addDiscovery(Schedule parent, Discovery discovery, LongConsumer newKeys) {
+  private boolean addDiscovery(Schedule parent, CorpusCandidate discovery, LongConsumer newKeys) {
     ProfileQueue queue = queues.get(parent.profileIndex());
     if (discovery.signatures().length == 0) {
       queue.addRequired(parent, discovery);

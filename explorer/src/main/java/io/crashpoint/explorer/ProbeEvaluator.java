@@ -2,10 +2,10 @@ package io.crashpoint.explorer;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.FileSummary;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.simulator.engine.IsolatedNode;
-import io.crashpoint.simulator.scenario.CallAddress;
-import io.crashpoint.simulator.scenario.Fault;
-import io.crashpoint.simulator.scenario.FaultEffect;
 import io.crashpoint.trace.Digests;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -27,7 +27,7 @@ final class ProbeEvaluator {
   private final boolean positional;
   private final long secondCrashBudget;
   private final Set<CallAddress> probedAddresses = new HashSet<>();
-  private final List<Discovery> discoveries = new ArrayList<>();
+  private final List<CorpusCandidate> discoveries = new ArrayList<>();
   private long secondRecoveryCount;
   private @Nullable Suspect suspect;
 
@@ -69,11 +69,12 @@ final class ProbeEvaluator {
     return candidate.chosenFaultCount() > 0
         ? !signatures.contains(keys[1])
         : addDiscovery(
-            new Discovery(keys, new Fault(candidate.address(), effect), candidate.stepIndex()));
+            new CorpusCandidate(
+                keys, new Fault(candidate.address(), effect), candidate.stepIndex()));
   }
 
   /** Adds {@code discovery} if its signature is new, and returns whether it is. */
-  boolean addDiscovery(Discovery discovery) {
+  boolean addDiscovery(CorpusCandidate discovery) {
     return signatures.add(discovery.signatures()[1]) && discoveries.add(discovery);
   }
 
@@ -113,7 +114,8 @@ final class ProbeEvaluator {
     suspect = Objects.requireNonNullElse(suspect, found);
     // A run of its own reports it even if this run reports another.
     if (found.candidate().chosenFaultCount() == 0) {
-      discoveries.add(new Discovery(new long[0], found.getFault(), found.candidate().stepIndex()));
+      discoveries.add(
+          new CorpusCandidate(new long[0], found.getFault(), found.candidate().stepIndex()));
     }
     return true;
   }
@@ -157,7 +159,7 @@ final class ProbeEvaluator {
         0, probedAddresses.size(), prober.getRecoveryCount(), prober.getReuseCount(), 0, 0);
   }
 
-  List<Discovery> getDiscoveries() {
+  List<CorpusCandidate> getDiscoveries() {
     return discoveries;
   }
 

@@ -1,13 +1,13 @@
 package io.crashpoint.explorer;
 
-import io.crashpoint.simulator.config.CampaignConfig;
-import io.crashpoint.simulator.config.Option;
-import io.crashpoint.simulator.scenario.Fault;
-import io.crashpoint.simulator.scenario.FaultEffect;
-import io.crashpoint.simulator.scenario.RandomStream;
-import io.crashpoint.simulator.scenario.ValueType;
-import io.crashpoint.simulator.schedule.Branch;
-import io.crashpoint.simulator.schedule.Schedule;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.generation.Branch;
+import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.trace.Digests;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -42,7 +42,7 @@ final class ProfileQueue {
   }
 
   /** Queues a run that precedes all others. */
-  void addRequired(Schedule parent, Discovery discovery) {
+  void addRequired(Schedule parent, CorpusCandidate discovery) {
     required.add(
         new Frontier.Entry(
             parent.withFault(discovery.fault(), config.isSweep() ? null : createBranch(discovery)),
@@ -53,7 +53,7 @@ final class ProfileQueue {
    * Queues a guided run. It varies how long the node stays down, whether all nodes crash with it,
    * and whether the parent's later steps are kept.
    */
-  void addGuided(Schedule parent, Discovery discovery) {
+  void addGuided(Schedule parent, CorpusCandidate discovery) {
     if (hasOneScenario()) {
       required.add(
           new Frontier.Entry(parent.withFault(discovery.fault(), null), discovery.signatures()[0]));
@@ -78,7 +78,7 @@ final class ProfileQueue {
     (crash ? crashes : ioErrors).addEntry(new Frontier.Entry(child, discovery.signatures()[0]));
   }
 
-  private Branch createBranch(Discovery discovery) {
+  private Branch createBranch(CorpusCandidate discovery) {
     return new Branch(
         discovery.stepIndex() + 1, discovery.fault().address().node(), random.nextInt(1 << 14));
   }

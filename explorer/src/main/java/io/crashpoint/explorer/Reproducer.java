@@ -1,16 +1,16 @@
 package io.crashpoint.explorer;
 
 import io.crashpoint.model.Violation;
+import io.crashpoint.scenario.generation.Reduction;
+import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.engine.RunOutcome;
 import io.crashpoint.simulator.engine.RunStatistics;
 import io.crashpoint.simulator.engine.Simulation;
-import io.crashpoint.simulator.scenario.Fault;
-import io.crashpoint.simulator.scenario.FaultEffect;
-import io.crashpoint.simulator.scenario.Scenario;
-import io.crashpoint.simulator.scenario.Setting;
-import io.crashpoint.simulator.schedule.Reduction;
-import io.crashpoint.simulator.schedule.ScenarioFactory;
-import io.crashpoint.simulator.schedule.Schedule;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;

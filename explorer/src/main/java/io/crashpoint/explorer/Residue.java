@@ -1,7 +1,7 @@
 package io.crashpoint.explorer;
 
-import io.crashpoint.simulator.scenario.FaultEffect;
-import io.crashpoint.simulator.scenario.FaultKind;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
 
 /** What a crash leaves on a disk that a clean stop at some instant would not. */
 enum Residue {

@@ -2,13 +2,13 @@ package io.crashpoint.explorer;
 
 import io.crashpoint.disk.PagePool;
 import io.crashpoint.model.Verdict;
-import io.crashpoint.simulator.config.CampaignConfig;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.engine.RunOutcome;
 import io.crashpoint.simulator.engine.Simulation;
-import io.crashpoint.simulator.loading.LoadedTarget;
-import io.crashpoint.simulator.scenario.Scenario;
-import io.crashpoint.simulator.schedule.ScenarioFactory;
-import io.crashpoint.simulator.schedule.Schedule;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Deque;
@@ -58,7 +58,7 @@ public final class RunExecutor {
    * Runs {@code task} and surveys its crash points. A failure of the checker or a lack of memory
    * gives an error result.
    */
-  public RunResult executeRun(RunTask task, Knowledge knowledge) {
+  public RunResult executeRun(RunTask task, CoverageMap knowledge) {
     PagePool pagePool =
         Objects.requireNonNullElseGet(idlePagePools.poll(), () -> new PagePool(PAGE_POOL_BYTES));
     try {

@@ -33,7 +33,7 @@ public record RunResult(
     long situations,
     CrashPointCounts crashPoints,
     long[] probedKeys,
-    List<Discovery> discoveries,
+    List<CorpusCandidate> discoveries,
     @Nullable RecoveryAnswer recovery,
     long cpuNanos) {
   /**

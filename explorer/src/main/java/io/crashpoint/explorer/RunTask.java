@@ -1,12 +1,12 @@
 package io.crashpoint.explorer;
 
-import io.crashpoint.simulator.schedule.Schedule;
+import io.crashpoint.scenario.generation.Schedule;
 
 /**
  * One planned run.
  *
  * @param runId counts the campaign's runs, from 0
- * @param round the round that holds it, which fixes the {@link Knowledge} that it may use
+ * @param round the round that holds it, which fixes the {@link CoverageMap} that it may use
  * @param originSignature the signature that earned this run; 0 for a fresh seed
  */
 public record RunTask(long runId, int round, Schedule schedule, long originSignature) {}

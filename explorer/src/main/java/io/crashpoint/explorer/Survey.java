@@ -3,12 +3,12 @@ package io.crashpoint.explorer;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.DiskState;
 import io.crashpoint.disk.Loss;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.simulator.engine.CrashPoint;
 import io.crashpoint.simulator.engine.InjectedFault;
 import io.crashpoint.simulator.engine.RunObserver;
-import io.crashpoint.simulator.scenario.Fault;
-import io.crashpoint.simulator.scenario.FaultEffect;
-import io.crashpoint.simulator.scenario.FaultKind;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +26,7 @@ class Survey implements RunObserver {
   record Report(
       CrashPointCounts counts,
       long[] probedKeys,
-      List<Discovery> discoveries,
+      List<CorpusCandidate> discoveries,
       @Nullable Suspect suspect,
       @Nullable RecoveryAnswer recovery) {}
 

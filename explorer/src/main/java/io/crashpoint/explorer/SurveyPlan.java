@@ -1,13 +1,13 @@
 package io.crashpoint.explorer;
 
 import io.crashpoint.disk.DiskModel;
-import io.crashpoint.simulator.config.CampaignConfig;
-import io.crashpoint.simulator.config.Option;
-import io.crashpoint.simulator.config.Profile;
-import io.crashpoint.simulator.scenario.FaultKind;
-import io.crashpoint.simulator.scenario.Setting;
-import io.crashpoint.simulator.scenario.Settings;
-import io.crashpoint.simulator.schedule.Schedule;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.config.Profile;
+import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.Target;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package io.crashpoint.explorer;
 
-import io.crashpoint.simulator.scenario.Fault;
-import io.crashpoint.simulator.scenario.FaultEffect;
-import io.crashpoint.simulator.schedule.Branch;
-import io.crashpoint.simulator.schedule.Schedule;
+import io.crashpoint.scenario.generation.Branch;
+import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,7 @@ package io.crashpoint.explorer;
 
 import io.crashpoint.model.Answer;
 import io.crashpoint.model.Violation;
-import io.crashpoint.simulator.scenario.CallAddress;
+import io.crashpoint.scenario.step.CallAddress;
 import java.util.SortedSet;
 import java.util.TreeSet;
 

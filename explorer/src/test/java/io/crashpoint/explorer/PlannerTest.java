@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.model.Verdict;
-import io.crashpoint.simulator.config.ConfigReader;
-import io.crashpoint.simulator.config.Option;
-import io.crashpoint.simulator.scenario.CallAddress;
-import io.crashpoint.simulator.scenario.Fault;
-import io.crashpoint.simulator.scenario.FaultEffect;
-import io.crashpoint.simulator.scenario.FaultKind;
-import io.crashpoint.simulator.scenario.Phase;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Phase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -28,8 +28,8 @@ class PlannerTest {
         new Fault(
             new CallAddress(0, 1, Phase.FOLLOWER, "log", CallKind.SYNC, 1),
             FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL));
-    List<Discovery> discoveries =
-        signatures.length == 0 ? List.of() : List.of(new Discovery(signatures, fault, 0));
+    List<CorpusCandidate> discoveries =
+        signatures.length == 0 ? List.of() : List.of(new CorpusCandidate(signatures, fault, 0));
     return new RunResult(
         task.runId(),
         "seed",

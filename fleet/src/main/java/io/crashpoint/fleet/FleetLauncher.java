@@ -6,7 +6,7 @@ import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.launcher.AtomicFiles;
 import io.crashpoint.launcher.FreePorts;
 import io.crashpoint.launcher.ProcessSupervisor;
-import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.scenario.step.ValueType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;

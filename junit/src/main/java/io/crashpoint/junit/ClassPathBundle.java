@@ -1,6 +1,6 @@
 package io.crashpoint.junit;
 
-import io.crashpoint.simulator.loading.TargetBundle;
+import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.target.Target;
 import java.io.File;
 import java.io.IOException;

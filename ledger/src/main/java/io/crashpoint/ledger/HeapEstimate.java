@@ -1,7 +1,7 @@
 package io.crashpoint.ledger;
 
-import io.crashpoint.simulator.config.CampaignConfig;
-import io.crashpoint.simulator.scenario.Setting;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.step.Setting;
 
 /** The heap that one run of a campaign may need, which limits how many execute at once. */
 public record HeapEstimate(long runBytes) {

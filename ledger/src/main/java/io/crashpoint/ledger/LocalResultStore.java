@@ -5,7 +5,7 @@ import io.crashpoint.explorer.ResultStore;
 import io.crashpoint.explorer.Round;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.model.Verdict;
-import io.crashpoint.simulator.config.Option;
+import io.crashpoint.scenario.config.Option;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -2,15 +2,15 @@ package io.crashpoint.ledger;
 
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.Loss;
+import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.CrashPointCounts;
-import io.crashpoint.explorer.Discovery;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.model.Verdict;
-import io.crashpoint.simulator.scenario.CallAddress;
-import io.crashpoint.simulator.scenario.Fault;
-import io.crashpoint.simulator.scenario.FaultEffect;
-import io.crashpoint.simulator.scenario.FaultKind;
-import io.crashpoint.simulator.scenario.Phase;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Phase;
 import java.util.List;
 
 /** Builds results for tests. */
@@ -35,7 +35,7 @@ final class Results {
         1,
         CrashPointCounts.ZERO,
         new long[] {Long.MIN_VALUE, runId},
-        List.of(new Discovery(new long[] {runId, -1}, fault, 5)),
+        List.of(new CorpusCandidate(new long[] {runId, -1}, fault, 5)),
         null,
         7);
   }

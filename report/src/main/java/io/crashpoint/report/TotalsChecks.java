@@ -2,10 +2,10 @@ package io.crashpoint.report;
 
 import io.crashpoint.explorer.CampaignTotals;
 import io.crashpoint.model.Verdict;
-import io.crashpoint.simulator.config.CampaignConfig;
-import io.crashpoint.simulator.config.Policy;
-import io.crashpoint.simulator.engine.Situation;
-import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.Policy;
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.step.ValueType;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,15 +1,15 @@
 package io.crashpoint.explorer.verification;
 
-import io.crashpoint.simulator.config.CampaignConfig;
-import io.crashpoint.simulator.config.ConfigReader;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.engine.FileRoles;
 import io.crashpoint.simulator.engine.IsolatedNode;
-import io.crashpoint.simulator.loading.LoadedTarget;
-import io.crashpoint.simulator.loading.TargetBundle;
-import io.crashpoint.simulator.scenario.Scenario;
-import io.crashpoint.simulator.scenario.Setting;
-import io.crashpoint.simulator.schedule.ScenarioFactory;
-import io.crashpoint.simulator.schedule.Schedule;
 import io.crashpoint.target.Target;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;

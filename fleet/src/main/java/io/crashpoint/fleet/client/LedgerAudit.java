@@ -7,7 +7,7 @@ import io.crashpoint.fleet.protocol.Messages;
 import io.crashpoint.ledger.CampaignState;
 import io.crashpoint.ledger.Completion;
 import io.crashpoint.ledger.CompletionOutcome;
-import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.scenario.step.ValueType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -11,7 +11,7 @@ import io.crashpoint.ledger.Fingerprints;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.NewCampaign;
 import io.crashpoint.ledger.ResultTable;
-import io.crashpoint.simulator.config.Option;
+import io.crashpoint.scenario.config.Option;
 import io.javalin.http.Context;
 import io.javalin.http.NotFoundResponse;
 import java.util.List;

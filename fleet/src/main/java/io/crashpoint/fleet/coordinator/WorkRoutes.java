@@ -5,7 +5,7 @@ import io.crashpoint.ledger.Codec;
 import io.crashpoint.ledger.Completion;
 import io.crashpoint.ledger.CompletionOutcome;
 import io.crashpoint.ledger.Ledger;
-import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.scenario.step.ValueType;
 import io.javalin.http.Context;
 import io.javalin.http.NotFoundResponse;
 import io.javalin.http.ServiceUnavailableResponse;

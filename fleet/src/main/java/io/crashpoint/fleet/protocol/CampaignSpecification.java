@@ -1,11 +1,11 @@
 package io.crashpoint.fleet.protocol;
 
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.simulator.config.CampaignConfig;
-import io.crashpoint.simulator.config.ConfigReader;
-import io.crashpoint.simulator.config.Option;
-import io.crashpoint.simulator.schedule.Schedule;
-import io.crashpoint.simulator.schedule.SeedToken;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.generation.SeedToken;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;

@@ -1,6 +1,6 @@
 package io.crashpoint.fleet.protocol;
 
-import io.crashpoint.explorer.Knowledge;
+import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.ledger.Batch;
@@ -77,7 +77,7 @@ public final class Messages {
       return buffer.array();
     }
 
-    public void addTo(Knowledge knowledge) {
+    public void addTo(CoverageMap knowledge) {
       for (int offset = 0; offset < rounds.size(); offset++) {
         long[] keys = new long[rounds.get(offset).length / Long.BYTES];
         ByteBuffer.wrap(rounds.get(offset)).asLongBuffer().get(keys);

@@ -1,14 +1,14 @@
 package io.crashpoint.fleet.worker;
 
-import io.crashpoint.explorer.Knowledge;
+import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.RunExecutor;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.fleet.protocol.CampaignSpecification;
 import io.crashpoint.fleet.protocol.Messages;
 import io.crashpoint.ledger.Codec;
-import io.crashpoint.simulator.loading.LoadedTarget;
-import io.crashpoint.simulator.loading.TargetBundle;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.TargetBundle;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -44,7 +44,7 @@ public final class ExecutorMain {
 
   record Response(long id, RunResult result) {}
 
-  private record LoadedCampaign(RunExecutor executor, Knowledge knowledge) {}
+  private record LoadedCampaign(RunExecutor executor, CoverageMap knowledge) {}
 
   private final Path artifactDirectory;
   private final DataOutputStream output =
@@ -121,7 +121,7 @@ public final class ExecutorMain {
     return new LoadedCampaign(
         new RunExecutor(
             specification.createCampaign(), targets.computeIfAbsent(bundle, LoadedTarget::load)),
-        new Knowledge());
+        new CoverageMap());
   }
 
   private List<Path> locateJars(List<String> hashes) {

@@ -3,7 +3,7 @@ package io.crashpoint.fleet.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crashpoint.explorer.Knowledge;
+import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.fleet.client.LedgerAudit;
 import io.crashpoint.fleet.load.SyntheticResults;
 import io.crashpoint.fleet.protocol.Acknowledgement;
@@ -17,9 +17,9 @@ import io.crashpoint.ledger.CampaignState;
 import io.crashpoint.ledger.Codec;
 import io.crashpoint.ledger.CompletionOutcome;
 import io.crashpoint.ledger.Ledger;
-import io.crashpoint.simulator.config.Option;
-import io.crashpoint.simulator.schedule.Schedule;
-import io.crashpoint.simulator.schedule.SeedToken;
+import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.generation.SeedToken;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -306,7 +306,7 @@ final class CoordinatorTest {
     return new Messages.BatchResults(
         assignment.batch(),
         assignment.tasks().stream()
-            .map(task -> SyntheticResults.createResult(task, SEED, new Knowledge()))
+            .map(task -> SyntheticResults.createResult(task, SEED, new CoverageMap()))
             .toList());
   }
 

@@ -1,6 +1,6 @@
 package io.crashpoint.fleet.load;
 
-import io.crashpoint.explorer.Knowledge;
+import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.fleet.protocol.Acknowledgement;
 import io.crashpoint.fleet.protocol.CampaignSpecification;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
@@ -25,7 +25,7 @@ import java.util.concurrent.atomic.LongAdder;
  * <p>Arguments: URLS CERTIFICATE CLIENT_COUNT RESULTS_PER_SECOND ACKNOWLEDGEMENT_LOG
  */
 public final class LoadGenerator {
-  private final Knowledge knowledge = new Knowledge();
+  private final CoverageMap knowledge = new CoverageMap();
   private final LongAdder keyByteCount = new LongAdder();
   private final long runNanos;
   private final Path log;

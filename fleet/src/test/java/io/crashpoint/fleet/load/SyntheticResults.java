@@ -2,17 +2,17 @@ package io.crashpoint.fleet.load;
 
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.Loss;
+import io.crashpoint.explorer.CorpusCandidate;
+import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.CrashPointCounts;
-import io.crashpoint.explorer.Discovery;
-import io.crashpoint.explorer.Knowledge;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.model.Verdict;
-import io.crashpoint.simulator.scenario.CallAddress;
-import io.crashpoint.simulator.scenario.Fault;
-import io.crashpoint.simulator.scenario.FaultEffect;
-import io.crashpoint.simulator.scenario.FaultKind;
-import io.crashpoint.simulator.scenario.Phase;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.trace.Digests;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,10 +32,10 @@ public final class SyntheticResults {
 
   private SyntheticResults() {}
 
-  public static RunResult createResult(RunTask task, String seed, Knowledge knowledge) {
+  public static RunResult createResult(RunTask task, String seed, CoverageMap knowledge) {
     SplittableRandom random = new SplittableRandom(task.runId());
     LongStream.Builder probedKeys = LongStream.builder();
-    List<Discovery> discoveries = new ArrayList<>();
+    List<CorpusCandidate> discoveries = new ArrayList<>();
     for (int probe = 0; probe < 2; probe++) {
       Arrays.stream(drawKeys(random, 1))
           .filter(key -> !knowledge.isKnown(key, task.round()))
@@ -51,7 +51,7 @@ public final class SyntheticResults {
                 CallKind.values()[0],
                 1 + random.nextInt(100));
         discoveries.add(
-            new Discovery(
+            new CorpusCandidate(
                 Arrays.copyOfRange(signatures, 1, 3),
                 new Fault(address, FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL)),
                 random.nextInt(20)));

@@ -2,13 +2,13 @@ package io.crashpoint.fleet.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.explorer.Knowledge;
+import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.fleet.load.SyntheticResults;
 import io.crashpoint.fleet.protocol.Messages;
 import io.crashpoint.ledger.Batch;
-import io.crashpoint.simulator.schedule.Schedule;
+import io.crashpoint.scenario.generation.Schedule;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -25,7 +25,7 @@ final class SpoolTest {
     for (int runId = 0; runId < 3; runId++) {
       RunResult result =
           SyntheticResults.createResult(
-              new RunTask(runId, 0, Schedule.createFresh(0, 0), 0), "seed", new Knowledge());
+              new RunTask(runId, 0, Schedule.createFresh(0, 0), 0), "seed", new CoverageMap());
       spool.saveBatch(
           new ExecutedBatch(
               new Messages.BatchResults(new Batch("0123456789ab", 0, runId, 1), List.of(result)),

@@ -2,11 +2,11 @@ package io.crashpoint.report.evidence;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.model.Violation;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.engine.RunOutcome;
 import io.crashpoint.simulator.engine.Simulation;
-import io.crashpoint.simulator.loading.LoadedTarget;
-import io.crashpoint.simulator.scenario.Scenario;
-import io.crashpoint.simulator.scenario.Step;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.EventSink;
 import java.nio.file.Path;

@@ -10,7 +10,7 @@ import io.crashpoint.report.evidence.Evidence;
 import io.crashpoint.report.evidence.FaultEvidence;
 import io.crashpoint.report.evidence.SourceLine;
 import io.crashpoint.report.evidence.TracedCall;
-import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;

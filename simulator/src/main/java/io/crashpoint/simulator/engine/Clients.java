@@ -1,7 +1,7 @@
 package io.crashpoint.simulator.engine;
 
-import io.crashpoint.simulator.scenario.RandomStream;
-import io.crashpoint.simulator.scenario.Setting;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.Command;
 import io.crashpoint.target.OperationCallback;

@@ -1,9 +1,10 @@
 package io.crashpoint.simulator.engine;
 
-import io.crashpoint.simulator.scenario.FaultEffect;
-import io.crashpoint.simulator.scenario.RandomStream;
-import io.crashpoint.simulator.scenario.Setting;
-import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;

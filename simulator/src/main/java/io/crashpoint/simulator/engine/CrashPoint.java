@@ -3,8 +3,8 @@ package io.crashpoint.simulator.engine;
 import io.crashpoint.disk.SimulatedDisk;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.model.TraceValidator;
-import io.crashpoint.simulator.scenario.CallAddress;
-import io.crashpoint.simulator.scenario.FaultKind;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.FaultKind;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,6 @@
 package io.crashpoint.simulator.engine;
 
-import io.crashpoint.simulator.loading.LoadedTarget;
+import io.crashpoint.sandbox.LoadedTarget;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;

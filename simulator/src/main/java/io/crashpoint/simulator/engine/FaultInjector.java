@@ -1,13 +1,13 @@
 package io.crashpoint.simulator.engine;
 
 import io.crashpoint.disk.IoFault;
-import io.crashpoint.simulator.scenario.CallAddress;
-import io.crashpoint.simulator.scenario.Fault;
-import io.crashpoint.simulator.scenario.FaultEffect;
-import io.crashpoint.simulator.scenario.FaultKind;
-import io.crashpoint.simulator.scenario.Parameter;
-import io.crashpoint.simulator.scenario.Step;
-import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Parameter;
+import io.crashpoint.scenario.step.Step;
+import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;

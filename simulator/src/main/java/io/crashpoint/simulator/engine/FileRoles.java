@@ -1,8 +1,8 @@
 package io.crashpoint.simulator.engine;
 
 import io.crashpoint.disk.CallKind;
-import io.crashpoint.simulator.scenario.CallAddress;
-import io.crashpoint.simulator.scenario.Phase;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.target.Target;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package io.crashpoint.simulator.engine;
 
-import io.crashpoint.simulator.scenario.Action;
-import io.crashpoint.simulator.scenario.RandomStream;
-import io.crashpoint.simulator.scenario.Step;
-import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.scenario.step.Action;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Step;
+import io.crashpoint.scenario.step.ValueType;
 import java.util.function.Consumer;
 
 /**

@@ -1,8 +1,8 @@
 package io.crashpoint.simulator.engine;
 
 import io.crashpoint.disk.DiskState;
-import io.crashpoint.simulator.scenario.CallAddress;
-import io.crashpoint.simulator.scenario.FaultEffect;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.FaultEffect;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package io.crashpoint.simulator.engine;
 
-import io.crashpoint.simulator.scenario.RandomStream;
-import io.crashpoint.simulator.scenario.Setting;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayDeque;

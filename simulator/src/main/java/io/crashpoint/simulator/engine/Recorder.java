@@ -1,7 +1,7 @@
 package io.crashpoint.simulator.engine;
 
 import io.crashpoint.model.TraceValidator;
-import io.crashpoint.simulator.scenario.FaultEffect;
+import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.TraceDigest;
 import org.jspecify.annotations.Nullable;

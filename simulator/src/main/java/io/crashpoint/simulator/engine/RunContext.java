@@ -1,11 +1,11 @@
 package io.crashpoint.simulator.engine;
 
 import io.crashpoint.disk.PagePool;
-import io.crashpoint.simulator.loading.LoadedTarget;
-import io.crashpoint.simulator.loading.Sandbox;
-import io.crashpoint.simulator.scenario.RandomStream;
-import io.crashpoint.simulator.scenario.Scenario;
-import io.crashpoint.simulator.scenario.Setting;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.Sandbox;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Setting;
 
 /** What all incarnations of one run, or of one probe, share. */
 record RunContext(

@@ -2,10 +2,11 @@ package io.crashpoint.simulator.engine;
 
 import io.crashpoint.model.NodeView;
 import io.crashpoint.model.TraceValidator;
-import io.crashpoint.simulator.scenario.FaultKind;
-import io.crashpoint.simulator.scenario.Phase;
-import io.crashpoint.simulator.scenario.Setting;
-import io.crashpoint.simulator.scenario.Settings;
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;

@@ -1,10 +1,10 @@
 package io.crashpoint.simulator.engine;
 
 import io.crashpoint.model.TraceValidator;
-import io.crashpoint.simulator.scenario.Action;
-import io.crashpoint.simulator.scenario.Parameter;
-import io.crashpoint.simulator.scenario.Setting;
-import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.scenario.step.Action;
+import io.crashpoint.scenario.step.Parameter;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;

@@ -4,9 +4,10 @@ import io.crashpoint.disk.PagePool;
 import io.crashpoint.model.TraceValidator;
 import io.crashpoint.model.ValidationResult;
 import io.crashpoint.model.Verdict;
-import io.crashpoint.simulator.loading.LoadedTarget;
-import io.crashpoint.simulator.scenario.Scenario;
-import io.crashpoint.simulator.scenario.Setting;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 

@@ -1,12 +1,13 @@
 package io.crashpoint.simulator.engine;
 
 import io.crashpoint.model.TraceValidator;
-import io.crashpoint.simulator.scenario.Action;
-import io.crashpoint.simulator.scenario.ChangeStage;
-import io.crashpoint.simulator.scenario.Parameter;
-import io.crashpoint.simulator.scenario.Setting;
-import io.crashpoint.simulator.scenario.Step;
-import io.crashpoint.simulator.scenario.ValueType;
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.step.Action;
+import io.crashpoint.scenario.step.ChangeStage;
+import io.crashpoint.scenario.step.Parameter;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Step;
+import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.NodeSet;

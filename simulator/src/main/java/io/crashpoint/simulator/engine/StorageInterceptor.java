@@ -3,10 +3,11 @@ package io.crashpoint.simulator.engine;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.disk.StorageCall;
-import io.crashpoint.simulator.scenario.CallAddress;
-import io.crashpoint.simulator.scenario.FaultEffect;
-import io.crashpoint.simulator.scenario.FaultKind;
-import io.crashpoint.simulator.scenario.Phase;
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.trace.Event;
 import org.jspecify.annotations.Nullable;
 

@@ -1,0 +1,34 @@
+package io.crashpoint.sandbox;
+
+import io.crashpoint.sandbox.runtime.Loops;
+import io.crashpoint.target.Target;
+import io.crashpoint.trace.Event;
+import java.util.List;
+
+/**
+ * The parent of every target's loader. It exposes the JDK and three packages of the checker, so a
+ * library on the checker's own class path can never stand in for the one under test.
+ */
+final class ApiClassLoader extends ClassLoader {
+  private static final List<String> EXPOSED_PACKAGES =
+      List.of(
+          Target.class.getPackageName(),
+          Event.class.getPackageName(),
+          Loops.class.getPackageName());
+
+  static {
+    registerAsParallelCapable();
+  }
+
+  ApiClassLoader() {
+    super("crashpoint-api", getPlatformClassLoader());
+  }
+
+  @Override
+  protected Class<?> findClass(String name) throws ClassNotFoundException {
+    if (!EXPOSED_PACKAGES.contains(name.substring(0, Math.max(0, name.lastIndexOf('.'))))) {
+      throw new ClassNotFoundException(name);
+    }
+    return Class.forName(name, false, ApiClassLoader.class.getClassLoader());
+  }
+}

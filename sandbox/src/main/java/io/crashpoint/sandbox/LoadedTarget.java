@@ -1,0 +1,70 @@
+package io.crashpoint.sandbox;
+
+import io.crashpoint.target.Target;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ServiceConfigurationError;
+import java.util.ServiceLoader;
+
+/** A target in its own class loader. One instance serves every run and every thread. */
+public final class LoadedTarget implements Closeable {
+  private final TargetClassLoader loader;
+  private final Target target;
+
+  private LoadedTarget(TargetClassLoader loader, Target target) {
+    this.loader = loader;
+    this.target = target;
+  }
+
+  /**
+   * Loads the {@link Target} that the adapter of {@code bundle} provides.
+   *
+   * @throws IllegalArgumentException if it provides none, or one that cannot be loaded
+   */
+  public static LoadedTarget load(TargetBundle bundle) {
+    try {
+      TargetClassLoader loader = new TargetClassLoader(bundle);
+      try {
+        return new LoadedTarget(
+            loader,
+            ServiceLoader.load(Target.class, loader)
+                .findFirst()
+                .orElseThrow(
+                    () ->
+                        new ServiceConfigurationError(
+                            "its adapter has no META-INF/services/" + Target.class.getName())));
+      } catch (ServiceConfigurationError | LinkageError error) {
+        loader.close();
+        String cause = error.getCause() == null ? "" : ": " + error.getCause();
+        throw new IllegalArgumentException(
+            "cannot load target '" + bundle.name() + "': " + error.getMessage() + cause, error);
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Returns a view that calls {@code wrapper}, which delegates to {@link #getTarget}. */
+  public LoadedTarget withTarget(Target wrapper) {
+    return new LoadedTarget(loader, wrapper);
+  }
+
+  public Target getTarget() {
+    return target;
+  }
+
+  /** Returns whether the class with the binary name {@code className} is in a library jar. */
+  public boolean isLibraryClass(String className) {
+    return loader.isLibraryClass(className);
+  }
+
+  @Override
+  public void close() {
+    try {
+      loader.close();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package io.crashpoint.sandbox;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+
+/** The jars of one target: its adapter, the library under test, and what those two depend on. */
+public record TargetBundle(
+    String name, List<Path> adapterJars, List<Path> libraryJars, List<Path> dependencyJars) {
+  /**
+   * Finds the jars in {@code home/targets/NAME/{adapter,library,dependencies}}.
+   *
+   * @param name a built-in target, or the path of a directory with the same layout
+   * @param libraryOverrides if not empty, replaces every jar in {@code library}
+   * @throws IllegalArgumentException if the target is unknown or a jar is unusable
+   */
+  public static TargetBundle locate(Path home, String name, List<Path> libraryOverrides) {
+    Path targetsDirectory = home.resolve("targets");
+    Path directory =
+        Stream.of(targetsDirectory.resolve(name), Path.of(name))
+            .filter(TargetBundle::isTargetDirectory)
+            .findFirst()
+            .orElseThrow(() -> createUnknownTargetError(targetsDirectory, name));
+    List<Path> libraryJars = listJars(directory.resolve("library"));
+    if (!libraryOverrides.isEmpty()) {
+      Set<String> libraryClasses = listClassFiles(libraryJars);
+      Set<String> overrideClasses = listClassFiles(libraryOverrides);
+      if (!libraryJars.isEmpty() && Collections.disjoint(libraryClasses, overrideClasses)) {
+        throw new IllegalArgumentException(
+            "library %s contains no class of target '%s', whose library is %s"
+                .formatted(
+                    libraryOverrides, name, libraryJars.stream().map(Path::getFileName).toList()));
+      }
+      rejectConflictingClasses(libraryOverrides);
+      libraryJars = List.copyOf(libraryOverrides);
+    }
+    return new TargetBundle(
+        name,
+        listJars(directory.resolve("adapter")),
+        libraryJars,
+        listJars(directory.resolve("dependencies")));
+  }
+
+  /**
+   * Returns 16 hexadecimal digits that depend on the name, size and CRC-32 of every jar entry, and
+   * not on the jars' paths, order, timestamps or manifests.
+   */
+  public String computeBuildId() {
+    HashStream64 hash = Hashing.komihash5_0().hashStream();
+    for (List<Path> jars : List.of(adapterJars, libraryJars, dependencyJars)) {
+      List<ZipEntry> entries =
+          listEntries(jars)
+              .filter(entry -> !entry.isDirectory() && !isBuildMetadata(entry.getName()))
+              .sorted(Comparator.comparing(ZipEntry::getName).thenComparing(ZipEntry::getCrc))
+              .toList();
+      for (ZipEntry entry : entries) {
+        hash.putString(entry.getName()).putLong(entry.getSize()).putLong(entry.getCrc());
+      }
+      hash.putInt(entries.size());
+    }
+    return HexFormat.of().toHexDigits(hash.getAsLong());
+  }
+
+  /** Returns the entry names of the classes in {@code jars}. */
+  static Set<String> listClassFiles(List<Path> jars) {
+    return listEntries(jars)
+        .filter(TargetBundle::isClassFile)
+        .map(ZipEntry::getName)
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean isClassFile(ZipEntry entry) {
+    return entry.getName().endsWith(".class") && !entry.getName().endsWith("-info.class");
+  }
+
+  /** The first jar would hide the other's class, although the build id covers both. */
+  private static void rejectConflictingClasses(List<Path> jars) {
+    Map<String, Long> checksums = new HashMap<>();
+    for (ZipEntry entry : listEntries(jars).filter(TargetBundle::isClassFile).toList()) {
+      if (checksums.computeIfAbsent(entry.getName(), name -> entry.getCrc()) != entry.getCrc()) {
+        throw new IllegalArgumentException(
+            "library %s contains two versions of %s; pass the jars of one build"
+                .formatted(jars, entry.getName()));
+      }
+    }
+  }
+
+  private static boolean isBuildMetadata(String entryName) {
+    return entryName.equals("META-INF/MANIFEST.MF") || entryName.startsWith("META-INF/maven/");
+  }
+
+  private static Stream<ZipEntry> listEntries(List<Path> jars) {
+    return jars.stream().flatMap(jar -> readEntries(jar).stream());
+  }
+
+  private static List<? extends ZipEntry> readEntries(Path jar) {
+    if (!Files.exists(jar)) {
+      throw new IllegalArgumentException("jar " + jar + " does not exist");
+    }
+    try (ZipFile zipFile = new ZipFile(jar.toFile())) {
+      return zipFile.stream().toList();
+    } catch (IOException exception) {
+      throw new IllegalArgumentException(
+          jar + " is not a readable jar file: " + exception.getMessage(), exception);
+    }
+  }
+
+  private static boolean isTargetDirectory(Path directory) {
+    return !listJars(directory.resolve("adapter")).isEmpty();
+  }
+
+  private static IllegalArgumentException createUnknownTargetError(
+      Path targetsDirectory, String name) {
+    List<Path> knownNames =
+        listChildren(targetsDirectory).stream()
+            .filter(TargetBundle::isTargetDirectory)
+            .map(Path::getFileName)
+            .toList();
+    return new IllegalArgumentException(
+        "unknown target '%s': expected one of %s, or a directory that contains adapter/*.jar"
+            .formatted(name, knownNames));
+  }
+
+  private static List<Path> listJars(Path directory) {
+    return listChildren(directory).stream()
+        .filter(path -> path.toString().endsWith(".jar"))
+        .toList();
+  }
+
+  private static List<Path> listChildren(Path directory) {
+    if (!Files.isDirectory(directory)) {
+      return List.of();
+    }
+    try (Stream<Path> children = Files.list(directory)) {
+      return children.sorted().toList();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package io.crashpoint.sandbox.runtime;
+
+import io.crashpoint.sandbox.Sandbox;
+
+/** Counts loop iterations in a local variable, and charges them to the task in batches. */
+public final class Loops {
+  private static final int BATCH_ITERATIONS = 256;
+
+  private Loops() {}
+
+  /**
+   * Returns the next value of a method's local counter {@code count}.
+   *
+   * @param iterationCost an estimate of the work in the loop's body
+   */
+  public static int countIteration(int count, int iterationCost) {
+    if (count < BATCH_ITERATIONS - 1) {
+      return count + 1;
+    }
+    // If this throws, the counter keeps its value and the method's next back edge throws again.
+    Sandbox.getCurrent().chargeIterations(BATCH_ITERATIONS, iterationCost);
+    return 0;
+  }
+}

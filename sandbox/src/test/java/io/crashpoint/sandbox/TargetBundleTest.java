@@ -1,0 +1,103 @@
+package io.crashpoint.sandbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TargetBundleTest {
+  private static final String LIBRARY_CLASS =
+      FixtureBundle.PACKAGE.replace('.', '/') + "/LoopLibrary.class";
+
+  @TempDir Path home;
+  private TargetBundle bundle;
+
+  @BeforeEach
+  void createBundle() throws Exception {
+    bundle = FixtureBundle.createBundle(home);
+  }
+
+  private TargetBundle overrideLibrary(
+      String jarName, String entryName, int content, long timeMillis) throws IOException {
+    Path jar =
+        FixtureBundle.writeJar(
+            home.resolve(jarName), Map.of(entryName, new byte[] {(byte) content}), timeMillis);
+    return TargetBundle.locate(home, "fixture", List.of(jar));
+  }
+
+  @Test
+  void locatesATargetByItsDirectory() {
+    TargetBundle located =
+        TargetBundle.locate(
+            home.resolve("other"), home.resolve("targets/fixture").toString(), List.of());
+    assertThat(located.libraryJars()).isEqualTo(bundle.libraryJars()).hasSize(1);
+  }
+
+  @Test
+  void listsTheKnownTargetsForAnUnknownOne() {
+    assertThatThrownBy(() -> TargetBundle.locate(home, "kafak", List.of()))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll("'kafak'", "[fixture]");
+  }
+
+  @Test
+  void rejectsUnusableOverrides() throws IOException {
+    Path text = Files.writeString(home.resolve("notes.jar"), "text");
+    assertThatThrownBy(() -> TargetBundle.locate(home, "fixture", List.of(text)))
+        .hasMessageContaining("notes.jar is not a readable jar");
+    assertThatThrownBy(
+            () -> TargetBundle.locate(home, "fixture", List.of(home.resolve("absent.jar"))))
+        .hasMessageContaining("absent.jar does not exist");
+    assertThatThrownBy(() -> overrideLibrary("other.jar", "Other.class", 1, 0))
+        .hasMessageContaining("contains no class of target 'fixture'");
+  }
+
+  @Test
+  void rejectsTwoVersionsOfOneClass() throws IOException {
+    Path first = overrideLibrary("a.jar", LIBRARY_CLASS, 1, 0).libraryJars().get(0);
+    Path copy = overrideLibrary("b.jar", LIBRARY_CLASS, 1, 0).libraryJars().get(0);
+    Path different = overrideLibrary("c.jar", LIBRARY_CLASS, 2, 0).libraryJars().get(0);
+    assertThat(TargetBundle.locate(home, "fixture", List.of(first, copy)).libraryJars()).hasSize(2);
+    assertThatThrownBy(() -> TargetBundle.locate(home, "fixture", List.of(first, different)))
+        .hasMessageContaining("two versions of " + LIBRARY_CLASS);
+  }
+
+  @Test
+  void computesTheBuildIdFromContentAlone() throws IOException {
+    assertThat(overrideLibrary("a.jar", LIBRARY_CLASS, 1, 0).computeBuildId())
+        .isEqualTo(overrideLibrary("b.jar", LIBRARY_CLASS, 1, 1_700_000_000_000L).computeBuildId())
+        .isNotEqualTo(overrideLibrary("c.jar", LIBRARY_CLASS, 2, 0).computeBuildId());
+  }
+
+  @Test
+  void hidesTheCheckersClassPath() throws IOException {
+    try (LoadedTarget target = LoadedTarget.load(overrideLibrary("a.jar", LIBRARY_CLASS, 1, 0))) {
+      ClassLoader loader = target.getTarget().getClass().getClassLoader();
+      for (String name :
+          List.of(
+              FixtureBundle.PACKAGE + ".FileLibrary",
+              Sandbox.class.getName(),
+              Test.class.getName())) {
+        assertThatThrownBy(() -> loader.loadClass(name)).isInstanceOf(ClassNotFoundException.class);
+      }
+      assertThat(target.isLibraryClass(FixtureBundle.PACKAGE + ".LoopLibrary")).isTrue();
+      assertThat(target.isLibraryClass(FixtureBundle.PACKAGE + ".FixtureTarget")).isFalse();
+    }
+  }
+
+  @Test
+  void rejectsAnAdapterWithoutAServiceFile() {
+    TargetBundle withoutService =
+        new TargetBundle("bare", bundle.libraryJars(), List.of(), List.of());
+    assertThatThrownBy(() -> LoadedTarget.load(withoutService))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("META-INF/services/io.crashpoint.target.Target");
+  }
+}

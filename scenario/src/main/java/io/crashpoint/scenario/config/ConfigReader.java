@@ -1,0 +1,171 @@
+package io.crashpoint.scenario.config;
+
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Reads configuration files. Keys ignore letter case; an unknown key is an error with its line. */
+public final class ConfigReader {
+  private static final int MAX_FILE_BYTES = 1 << 20;
+  private static final int MAX_PROFILE_COUNT = 1_000;
+  private static final List<String> OWN_KEYS = List.of("version", "target", "profiles", "finding");
+
+  /**
+   * Most runs are small, because they find more in a CPU second; full-size runs check what only
+   * size shows.
+   */
+  private static final String DEFAULT_CAMPAIGN =
+      """
+      profiles:
+        - {name: small, weight: 99}
+        - {name: full-size, weight: 1, full_size: true}
+      """;
+
+  private ConfigReader() {}
+
+  /** Returns the campaign that runs when no file is given. */
+  public static CampaignConfig createDefault() {
+    return parse("default campaign", DEFAULT_CAMPAIGN);
+  }
+
+  public static CampaignConfig read(Path file) {
+    try {
+      if (Files.size(file) > MAX_FILE_BYTES) {
+        throw new ConfigException(
+            file + ": the file is larger than the limit of " + MAX_FILE_BYTES + " bytes");
+      }
+      return parse(file.toString(), Files.readString(file));
+    } catch (NoSuchFileException exception) {
+      throw new ConfigException(file + ": no such file");
+    } catch (CharacterCodingException exception) {
+      throw new ConfigException(file + ": the file is not UTF-8 text; save it as UTF-8");
+    } catch (IOException exception) {
+      throw new ConfigException(file + ": cannot read the file: " + exception);
+    }
+  }
+
+  /** Parses {@code text}; errors name {@code fileName}. */
+  public static CampaignConfig parse(String fileName, String text) {
+    YamlValue root = YamlValue.parseDocument(fileName, text);
+    root.getEntries("").stream()
+        .filter(entry -> entry.key().equals("version"))
+        .forEach(ConfigReader::checkVersion);
+    List<String> keys =
+        Stream.of(
+                OWN_KEYS.stream(),
+                PolicyReader.KEYS.stream(),
+                Arrays.stream(Option.values()).map(Option::getKey),
+                ProfileReader.listKeys())
+            .flatMap(Function.identity())
+            .toList();
+    PolicyReader policy = new PolicyReader();
+    String target = null;
+    SortedMap<Option, Long> options = new TreeMap<>();
+    SortedMap<String, String> finding = new TreeMap<>();
+    List<YamlValue> inherited = new ArrayList<>();
+    List<YamlValue> profileValues = List.of();
+    for (YamlValue entry : flattenSections(root, "", keys)) {
+      if (PolicyReader.KEYS.contains(entry.key())) {
+        policy.readEntry(entry);
+        continue;
+      }
+      switch (entry.key()) {
+        case "version" -> {}
+        case "target" -> target = entry.getText();
+        case "profiles" -> profileValues = entry.getChoices(Function.identity());
+        case "finding" ->
+            entry.getEntries("").forEach(field -> finding.put(field.key(), field.getText()));
+        default ->
+            Arrays.stream(Option.values())
+                .filter(option -> option.getKey().equals(entry.key()))
+                .findFirst()
+                .ifPresentOrElse(
+                    option -> options.put(option, entry.getValue(option.getType())),
+                    () -> inherited.add(entry));
+      }
+    }
+    if (!options.containsKey(Option.SWEEP_NODES)
+        && options.keySet().stream().anyMatch(option -> option.getKey().startsWith("sweep."))) {
+      throw root.createError("sweep needs the key nodes");
+    }
+    return new CampaignConfig(
+        text,
+        target,
+        options,
+        readProfiles(root, inherited, profileValues),
+        finding,
+        policy.buildPolicy());
+  }
+
+  private static List<Profile> readProfiles(
+      YamlValue root, List<YamlValue> inherited, List<YamlValue> profileValues) {
+    if (profileValues.isEmpty()) {
+      return List.of(readProfile(root, inherited, List.of()));
+    }
+    if (profileValues.size() > MAX_PROFILE_COUNT) {
+      throw root.createError("more than the limit of " + MAX_PROFILE_COUNT + " profiles");
+    }
+    Map<String, Profile> profiles = new LinkedHashMap<>();
+    for (YamlValue value : profileValues) {
+      Profile profile =
+          readProfile(
+              value, inherited, flattenSections(value, "", ProfileReader.listKeys().toList()));
+      if (profiles.put(profile.name(), profile) != null) {
+        throw value.createError("two profiles have the name '" + profile.name() + "'");
+      }
+    }
+    return List.copyOf(profiles.values());
+  }
+
+  private static Profile readProfile(
+      YamlValue source, List<YamlValue> inherited, List<YamlValue> own) {
+    ProfileReader reader = new ProfileReader();
+    inherited.forEach(reader::readEntry);
+    own.forEach(reader::readEntry);
+    return reader.buildProfile(source);
+  }
+
+  /**
+   * Returns the entries of {@code mapping} and of its sections, each under one of the dotted {@code
+   * keys}.
+   */
+  private static List<YamlValue> flattenSections(
+      YamlValue mapping, String prefix, List<String> keys) {
+    List<YamlValue> entries = new ArrayList<>();
+    for (YamlValue entry : mapping.getEntries(prefix)) {
+      if (keys.contains(entry.key())) {
+        entries.add(entry);
+      } else if (keys.stream().anyMatch(key -> key.startsWith(entry.key() + "."))) {
+        entries.addAll(flattenSections(entry, entry.key() + ".", keys));
+      } else {
+        throw entry.createUnknownKeyError(
+            keys.stream()
+                .filter(key -> key.startsWith(prefix))
+                .map(key -> key.substring(prefix.length()).replaceFirst("\\..*", "")));
+      }
+    }
+    return entries;
+  }
+
+  private static void checkVersion(YamlValue entry) {
+    if (!entry.getText().equals(String.valueOf(CampaignConfig.FORMAT_VERSION))) {
+      throw entry.createError(
+          "this release reads version "
+              + CampaignConfig.FORMAT_VERSION
+              + ", but the file has version '"
+              + entry.getText()
+              + "'");
+    }
+  }
+}

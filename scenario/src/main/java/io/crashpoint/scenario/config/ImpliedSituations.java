@@ -1,0 +1,101 @@
+package io.crashpoint.scenario.config;
+
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.ValueType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+
+/**
+ * The situations that a campaign's settings ask for, without {@code require.situations}. A library
+ * that never takes a snapshot breaks no rule, so a campaign that never saw one must not pass.
+ */
+public final class ImpliedSituations {
+  /**
+   * The independent runs that must have asked for a situation before its absence counts. If one in
+   * ten of them reaches it, the chance of no occurrence is below 1e-9.
+   */
+  private static final long MIN_REQUEST_COUNT = 200;
+
+  /** A run with a positive {@code setting} asks for one of {@code situations}. */
+  private record Request(Setting setting, List<Situation> situations) {}
+
+  private static final List<Request> REQUESTS =
+      List.of(
+          new Request(Setting.CRASHES, List.of(Situation.POWER_LOSS, Situation.PROCESS_KILL)),
+          new Request(Setting.SNAPSHOT_INTERVAL, List.of(Situation.SNAPSHOT)),
+          new Request(Setting.INSTALLS, List.of(Situation.INSTALL)),
+          new Request(Setting.VOTER_CHANGES, List.of(Situation.VOTERS_CHANGED)));
+
+  private static final Policy.Minimum EXEMPT = new Policy.Minimum(0, 0);
+
+  private ImpliedSituations() {}
+
+  /**
+   * Returns a message for each implied situation that no run reached, unless {@code
+   * require.situations} gives it a minimum of 0.
+   *
+   * @param freshRunCounts the runs with a fresh seed, by profile index
+   * @param reachCounts the runs that reached each situation
+   */
+  public static List<String> listMissingSituations(
+      CampaignConfig config,
+      IntToDoubleFunction freshRunCounts,
+      ToLongFunction<Situation> reachCounts) {
+    List<String> messages = new ArrayList<>();
+    for (Request request : REQUESTS) {
+      if (isSatisfied(request, config.policy(), reachCounts)) {
+        continue;
+      }
+      double requestCount = 0;
+      for (int index = 0; index < config.profiles().size(); index++) {
+        requestCount +=
+            freshRunCounts.applyAsDouble(index)
+                * computeRequestShare(config.profiles().get(index), request.setting());
+      }
+      if (requestCount >= MIN_REQUEST_COUNT) {
+        messages.add(
+            "no run reached %s, although about %d asked for it; if that is expected, set %s to 0"
+                .formatted(
+                    request.situations().stream()
+                        .map(ValueType::formatName)
+                        .collect(Collectors.joining(" or ")),
+                    Math.round(requestCount),
+                    request.setting().getKey()));
+      }
+    }
+    return messages;
+  }
+
+  private static boolean isSatisfied(
+      Request request, Policy policy, ToLongFunction<Situation> reachCounts) {
+    for (Situation situation : request.situations()) {
+      if (reachCounts.applyAsLong(situation) > 0
+          || EXEMPT.equals(policy.situations().get(situation))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the share of the runs of {@code profile} in which {@code setting} can take effect. */
+  private static double computeRequestShare(Profile profile, Setting setting) {
+    if (profile.steps() != null) {
+      return 0;
+    }
+    double share = computeShareAtLeast(profile, setting, 1);
+    return switch (setting) {
+      // With fewer voters, nothing commits while one of them falls behind.
+      case INSTALLS -> share * computeShareAtLeast(profile, Setting.VOTERS, 3);
+      case VOTER_CHANGES -> share * computeShareAtLeast(profile, Setting.SPARES, 1);
+      default -> share;
+    };
+  }
+
+  private static double computeShareAtLeast(Profile profile, Setting setting, long minimum) {
+    List<Long> choices = profile.getChoices(setting);
+    return (double) choices.stream().filter(value -> value >= minimum).count() / choices.size();
+  }
+}

@@ -1,0 +1,126 @@
+package io.crashpoint.scenario.config;
+
+import static io.crashpoint.scenario.step.ValueType.BOOLEAN;
+import static io.crashpoint.scenario.step.ValueType.PERCENT;
+import static io.crashpoint.scenario.step.ValueType.createEnum;
+import static io.crashpoint.scenario.step.ValueType.createInteger;
+
+import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.scenario.step.ValueType;
+import java.util.List;
+
+/** A setting of a whole campaign. Options choose which runs happen, never what a run does. */
+public enum Option {
+  SEED("seed", createInteger(Long.MIN_VALUE, Long.MAX_VALUE), "1", "The campaign's seed."),
+  RUNS(
+      "runs",
+      createInteger(1, CampaignConfig.OPEN_END_RUN_COUNT),
+      "15000",
+      "Runs in the campaign. A sweep ends when it is complete, and is incomplete if it needs more."),
+  STRATEGY(
+      "strategy", createEnum(Strategy.values()), "recovered-state", "How crash points are chosen."),
+  SWEEP_NODES(
+      "sweep.nodes",
+      new ValueType.Nodes(),
+      "none",
+      "Makes the campaign a sweep: each profile's scenario is run once for every crash point of these nodes and every class of loss."),
+  SWEEP_PHASE(
+      "sweep.phase", Phase.FILTER_TYPE, "any", "Limits a sweep to crash points in this phase."),
+  SWEEP_RECOVERY(
+      "sweep.recovery",
+      BOOLEAN,
+      "false",
+      "After each crash of a sweep, also crashes at every point of the recovery."),
+  SWEEP_SAMPLE_PERCENT(
+      "sweep.sample_percent",
+      createInteger(1, 100),
+      "100",
+      "Share of a sweep's crashes that are run. Below 100, the share is divided by n for the nth call of a kind."),
+  GUIDED_PERCENT(
+      "search.guided_percent",
+      PERCENT,
+      "25",
+      "Share of runs that continue from a new recovered state; the rest use fresh seeds."),
+  PROBES(
+      "search.probes",
+      createInteger(0, 1_000_000),
+      "32",
+      "Recoveries that a run may probe. Large snapshots lower it: see docs/search.md."),
+  MAX_FAULTS(
+      "search.max_faults",
+      createInteger(1, 16),
+      "4",
+      "Longest sequence of guided faults in one run."),
+  SIGNATURE(
+      "search.signature",
+      new ValueType.Names(List.of("full", "logical")),
+      "full",
+      "What tells recovered states apart: logical leaves out leftover files, repairs and peers."),
+  CONTEXTS(
+      "search.contexts",
+      BOOLEAN,
+      "true",
+      "Spends probes on unseen crash contexts; false draws them uniformly."),
+  EXACT_SKIPS(
+      "search.exact_skips",
+      BOOLEAN,
+      "true",
+      "Reuses a recovery whose disk image is equal in all that it read."),
+  SECOND_CRASHES(
+      "search.second_crashes",
+      BOOLEAN,
+      "true",
+      "Probes also cut the power during and right after the recovery that they run."),
+  CHOSEN_FAULTS(
+      "search.chosen_faults",
+      BOOLEAN,
+      "true",
+      "Some fresh runs get further crashes, I/O errors or slow calls, at calls that the search chooses as they run."),
+  MIN_ROUND_SIZE(
+      "search.min_round_size",
+      createInteger(1, 100_000),
+      "1",
+      "Runs in the first rounds. Lag times this many runs can execute at once from the start."),
+  MAX_ROUND_SIZE(
+      "search.max_round_size",
+      createInteger(1, 100_000),
+      "1000",
+      "Runs in a round once the campaign has grown."),
+  ROUND_LAG(
+      "search.round_lag",
+      createInteger(1, 1_000),
+      "8",
+      "Round r is planned from the results of rounds up to r minus this.");
+
+  private final String key;
+
+  @SuppressWarnings("ImmutableEnumChecker") // Every ValueType is a record of immutable lists.
+  private final ValueType type;
+
+  private final long defaultValue;
+  private final String description;
+
+  Option(String key, ValueType type, String defaultText, String description) {
+    this.key = key;
+    this.type = type;
+    this.defaultValue = type.parse(defaultText);
+    this.description = description;
+  }
+
+  /** Returns the dotted path of the option in a configuration file. */
+  public String getKey() {
+    return key;
+  }
+
+  public ValueType getType() {
+    return type;
+  }
+
+  public long getDefaultValue() {
+    return defaultValue;
+  }
+
+  public String getDescription() {
+    return description;
+  }
+}

@@ -1,0 +1,133 @@
+package io.crashpoint.scenario.config;
+
+import io.crashpoint.scenario.step.ValueType;
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the keys of a {@link Policy}. */
+final class PolicyReader {
+  static final List<String> KEYS =
+      List.of(
+          "require.canary",
+          "require.situations",
+          "require.full_size",
+          "require.repeated_runs",
+          "muted",
+          "include",
+          "saved_findings");
+  static final List<String> MUTE_KEYS = List.of("id", "reason", "until");
+  private static final ValueType RUN_COUNT =
+      ValueType.createInteger(0, CampaignConfig.OPEN_END_RUN_COUNT);
+  private static final ValueType SHARE =
+      new ValueType.Quantity(
+          "a percentage", List.of(new ValueType.Unit("%", 10_000)), 0, 1_000_000);
+  private static final int DEFAULT_REPEATED_RUN_COUNT = 16;
+
+  private final SortedMap<Situation, Policy.Minimum> situations = new TreeMap<>();
+  private @Nullable String canary;
+  private Policy.Minimum fullSizeRuns = new Policy.Minimum(0, 0);
+  private int repeatedRunCount = DEFAULT_REPEATED_RUN_COUNT;
+  private final Map<String, Policy.Mute> mutes = new LinkedHashMap<>();
+  private List<String> includes = List.of();
+  private List<String> savedFindings = List.of();
+
+  /** Reads {@code entry}, whose key is one of {@link #KEYS}. */
+  void readEntry(YamlValue entry) {
+    switch (entry.key()) {
+      case "require.canary" -> canary = readNonEmpty(entry);
+      case "require.situations" -> readSituations(entry);
+      case "require.full_size" -> fullSizeRuns = readMinimum(entry);
+      case "require.repeated_runs" ->
+          repeatedRunCount = (int) entry.getValue(ValueType.createInteger(0, 100_000));
+      case "muted" -> entry.getElements().forEach(this::readMute);
+      case "include" ->
+          includes = entry.getElements().stream().map(PolicyReader::readNonEmpty).toList();
+      case "saved_findings" ->
+          savedFindings = entry.getElements().stream().map(PolicyReader::readNonEmpty).toList();
+      default -> throw entry.createUnknownKeyError(KEYS.stream());
+    }
+  }
+
+  Policy buildPolicy() {
+    return new Policy(
+        canary,
+        situations,
+        fullSizeRuns,
+        repeatedRunCount,
+        List.copyOf(mutes.values()),
+        includes,
+        savedFindings);
+  }
+
+  private void readSituations(YamlValue entry) {
+    for (YamlValue value : entry.isMapping() ? entry.getEntries("") : entry.getElements()) {
+      String name = entry.isMapping() ? value.key() : YamlValue.normalizeKey(value.getText());
+      Policy.Minimum minimum = entry.isMapping() ? readMinimum(value) : new Policy.Minimum(1, 0);
+      if (name.equals("all")) {
+        Arrays.stream(Situation.values())
+            .forEach(situation -> situations.putIfAbsent(situation, minimum));
+        continue;
+      }
+      try {
+        situations.put(
+            Situation.values()[(int) ValueType.createEnum(Situation.values()).parse(name)],
+            minimum);
+      } catch (IllegalArgumentException exception) {
+        throw value.createError(String.valueOf(exception.getMessage()));
+      }
+    }
+  }
+
+  private static Policy.Minimum readMinimum(YamlValue value) {
+    String text = value.getText();
+    if (!text.endsWith("%")) {
+      return new Policy.Minimum(value.getValue(RUN_COUNT), 0);
+    }
+    return new Policy.Minimum(0, value.getValue(SHARE));
+  }
+
+  private void readMute(YamlValue element) {
+    Map<String, YamlValue> fields = new HashMap<>();
+    for (YamlValue field : element.getEntries("")) {
+      if (!MUTE_KEYS.contains(field.key())) {
+        throw field.createUnknownKeyError(MUTE_KEYS.stream());
+      }
+      fields.put(field.key(), field);
+    }
+    Function<String, YamlValue> require =
+        key ->
+            Optional.ofNullable(fields.get(key))
+                .orElseThrow(() -> element.createError("missing key " + key));
+    String id = readNonEmpty(require.apply("id")).toLowerCase(Locale.ROOT);
+    YamlValue until = require.apply("until");
+    try {
+      if (mutes.put(
+              id,
+              new Policy.Mute(
+                  id, readNonEmpty(require.apply("reason")), LocalDate.parse(until.getText())))
+          != null) {
+        throw element.createError("finding " + id + " is muted twice");
+      }
+    } catch (DateTimeParseException exception) {
+      throw until.createError("expected a date as YYYY-MM-DD, but found '" + until.getText() + "'");
+    }
+  }
+
+  private static String readNonEmpty(YamlValue value) {
+    if (value.getText().isEmpty()) {
+      throw value.createError("expected a value");
+    }
+    return value.getText();
+  }
+}

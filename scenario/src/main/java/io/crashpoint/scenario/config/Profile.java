@@ -1,0 +1,58 @@
+package io.crashpoint.scenario.config;
+
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Step;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A family of scenarios, as a configuration file describes it.
+ *
+ * @param weight the profile's share of runs, relative to the other profiles
+ * @param choices the settings that the file gives; the others have defaults
+ * @param libraryChoices the library settings that the file gives
+ * @param steps the script, or null if steps are generated from each run's seed
+ * @param scenarioSeed the seed of every run, or null if each has its own
+ */
+public record Profile(
+    String name,
+    int weight,
+    SortedMap<Setting, List<Long>> choices,
+    SortedMap<String, List<String>> libraryChoices,
+    @Nullable List<Step> steps,
+    List<Fault> faults,
+    @Nullable Long scenarioSeed) {
+  /** The profile of a file that sets nothing. */
+  static final Profile DEFAULT =
+      new Profile(
+          "default",
+          1,
+          Collections.emptySortedMap(),
+          Collections.emptySortedMap(),
+          null,
+          List.of(),
+          null);
+
+  /**
+   * Returns the choices for {@code setting}: the file's, or else the defaults for this kind of
+   * scenario.
+   */
+  public List<Long> getChoices(Setting setting) {
+    Setting.Defaults defaults =
+        isFullSize() ? Setting.Defaults.FULL_SIZE : Setting.Defaults.GENERATED;
+    return choices.getOrDefault(
+        setting, setting.getDefaultChoices(steps == null ? defaults : Setting.Defaults.SIMPLEST));
+  }
+
+  /** Returns this profile under {@code otherName}, without its addressed faults. */
+  public Profile withoutFaults(String otherName) {
+    return new Profile(otherName, weight, choices, libraryChoices, steps, List.of(), scenarioSeed);
+  }
+
+  public boolean isFullSize() {
+    return choices.getOrDefault(Setting.FULL_SIZE, List.of()).contains(1L);
+  }
+}

@@ -1,0 +1,120 @@
+package io.crashpoint.scenario.config;
+
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.Parameter;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Step;
+import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.trace.NodeSet;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
+/** Writes a scenario as a self-contained configuration file. */
+public final class ScenarioWriter {
+  private ScenarioWriter() {}
+
+  /**
+   * Returns a file that reproduces {@code scenario} on {@code target}; {@code finding} may be
+   * empty.
+   */
+  public static String formatScenario(
+      String target, Scenario scenario, SortedMap<String, String> finding) {
+    StringBuilder text = new StringBuilder("version: " + CampaignConfig.FORMAT_VERSION + "\n");
+    appendSection(text, "finding", finding, ScenarioWriter::quoteText);
+    text.append("target: ")
+        .append(quoteText(target))
+        .append("\nscenario_seed: ")
+        .append(scenario.seed())
+        .append('\n');
+    Map<String, Map<String, String>> sections = new LinkedHashMap<>();
+    for (Setting setting : Setting.values()) {
+      if (!setting.isGeneratorInput()) {
+        String[] path = setting.getKey().split("\\.", 2);
+        sections
+            .computeIfAbsent(path[0], section -> new LinkedHashMap<>())
+            .put(path[1], setting.getType().format(scenario.settings().getLong(setting)));
+      }
+    }
+    sections.forEach(
+        (name, values) ->
+            text.append(name).append(": ").append(formatMapping(values)).append('\n'));
+    appendSection(text, "library", scenario.library(), ScenarioWriter::quoteText);
+    text.append("steps:\n");
+    scenario.steps().forEach(step -> text.append("  - ").append(step).append('\n'));
+    if (!scenario.faults().isEmpty()) {
+      text.append("addressed_faults:\n");
+      scenario
+          .faults()
+          .forEach(fault -> text.append("  - ").append(formatFault(fault)).append('\n'));
+    }
+    return text.toString();
+  }
+
+  /** Returns {@code fault} as a YAML mapping on one line. */
+  public static String formatFault(Fault fault) {
+    CallAddress address = fault.address();
+    Map<String, String> fields = new LinkedHashMap<>();
+    fields.put("node", NodeSet.formatNode(address.node()));
+    fields.put("incarnation", String.valueOf(address.incarnation()));
+    fields.put("phase", ValueType.formatName(address.phase()));
+    fields.put("role", quoteText(address.role()));
+    fields.put("call", ValueType.formatName(address.call()));
+    fields.put("occurrence", String.valueOf(address.occurrence()));
+    Step effect = Step.createCrash(0, fault.effect());
+    for (Parameter parameter :
+        List.of(Parameter.KIND, Parameter.LOSS, Parameter.DOWNTIME, Parameter.PEERS)) {
+      if (parameter == Parameter.KIND
+          || effect.getArgument(parameter) != parameter.getDefaultValue()) {
+        fields.put(parameter.getKey(), effect.formatArgument(parameter));
+      }
+    }
+    return formatMapping(fields);
+  }
+
+  private static String formatMapping(Map<String, String> values) {
+    return values.entrySet().stream()
+        .map(entry -> entry.getKey() + ": " + entry.getValue())
+        .collect(Collectors.joining(", ", "{", "}"));
+  }
+
+  private static void appendSection(
+      StringBuilder text,
+      String name,
+      Map<String, String> values,
+      UnaryOperator<String> formatter) {
+    if (!values.isEmpty()) {
+      text.append(name).append(":\n");
+      values.forEach(
+          (key, value) ->
+              text.append("  ")
+                  .append(key)
+                  .append(": ")
+                  .append(formatter.apply(value))
+                  .append('\n'));
+    }
+  }
+
+  /** Escapes all but printable ASCII, because YAML forbids or folds several other characters. */
+  private static String quoteText(String text) {
+    if (text.matches("[A-Za-z0-9][A-Za-z0-9_.-]*")) {
+      return text;
+    }
+    StringBuilder quoted = new StringBuilder("\"");
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (character < ' ' || character > '~' || character == '"' || character == '\\') {
+        quoted.append("\\u").append(HexFormat.of().toHexDigits(character));
+      } else {
+        quoted.append(character);
+      }
+    }
+    return quoted.append('"').toString();
+  }
+}

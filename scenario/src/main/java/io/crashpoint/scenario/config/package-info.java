@@ -1,0 +1,5 @@
+/** The YAML format of campaigns, scripted scenarios and findings. */
+@NullMarked
+package io.crashpoint.scenario.config;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,9 @@
+package io.crashpoint.scenario.generation;
+
+/**
+ * Keeps the first {@code stepCount} steps and replaces the rest with steps that exercise a
+ * recovered {@code node}.
+ *
+ * @param variant seeds those steps
+ */
+public record Branch(int stepCount, int node, int variant) {}

@@ -1,0 +1,96 @@
+package io.crashpoint.scenario.generation;
+
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.scenario.config.ConfigException;
+import io.crashpoint.scenario.config.Profile;
+import io.crashpoint.scenario.config.ScenarioWriter;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.target.Capability;
+import io.crashpoint.target.Target;
+import io.crashpoint.trace.Digests;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+
+/**
+ * A profile with every default filled in for one target.
+ *
+ * @param choices the choices of each setting, by ordinal
+ * @param tag 16 bits of a hash of all that affects the profile's scenarios
+ */
+record ResolvedProfile(
+    Profile profile,
+    List<List<Long>> choices,
+    SortedMap<String, List<String>> libraryChoices,
+    int tag) {
+  static ResolvedProfile resolve(Profile profile, Target target) {
+    List<List<Long>> choices =
+        Arrays.stream(Setting.values())
+            .map(setting -> resolveChoices(profile, setting, target))
+            .toList();
+    SortedMap<String, List<String>> libraryChoices = new TreeMap<>();
+    target
+        .getSettingChoices()
+        .forEach(
+            (name, values) ->
+                libraryChoices.put(name, profile.steps() == null ? values : values.subList(0, 1)));
+    profile
+        .libraryChoices()
+        .forEach(
+            (key, values) ->
+                libraryChoices.put(
+                    findLibrarySetting(profile, key, libraryChoices.keySet()), values));
+    String identity =
+        List.of(
+                choices,
+                libraryChoices,
+                String.valueOf(profile.steps()),
+                profile.faults().stream().map(ScenarioWriter::formatFault).toList(),
+                String.valueOf(profile.scenarioSeed()))
+            .toString();
+    return new ResolvedProfile(
+        profile, choices, libraryChoices, (int) Digests.combine(0, identity.hashCode()) & 0xffff);
+  }
+
+  /** Configuration keys ignore letter case and word separators. */
+  private static String findLibrarySetting(Profile profile, String key, Set<String> names) {
+    UnaryOperator<String> normalize = name -> name.replaceAll("[-_]", "").toLowerCase(Locale.ROOT);
+    return names.stream()
+        .filter(name -> normalize.apply(name).equals(normalize.apply(key)))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new ConfigException(
+                    "profile '"
+                        + profile.name()
+                        + "': the target has no library setting '"
+                        + key
+                        + "'; it has "
+                        + String.join(", ", names)));
+  }
+
+  private static List<Long> resolveChoices(Profile profile, Setting setting, Target target) {
+    if (profile.steps() != null || profile.choices().containsKey(setting)) {
+      return profile.getChoices(setting);
+    }
+    if (setting == Setting.DISK_MODEL) {
+      return target.getDiskModels().stream()
+          .map(setting.getType()::parse)
+          .filter(
+              model -> model != DiskModel.PROCESS.ordinal() || target.getDiskModels().size() == 1)
+          .toList();
+    }
+    boolean unsupported =
+        (setting == Setting.IO_ERRORS
+                && !target.getCapabilities().contains(Capability.IO_ERROR_HANDLING))
+            || (setting == Setting.LOST_DISK_PERCENT
+                && !target.getCapabilities().contains(Capability.LOST_DISK_RECOVERY))
+            || (setting == Setting.DISK_ROLLBACK_PERCENT
+                && !target.getCapabilities().contains(Capability.DISK_ROLLBACK_RECOVERY));
+    return unsupported ? List.of(0L) : profile.getChoices(setting);
+  }
+}

@@ -1,0 +1,139 @@
+package io.crashpoint.scenario.generation;
+
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.ConfigException;
+import io.crashpoint.scenario.config.Profile;
+import io.crashpoint.scenario.step.Action;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Settings;
+import io.crashpoint.scenario.step.Step;
+import io.crashpoint.target.Target;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Expands schedules into scenarios, and converts them to and from seeds, for one configuration and
+ * build.
+ */
+public final class ScenarioFactory {
+  private static final Step SETTLE = Step.create(Action.SETTLE);
+
+  private final List<ResolvedProfile> profiles;
+  private final SortedMap<String, List<String>> declaredLibraryChoices;
+  private final int buildTag;
+
+  /** Throws {@link ConfigException} if {@code config} does not suit {@code target}. */
+  public ScenarioFactory(CampaignConfig config, Target target, String buildId) {
+    profiles =
+        config.profiles().stream()
+            .map(profile -> ResolvedProfile.resolve(profile, target))
+            .toList();
+    declaredLibraryChoices = target.getSettingChoices();
+    buildTag = SeedToken.computeBuildTag(buildId);
+  }
+
+  public String formatSeed(Schedule schedule) {
+    return new SeedToken(buildTag, profiles.get(schedule.profileIndex()).tag(), schedule)
+        .toString();
+  }
+
+  public boolean isSameBuild(SeedToken token) {
+    return token.buildTag() == buildTag;
+  }
+
+  /**
+   * Returns the schedule of {@code token}; throws {@link ConfigException} if it comes from another
+   * configuration.
+   */
+  public Schedule getSchedule(SeedToken token) {
+    int profileIndex = token.schedule().profileIndex();
+    if (profileIndex >= profiles.size() || profiles.get(profileIndex).tag() != token.profileTag()) {
+      throw new ConfigException(
+          "the seed comes from another configuration or target; pass the campaign's --config and --target, or replay its finding file");
+    }
+    return token.schedule();
+  }
+
+  public Scenario createScenario(Schedule schedule) {
+    ResolvedProfile resolved = profiles.get(schedule.profileIndex());
+    Profile profile = resolved.profile();
+    long seed = Objects.requireNonNullElse(profile.scenarioSeed(), schedule.seed());
+    RandomStream random = new RandomStream(seed, "settings", 0);
+    Settings settings =
+        Settings.create(setting -> random.drawElement(resolved.choices().get(setting.ordinal())));
+    SortedMap<String, String> library = new TreeMap<>();
+    resolved
+        .libraryChoices()
+        .forEach((name, values) -> library.put(name, random.drawElement(values)));
+    List<Step> script = profile.steps();
+    List<Step> steps =
+        new ArrayList<>(
+            script == null ? new StepGenerator(settings, seed).generateSteps() : script);
+    finishSteps(steps, profile);
+    for (Branch branch : schedule.branches()) {
+      steps.subList(Math.min(branch.stepCount(), steps.size()), steps.size()).clear();
+      steps.addAll(new FollowUpGenerator(settings, seed, branch).generateSteps());
+      finishSteps(steps, profile);
+    }
+    // Generated faults are drawn blindly, and an added fault changes what a script reaches. A
+    // reduced scenario keeps only the faults that its finding needs.
+    if (schedule.reduction() == null && (script == null || !schedule.faults().isEmpty())) {
+      for (int index = 0; index < steps.size(); index++) {
+        steps.set(index, steps.get(index).withOptionalFault());
+      }
+    }
+    List<Fault> faults =
+        Stream.concat(profile.faults().stream(), schedule.faults().stream()).toList();
+    Scenario scenario = new Scenario(seed, settings, library, steps, faults);
+    return schedule.reduction() == null ? scenario : reduceScenario(scenario, schedule.reduction());
+  }
+
+  private static void finishSteps(List<Step> steps, Profile profile) {
+    if (profile.isFullSize()) {
+      steps.add(Step.create(Action.FILL));
+    }
+    if (steps.isEmpty() || !steps.get(steps.size() - 1).equals(SETTLE)) {
+      steps.add(SETTLE);
+    }
+  }
+
+  private Scenario reduceScenario(Scenario scenario, Reduction reduction) {
+    Settings settings =
+        Settings.create(
+            setting ->
+                (isBitSet(reduction.simplifiedSettings(), setting.ordinal())
+                        ? Settings.SIMPLEST
+                        : scenario.settings())
+                    .getLong(setting));
+    SortedMap<String, String> library = new TreeMap<>();
+    scenario
+        .library()
+        .forEach(
+            (name, value) ->
+                library.put(
+                    name,
+                    isBitSet(reduction.simplifiedLibrary(), library.size())
+                        ? Objects.requireNonNull(declaredLibraryChoices.get(name)).get(0)
+                        : value));
+    Stream<Step> kept =
+        reduction.keptSteps().stream()
+            .filter(step -> step.index() < scenario.steps().size())
+            .map(step -> step.simplifyStep(scenario.steps().get(step.index())));
+    return new Scenario(
+        scenario.seed(),
+        settings,
+        library,
+        Stream.concat(kept, Stream.of(SETTLE)).toList(),
+        scenario.faults());
+  }
+
+  private static boolean isBitSet(long bits, int index) {
+    return index < Long.SIZE && (bits >>> index & 1) != 0;
+  }
+}

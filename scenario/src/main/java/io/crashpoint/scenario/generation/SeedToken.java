@@ -1,0 +1,189 @@
+package io.crashpoint.scenario.generation;
+
+import io.crashpoint.disk.CallKind;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.LossKind;
+import io.crashpoint.scenario.config.ConfigException;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.trace.Digests;
+import java.io.ByteArrayOutputStream;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * A schedule as one printable token: "s", the format version, and unsigned LEB128 fields with a
+ * 2-byte checksum in URL-safe Base64.
+ *
+ * @param buildTag 24 bits of the id of the build that ran the schedule
+ * @param profileTag 16 bits of a hash of the schedule's profile
+ */
+public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
+  private static final String PREFIX = "s1";
+  private static final int MAX_LENGTH = 100_000;
+  private static final int LEVEL_COUNT = Reduction.MAX_LEVEL + 1;
+
+  public static int computeBuildTag(String buildId) {
+    return (int) Digests.combine(0, buildId.hashCode()) & 0xffffff;
+  }
+
+  @Override
+  public String toString() {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    writeFields(
+        output,
+        buildTag,
+        profileTag,
+        schedule.profileIndex(),
+        schedule.seed(),
+        schedule.branches().size());
+    schedule
+        .branches()
+        .forEach(
+            branch -> writeFields(output, branch.stepCount(), branch.node(), branch.variant()));
+    writeFields(output, schedule.faults().size());
+    for (Fault fault : schedule.faults()) {
+      CallAddress address = fault.address();
+      FaultEffect effect = fault.effect();
+      writeFields(
+          output,
+          address.node(),
+          address.incarnation(),
+          address.phase().ordinal(),
+          CallAddress.hashRole(address.role()),
+          address.call().ordinal(),
+          address.occurrence());
+      writeFields(
+          output,
+          effect.kind().ordinal(),
+          effect.loss().kind().ordinal(),
+          Integer.toUnsignedLong(effect.loss().parameter()),
+          effect.downtimeMicros(),
+          effect.peers());
+    }
+    Reduction reduction = schedule.reduction();
+    if (reduction != null) {
+      writeFields(
+          output,
+          reduction.simplifiedSettings(),
+          reduction.simplifiedLibrary(),
+          reduction.keptSteps().size());
+      reduction
+          .keptSteps()
+          .forEach(step -> writeFields(output, (long) step.index() * LEVEL_COUNT + step.level()));
+    }
+    byte[] fields = output.toByteArray();
+    byte[] bytes =
+        ByteBuffer.allocate(fields.length + Short.BYTES)
+            .put(fields)
+            .putShort(computeChecksum(fields))
+            .array();
+    return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+  }
+
+  /**
+   * Returns the token that {@code text} spells; throws {@link ConfigException} if it spells none.
+   */
+  public static SeedToken parse(String text) {
+    if (!text.startsWith(PREFIX) || text.length() > MAX_LENGTH) {
+      throw new ConfigException(
+          "'" + text + "' is not a seed: seeds of this release start with '" + PREFIX + "'");
+    }
+    try {
+      byte[] bytes = Base64.getUrlDecoder().decode(text.substring(PREFIX.length()));
+      byte[] fields = Arrays.copyOfRange(bytes, 0, bytes.length - Short.BYTES);
+      if (ByteBuffer.wrap(bytes).getShort(fields.length) == computeChecksum(fields)) {
+        return readToken(ByteBuffer.wrap(fields));
+      }
+    } catch (IllegalArgumentException
+        | BufferUnderflowException
+        | IndexOutOfBoundsException exception) {
+      throw createDamageError(text);
+    }
+    throw createDamageError(text);
+  }
+
+  private static ConfigException createDamageError(String text) {
+    return new ConfigException(
+        "seed '" + text + "' is damaged or cut short; copy it whole, with its letter case");
+  }
+
+  private static SeedToken readToken(ByteBuffer input) {
+    int buildTag = readInt(input);
+    int profileTag = readInt(input);
+    int profileIndex = readInt(input);
+    long seed = readLong(input);
+    List<Branch> branches =
+        readList(input, () -> new Branch(readInt(input), readInt(input), readInt(input)));
+    List<Fault> faults = readList(input, () -> readFault(input));
+    Reduction reduction =
+        input.hasRemaining()
+            ? new Reduction(
+                readLong(input), readLong(input), readList(input, () -> readKeptStep(input)))
+            : null;
+    return new SeedToken(
+        buildTag, profileTag, new Schedule(profileIndex, seed, branches, faults, reduction));
+  }
+
+  private static Fault readFault(ByteBuffer input) {
+    return new Fault(
+        new CallAddress(
+            readInt(input),
+            readInt(input),
+            Phase.values()[readInt(input)],
+            "#" + Integer.toHexString(readInt(input)),
+            CallKind.values()[readInt(input)],
+            readInt(input)),
+        new FaultEffect(
+            FaultKind.values()[readInt(input)],
+            new Loss(LossKind.values()[readInt(input)], readInt(input)),
+            readLong(input),
+            readLong(input)));
+  }
+
+  private static Reduction.KeptStep readKeptStep(ByteBuffer input) {
+    int field = readInt(input);
+    return new Reduction.KeptStep(field / LEVEL_COUNT, field % LEVEL_COUNT);
+  }
+
+  private static <T> List<T> readList(ByteBuffer input, Supplier<T> reader) {
+    return Stream.generate(reader).limit(readInt(input)).toList();
+  }
+
+  private static void writeFields(ByteArrayOutputStream output, long... fields) {
+    for (long field : fields) {
+      long remaining = field;
+      for (; remaining >>> 7 != 0; remaining >>>= 7) {
+        output.write((int) remaining | 0x80);
+      }
+      output.write((int) remaining);
+    }
+  }
+
+  private static int readInt(ByteBuffer input) {
+    return (int) readLong(input);
+  }
+
+  private static long readLong(ByteBuffer input) {
+    long value = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte next = input.get();
+      value |= (next & 0x7fL) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+  }
+
+  private static short computeChecksum(byte[] fields) {
+    return (short) Digests.hashCommand(fields);
+  }
+}

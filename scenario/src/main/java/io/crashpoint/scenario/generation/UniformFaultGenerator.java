@@ -1,0 +1,90 @@
+package io.crashpoint.scenario.generation;
+
+import static io.crashpoint.scenario.generation.StepList.ALL;
+
+import io.crashpoint.disk.Loss;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Settings;
+import java.util.List;
+
+/**
+ * Generates the crashes, I/O errors and slow calls of a fresh seed. A run's parts are its start and
+ * each episode.
+ */
+final class UniformFaultGenerator {
+  private final Settings settings;
+  private final RandomStream random;
+  private final StepList steps;
+  private final boolean fullSize;
+  private final int[] crashCounts;
+  private final int[] errorCounts;
+  private final int[] slowCallCounts;
+  private final long callCount;
+
+  UniformFaultGenerator(Settings settings, RandomStream random, StepList steps, int episodeCount) {
+    this.settings = settings;
+    this.random = random;
+    this.steps = steps;
+    fullSize = settings.getLong(Setting.FULL_SIZE) != 0;
+    int partCount = episodeCount + 1;
+    crashCounts = distributeFaults(Setting.CRASHES, partCount);
+    errorCounts = distributeFaults(Setting.IO_ERRORS, partCount);
+    slowCallCounts = distributeFaults(Setting.SLOW_CALLS, partCount);
+    callCount = estimateCallCount(episodeCount) / (fullSize ? 1 : partCount);
+  }
+
+  /**
+   * Returns how many of the faults that {@code setting} counts are armed in each part of the run.
+   * The estimate of a full-size run's calls is good enough to arm all at its start.
+   */
+  private int[] distributeFaults(Setting setting, int partCount) {
+    int[] counts = new int[partCount];
+    for (int index = 0; index < settings.getInt(setting); index++) {
+      counts[fullSize ? 0 : random.nextInt(partCount)]++;
+    }
+    return counts;
+  }
+
+  /** Returns an estimate of the run's mutating storage calls. */
+  private long estimateCallCount(int episodeCount) {
+    long callsPerNode =
+        2 * settings.getLong(Setting.WRITES) / (long) Math.sqrt(settings.getInt(Setting.CLIENTS))
+            + (fullSize ? 25L : 50L) * episodeCount
+            + 10;
+    return callsPerNode * settings.getLong(Setting.VOTERS);
+  }
+
+  /**
+   * Arms the faults of part {@code partIndex}, at calls drawn uniformly from its estimated calls.
+   */
+  void addFaults(int partIndex, long voters) {
+    for (int index = 0; index < crashCounts[partIndex]; index++) {
+      long group =
+          random.nextBoolean()
+              ? ALL
+              : random.drawNodes(voters, Math.max(1, (Long.bitCount(voters) - 3) / 2));
+      long peers = random.drawPercent(settings.getLong(Setting.GROUP_CRASH_PERCENT)) ? group : 0;
+      steps.addArmedFault(ALL, steps.drawCrash(steps.drawDuration(), peers), callCount, Phase.ANY);
+      if (random.drawPercent(settings.getLong(Setting.RECOVERY_CRASH_PERCENT))) {
+        steps.addArmedFault(
+            ALL, steps.drawCrash(steps.drawDuration(), 0), 8, Phase.RECOVERY.ordinal());
+      }
+    }
+    for (int index = 0; index < errorCounts[partIndex]; index++) {
+      FaultKind kind =
+          random.drawElement(List.of(FaultKind.EIO, FaultKind.ENOSPC, FaultKind.SHORT_WRITE));
+      steps.addArmedFault(ALL, FaultEffect.create(kind, Loss.ALL), callCount, Phase.ANY);
+    }
+    for (int index = 0; index < slowCallCounts[partIndex]; index++) {
+      steps.addArmedFault(
+          ALL,
+          FaultEffect.drawSlowCall(random, settings.getLong(Setting.ELECTION_TIMEOUT)),
+          callCount,
+          Phase.ANY);
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.crashpoint.scenario.step;
+
+import io.crashpoint.disk.CallKind;
+import io.crashpoint.trace.Digests;
+
+/**
+ * Names one storage call in terms that survive shrinking, another snapshot size and a new build.
+ *
+ * @param incarnation counts the node's starts, from 1
+ * @param role the file's role, or "#" and the hexadecimal {@link #hashRole} of it, as a seed holds
+ *     it
+ * @param occurrence counts the incarnation's calls with this phase, role and kind, from 1
+ */
+public record CallAddress(
+    int node, int incarnation, Phase phase, String role, CallKind call, int occurrence) {
+  /** Returns the 16-bit hash by which roles are compared. */
+  public static int hashRole(String role) {
+    return role.startsWith("#")
+        ? Integer.parseInt(role.substring(1), 16)
+        : (int) (Digests.combine(0, role.hashCode()) & 0xffff);
+  }
+
+  /** Returns whether {@code other} has the same node, phase, role and call kind. */
+  public boolean isSameSite(CallAddress other) {
+    return node == other.node
+        && phase == other.phase
+        && call == other.call
+        && hashRole(role) == hashRole(other.role);
+  }
+
+  /**
+   * Returns whether this names the same call on every JDK: the reads and stats that a Files method
+   * makes differ.
+   */
+  public boolean isJdkIndependent() {
+    return call != CallKind.STAT && (call != CallKind.READ || occurrence == 1);
+  }
+
+  /** Returns the call without node and incarnation, such as "install: rename snapshot #1". */
+  public String formatCall() {
+    return ValueType.formatName(phase)
+        + ": "
+        + ValueType.formatName(call)
+        + " "
+        + role
+        + " #"
+        + occurrence;
+  }
+}

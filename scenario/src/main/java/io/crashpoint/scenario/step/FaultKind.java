@@ -1,0 +1,31 @@
+package io.crashpoint.scenario.step;
+
+import io.crashpoint.disk.IoFault;
+import org.jspecify.annotations.Nullable;
+
+/** What happens to a storage call. */
+public enum FaultKind {
+  /** The process dies before the call; the operating system keeps unsynced data. */
+  PROCESS_KILL,
+  /** The machine dies before the call, and loses unsynced data as the disk model allows. */
+  POWER_LOSS,
+  EIO,
+  ENOSPC,
+  SHORT_WRITE,
+  /** The call succeeds, but returns only after the fault's downtime. */
+  SLOW_CALL;
+
+  public boolean isCrash() {
+    return this == PROCESS_KILL || this == POWER_LOSS;
+  }
+
+  /** Returns the error that the call returns, or null for none. */
+  public @Nullable IoFault getIoFault() {
+    return switch (this) {
+      case PROCESS_KILL, POWER_LOSS, SLOW_CALL -> null;
+      case EIO -> IoFault.EIO;
+      case ENOSPC -> IoFault.ENOSPC;
+      case SHORT_WRITE -> IoFault.SHORT_WRITE;
+    };
+  }
+}

@@ -1,0 +1,44 @@
+package io.crashpoint.scenario.step;
+
+import io.crashpoint.trace.Digests;
+import io.crashpoint.trace.NodeSet;
+import java.util.List;
+import org.apache.commons.rng.core.source64.SplitMix64;
+
+/**
+ * Random numbers that are the same on every JDK. Each purpose has its own stream, so that a change
+ * in one leaves the others alone.
+ */
+public final class RandomStream extends SplitMix64 {
+  public RandomStream(long seed, String purpose, long index) {
+    super(deriveSeed(seed, purpose, index));
+  }
+
+  public static long deriveSeed(long seed, String purpose, long index) {
+    return Digests.combine(Digests.combine(seed, purpose.hashCode()), index);
+  }
+
+  /** Returns true with a probability of {@code percent} in 100. */
+  public boolean drawPercent(long percent) {
+    return percent > 0 && nextInt(100) < percent;
+  }
+
+  /** Returns a value from {@code minimum} through {@code maximum}. */
+  public long drawBetween(long minimum, long maximum) {
+    return nextLong(minimum, maximum + 1);
+  }
+
+  public <T> T drawElement(List<T> choices) {
+    return choices.get(nextInt(choices.size()));
+  }
+
+  /** Returns up to {@code count} members of the {@link NodeSet} {@code nodes}. */
+  public long drawNodes(long nodes, int count) {
+    long chosen = 0;
+    while (Long.bitCount(chosen) < count && chosen != nodes) {
+      int[] remaining = NodeSet.toArray(nodes & ~chosen);
+      chosen |= NodeSet.createSingleton(remaining[nextInt(remaining.length)]);
+    }
+    return chosen;
+  }
+}

@@ -1,0 +1,31 @@
+package io.crashpoint.scenario.step;
+
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * Everything that determines a run's trace, besides the build.
+ *
+ * @param seed drives delays, message loss, client commands and the library's randomness
+ * @param library a value for each of the target's library settings
+ * @param steps run in order; the last is {@link Action#SETTLE}
+ * @param faults injected whenever their storage call is reached
+ */
+public record Scenario(
+    long seed,
+    Settings settings,
+    SortedMap<String, String> library,
+    List<Step> steps,
+    List<Fault> faults) {
+  /** Returns the number of client operations and redeliveries that the steps ask for. */
+  public long countOperations() {
+    return steps.stream()
+        .filter(step -> step.action().getParameters().contains(Parameter.COUNT))
+        .mapToLong(step -> step.getArgument(Parameter.COUNT))
+        .sum();
+  }
+
+  public Scenario withSettings(Settings otherSettings) {
+    return new Scenario(seed, otherSettings, library, steps, faults);
+  }
+}

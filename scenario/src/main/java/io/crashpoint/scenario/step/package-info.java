@@ -1,0 +1,7 @@
+/**
+ * What a run does: settings, steps and faults, and the table of their names, types and defaults.
+ */
+@NullMarked
+package io.crashpoint.scenario.step;
+
+import org.jspecify.annotations.NullMarked;

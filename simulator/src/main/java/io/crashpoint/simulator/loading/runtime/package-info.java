@@ -1,8 +1,0 @@
-/**
- * The replacements for JDK methods and classes that rewritten code calls. Outside a simulated task
- * they use the real clock and file system.
- */
-@NullMarked
-package io.crashpoint.simulator.loading.runtime;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,7 +1,0 @@
-/**
- * What a run does: settings, steps and faults, and the table of their names, types and defaults.
- */
-@NullMarked
-package io.crashpoint.simulator.scenario;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,9 +1,0 @@
-package io.crashpoint.simulator.schedule;
-
-/**
- * Keeps the first {@code stepCount} steps and replaces the rest with steps that exercise a
- * recovered {@code node}.
- *
- * @param variant seeds those steps
- */
-public record Branch(int stepCount, int node, int variant) {}
