@@ -2,7 +2,9 @@ package io.crashpoint.target;
 
 /** An optional feature of a library. A campaign uses only the features that its target declares. */
 public enum Capability {
+  /** {@link TargetNode#requestRead} works. */
   LINEARIZABLE_READS,
+  /** {@link TargetNode#transferLeadership} works. */
   LEADERSHIP_TRANSFER,
   /** A node that was removed may be added again under the same id. */
   REJOIN_AFTER_REMOVAL,

@@ -17,13 +17,17 @@ public record Command(
     long id, Operation operation, String key, byte[] expectedValue, byte[] value) {
   /** What a command does to its key. */
   public enum Operation {
+    /** Sets the key to {@code value}. */
     PUT,
+    /** Removes the key. */
     DELETE,
+    /** Sets the key to {@code value} if it holds {@code expectedValue}. */
     COMPARE_AND_SET
   }
 
   private static final List<Operation> OPERATIONS = List.of(Operation.values());
 
+  /** Returns the bytes that a client proposes. */
   public byte[] encode() {
     byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
     int size =

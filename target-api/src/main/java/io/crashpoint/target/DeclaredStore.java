@@ -33,6 +33,7 @@ public final class DeclaredStore<C extends Enum<C>> {
 
   /** Applies one surviving call to the new store. */
   public interface Replayer<C> {
+    /** Repeats {@code call}, which was recorded with {@code payload}, on the new store. */
     void replayCall(C call, byte[] payload) throws IOException;
   }
 

@@ -11,6 +11,7 @@ import java.util.SortedMap;
 public abstract class ForwardingTarget implements Target {
   private final Target delegate;
 
+  /** Creates a target that forwards every call to {@code delegate}. */
   protected ForwardingTarget(Target delegate) {
     this.delegate = delegate;
   }

@@ -52,6 +52,7 @@ public final class KeyValueStateMachine {
     return true;
   }
 
+  /** Returns the value of {@code key}, or null if it is absent. */
   public synchronized byte @Nullable [] getValue(String key) {
     return values.get(key);
   }
@@ -61,6 +62,7 @@ public final class KeyValueStateMachine {
     return snapshotBytes;
   }
 
+  /** Returns the digest of all commands that this state includes. */
   public synchronized StateDigest getDigest() {
     return digest;
   }

@@ -7,8 +7,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything outside the library that one incarnation may use. */
 public interface NodeEnvironment {
+  /** Returns the node's id: 0 for A, 1 for B, and so on. */
   int getNodeId();
 
+  /** Returns the timeouts, sizes and library settings that were chosen for this run. */
   NodeSettings getSettings();
 
   /** Returns the node's existing data directory. Every call on its file system is a crash point. */
@@ -23,6 +25,7 @@ public interface NodeEnvironment {
   /** Returns the node's monotonic clock, whose offset and rate differ between nodes. */
   long getTimeMillis();
 
+  /** Returns the node's random source, which the run's seed determines. */
   Random getRandom();
 
   /**
@@ -46,5 +49,6 @@ public interface NodeEnvironment {
   /** Returns this incarnation's state machine, which starts empty. */
   KeyValueStateMachine getStateMachine();
 
+  /** Returns the receiver of this incarnation's claims. */
   NodeObserver getObserver();
 }

@@ -5,6 +5,7 @@ import io.crashpoint.trace.RecoveredState;
 
 /** Receives what an adapter observes of its library. */
 public interface NodeObserver {
+  /** Reports {@code claim}, before any message or storage call that depends on it. */
   void reportClaim(Event.Claim claim);
 
   /**

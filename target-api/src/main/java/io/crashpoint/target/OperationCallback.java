@@ -4,6 +4,7 @@ import java.util.concurrent.CompletionStage;
 
 /** Receives the outcome of a client operation, at most once. */
 public interface OperationCallback {
+  /** The operation succeeded; for a command, {@code index} is its entry's index. */
   void onSuccess(long index);
 
   /** The operation was refused, or its outcome is unknown. */

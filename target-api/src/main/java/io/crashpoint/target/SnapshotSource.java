@@ -18,6 +18,7 @@ public final class SnapshotSource {
     padding = new SnapshotPadding(fields.getLong(SnapshotContent.DIGEST_OFFSET));
   }
 
+  /** Returns the size of the whole snapshot. */
   public long getTotalBytes() {
     return totalBytes;
   }

@@ -31,8 +31,11 @@ public sealed interface Event {
 
   /** How an incarnation failed. */
   enum FailureKind {
+    /** The library reported a failure and stopped. */
     STOPPED,
+    /** A task threw an exception. */
     THREW,
+    /** A task exceeded its loop budget. */
     HUNG,
     /**
      * With no fault active, the node did not catch up, or the cluster did not commit, within the

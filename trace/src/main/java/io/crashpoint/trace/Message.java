@@ -11,10 +11,13 @@ package io.crashpoint.trace;
 public record Message(Kind kind, long term, long index, long logTerm, boolean success) {
   /** The kinds of message that the model tells apart. */
   public enum Kind {
+    /** Asks whether the receiver would vote; it changes no term. */
     PRE_VOTE_REQUEST,
+    /** Answers a pre-vote request; it promises nothing. */
     PRE_VOTE_RESPONSE,
     /** {@code index} is the candidate's last index. */
     VOTE_REQUEST,
+    /** With {@code success}, promises that the sender's vote for the receiver is durable. */
     VOTE_RESPONSE,
     /** {@code index} is the last entry carried. Also the reply to a fetch that carries entries. */
     APPEND_REQUEST,
@@ -36,6 +39,7 @@ public record Message(Kind kind, long term, long index, long logTerm, boolean su
      * progress or requests a chunk.
      */
     SNAPSHOT_RESPONSE,
+    /** A message that promises nothing. */
     OTHER
   }
 }

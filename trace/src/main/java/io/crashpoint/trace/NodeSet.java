@@ -18,6 +18,7 @@ public final class NodeSet {
     return 1L << node;
   }
 
+  /** Returns whether the set {@code nodes} has the id {@code node}. */
   public static boolean contains(long nodes, int node) {
     return node >= 0 && (nodes >>> node & 1) != 0;
   }

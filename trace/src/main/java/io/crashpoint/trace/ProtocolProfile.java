@@ -19,18 +19,23 @@ public record ProtocolProfile(
 
   /** How the voter set may change in one entry. */
   public enum MembershipChange {
+    /** Through a joint configuration, or by one server. */
     JOINT,
+    /** Only by one server. */
     SINGLE_SERVER
   }
 
   /** When a configuration entry comes into force on a node. */
   public enum ConfigurationEffect {
+    /** As soon as it is in the log, committed or not. */
     ON_APPEND,
+    /** When the node applies it. */
     ON_APPLY
   }
 
   /** How many voters must hold an entry before it commits. */
   public enum CommitQuorum {
+    /** A majority of each voter set. */
     MAJORITY,
     /**
      * Half of an even number of at least four voters while no change is pending; otherwise a

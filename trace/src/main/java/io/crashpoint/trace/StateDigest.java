@@ -10,5 +10,6 @@ package io.crashpoint.trace;
  *     truncated snapshot or a mix of two
  */
 public record StateDigest(long lastCommandIndex, long digest, boolean intact) {
+  /** The state before the first command. */
   public static final StateDigest EMPTY = new StateDigest(0, Digests.EMPTY_STATE, true);
 }
