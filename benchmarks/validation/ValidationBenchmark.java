@@ -6,8 +6,8 @@ import io.crashpoint.model.ValidationResult;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.scenario.config.ConfigReader;
-import io.crashpoint.simulator.engine.RunObserver;
-import io.crashpoint.simulator.engine.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.simulator.Simulation;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.step.Scenario;
@@ -206,8 +206,8 @@ public final class ValidationBenchmark {
 
   private Trace recordTrace(String seed, Scenario scenario) {
     List<TraceRecord> records = new ArrayList<>();
-    RunObserver recorder =
-        new RunObserver() {
+    RunListener recorder =
+        new RunListener() {
           @Override
           public void onEvent(
               long timeMicros, int node, int incarnation, long sequence, Event event) {

@@ -8,8 +8,8 @@ import io.crashpoint.report.Formats;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.generation.SeedToken;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.simulator.engine.RunObserver;
-import io.crashpoint.simulator.engine.Simulation;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.Digests;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +56,7 @@ final class DeterminismSample {
             result -> {
               Scenario scenario =
                   factory.createScenario(factory.getSchedule(SeedToken.parse(result.seed())));
-              return Simulation.runScenario(executor.getTarget(), scenario, RunObserver.NONE)
+              return Simulation.runScenario(executor.getTarget(), scenario, RunListener.NONE)
                   .traceDigest();
             });
     List<String> differences = new ArrayList<>();

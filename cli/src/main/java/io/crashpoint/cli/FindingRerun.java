@@ -22,10 +22,10 @@ import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.simulator.engine.CrashPoint;
-import io.crashpoint.simulator.engine.RunObserver;
-import io.crashpoint.simulator.engine.RunOutcome;
-import io.crashpoint.simulator.engine.Simulation;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.recording.RunListener;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -124,7 +124,7 @@ final class FindingRerun {
         Simulation.runScenario(
             executor.getTarget(),
             FreshReplay.createScenario(file.config(), executor.getTarget()),
-            RunObserver.NONE);
+            RunListener.NONE);
     if (scripted.verdict() != Verdict.PASS) {
       return earlier.withStatus(FindingStatus.NOT_REPRODUCED, scripted.message());
     }
@@ -164,7 +164,7 @@ final class FindingRerun {
     Simulation.runScenario(
         executor.getTarget(),
         scenario,
-        new RunObserver() {
+        new RunListener() {
           @Override
           public void onCrashPoint(CrashPoint point) {
             CallAddress address = point.address();

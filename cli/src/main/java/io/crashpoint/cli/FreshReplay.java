@@ -10,9 +10,9 @@ import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.generation.Schedule;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.simulator.engine.RunObserver;
-import io.crashpoint.simulator.engine.RunOutcome;
-import io.crashpoint.simulator.engine.Simulation;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,7 +43,7 @@ public final class FreshReplay {
             Main.getHome(), arguments[2], Arrays.stream(arguments).skip(3).map(Path::of).toList());
     LoadedTarget target = LoadedTarget.load(bundle);
     Scenario scenario = createScenario(config, target);
-    RunOutcome outcome = Simulation.runScenario(target, scenario, RunObserver.NONE);
+    RunOutcome outcome = Simulation.runScenario(target, scenario, RunListener.NONE);
     Files.write(
         Path.of(arguments[1]),
         List.of(

@@ -18,9 +18,9 @@ import io.crashpoint.scenario.generation.SeedToken;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.ValueType;
-import io.crashpoint.simulator.engine.RunObserver;
-import io.crashpoint.simulator.engine.RunOutcome;
-import io.crashpoint.simulator.engine.Simulation;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.codec.TraceDirectoryWriter;
 import io.crashpoint.trace.codec.TraceEncoding;
@@ -138,7 +138,7 @@ final class ReplayCommand implements Callable<Integer> {
       // The evidence describes the first violation, so its consequences come from a second run.
       List<Violation> later =
           keepGoing
-              ? Simulation.runScenario(build.target(), scenario, RunObserver.NONE, true)
+              ? Simulation.runScenario(build.target(), scenario, RunListener.NONE, true)
                   .laterViolations()
               : List.of();
       specification

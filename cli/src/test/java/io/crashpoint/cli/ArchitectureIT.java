@@ -58,7 +58,7 @@ class ArchitectureIT {
                 .map(JavaClass::getPackageName)
                 .filter(name -> name.startsWith("io.crashpoint")))
         .contains(
-            "io.crashpoint.raft", "io.crashpoint.simulator.engine", "io.crashpoint.targets.raft")
+            "io.crashpoint.raft", "io.crashpoint.simulator.node", "io.crashpoint.targets.raft")
         .allMatch(
             name ->
                 ARROWS.keySet().stream()

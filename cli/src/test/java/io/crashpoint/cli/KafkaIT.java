@@ -6,8 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.generation.Schedule;
-import io.crashpoint.simulator.engine.RunObserver;
-import io.crashpoint.simulator.engine.Simulation;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -71,7 +71,7 @@ class KafkaIT {
                 .mapToObj(seed -> factory.createScenario(Schedule.createFresh(0, seed)))
                 .map(
                     scenario ->
-                        Simulation.runScenario(build.target(), scenario, RunObserver.NONE)
+                        Simulation.runScenario(build.target(), scenario, RunListener.NONE)
                             .violation())
                 .filter(Objects::nonNull)
                 .filter(violation -> violation.message().contains(text))

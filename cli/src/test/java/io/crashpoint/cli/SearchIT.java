@@ -24,9 +24,9 @@ import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.simulator.engine.RunObserver;
-import io.crashpoint.simulator.engine.RunOutcome;
-import io.crashpoint.simulator.engine.Simulation;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -121,8 +121,8 @@ class SearchIT {
           createExecutor(target, ScenarioWriter.formatScenario("raft", generated, new TreeMap<>()))
               .getScenarioFactory()
               .createScenario(Schedule.createFresh(0, 0));
-      assertThat(Simulation.runScenario(target, parsed, RunObserver.NONE).traceDigest())
-          .isEqualTo(Simulation.runScenario(target, generated, RunObserver.NONE).traceDigest());
+      assertThat(Simulation.runScenario(target, parsed, RunListener.NONE).traceDigest())
+          .isEqualTo(Simulation.runScenario(target, generated, RunListener.NONE).traceDigest());
     }
   }
 
@@ -163,7 +163,7 @@ class SearchIT {
               new RunTask(seed, 0, Schedule.createFresh(0, seed), 0), new CoverageMap());
       Schedule schedule = factory.getSchedule(SeedToken.parse(result.seed()));
       RunOutcome replay =
-          Simulation.runScenario(target, factory.createScenario(schedule), RunObserver.NONE);
+          Simulation.runScenario(target, factory.createScenario(schedule), RunListener.NONE);
       assertThat(replay.traceDigest()).isEqualTo(result.traceDigest());
       assertThat(replay.verdict()).isEqualTo(result.verdict()).isEqualTo(Verdict.PASS);
       schedule.faults().forEach(fault -> chosenKinds.add(fault.effect().kind()));

@@ -5,9 +5,10 @@ import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Phase;
-import io.crashpoint.simulator.engine.CrashPoint;
-import io.crashpoint.simulator.engine.InjectedFault;
-import io.crashpoint.simulator.engine.RunObserver;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.fault.FaultPolicy;
+import io.crashpoint.simulator.fault.InjectedFault;
+import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Injects anchored faults into one run of a reduced scenario, and anchors each fault that the run
  * has.
  */
-final class AnchoredRun implements RunObserver {
+final class AnchoredRun implements RunListener, FaultPolicy {
   private static final class PendingFault {
     final AnchoredFault anchor;
     int callCount;

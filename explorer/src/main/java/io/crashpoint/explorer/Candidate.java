@@ -4,8 +4,8 @@ import io.crashpoint.disk.DiskState;
 import io.crashpoint.model.RecoveryObligation;
 import io.crashpoint.model.TraceValidator;
 import io.crashpoint.scenario.step.CallAddress;
-import io.crashpoint.simulator.engine.CrashPoint;
-import io.crashpoint.simulator.engine.FileRoles;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.fault.FileRoles;
 
 /**
  * A crash point, captured so that it can be probed after the run.

@@ -5,7 +5,7 @@ import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.simulator.engine.CrashPoint;
+import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.trace.NodeSet;
 import java.util.HashMap;
 import java.util.List;

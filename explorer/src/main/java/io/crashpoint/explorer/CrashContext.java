@@ -4,7 +4,7 @@ import io.crashpoint.model.NodeView;
 import io.crashpoint.model.TraceValidator;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Phase;
-import io.crashpoint.simulator.engine.CrashPoint;
+import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.NodeSet;

@@ -6,7 +6,7 @@ import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.simulator.engine.CrashPoint;
+import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.trace.Digests;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,7 @@ package io.crashpoint.explorer;
 
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultKind;
-import io.crashpoint.simulator.engine.InjectedFault;
+import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.trace.NodeSet;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.crashpoint.explorer;
 
 import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.simulator.engine.CrashPoint;
+import io.crashpoint.simulator.fault.CrashPoint;
 import org.jspecify.annotations.Nullable;
 
 /**

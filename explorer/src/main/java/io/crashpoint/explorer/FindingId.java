@@ -1,7 +1,7 @@
 package io.crashpoint.explorer;
 
 import io.crashpoint.model.Violation;
-import io.crashpoint.simulator.engine.RunOutcome;
+import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.trace.Digests;
 
 /**

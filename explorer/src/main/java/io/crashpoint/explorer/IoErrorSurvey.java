@@ -6,7 +6,7 @@ import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.simulator.engine.CrashPoint;
+import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.NodeSet;
 import java.util.HashSet;

@@ -5,7 +5,7 @@ import io.crashpoint.disk.FileSummary;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.simulator.engine.IsolatedNode;
+import io.crashpoint.simulator.node.IsolatedNode;
 import io.crashpoint.trace.Digests;
 import java.util.ArrayList;
 import java.util.HashSet;

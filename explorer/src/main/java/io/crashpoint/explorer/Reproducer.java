@@ -8,9 +8,9 @@ import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.simulator.engine.RunOutcome;
-import io.crashpoint.simulator.engine.RunStatistics;
-import io.crashpoint.simulator.engine.Simulation;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunStatistics;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -169,7 +169,7 @@ final class Reproducer {
   private Trial runSchedule(Schedule schedule, AnchoredRun run) {
     ScenarioFactory factory = executor.getScenarioFactory();
     Scenario scenario = factory.createScenario(schedule);
-    RunOutcome outcome = Simulation.runScenario(executor.getTarget(), scenario, run);
+    RunOutcome outcome = Simulation.runScenario(executor.getTarget(), scenario, run, run);
     RunStatistics statistics = outcome.statistics();
     work +=
         statistics.getEventCount()

@@ -4,7 +4,7 @@ import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.simulator.engine.CrashPoint;
+import io.crashpoint.simulator.fault.CrashPoint;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

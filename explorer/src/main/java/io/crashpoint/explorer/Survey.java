@@ -6,9 +6,10 @@ import io.crashpoint.disk.Loss;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
-import io.crashpoint.simulator.engine.CrashPoint;
-import io.crashpoint.simulator.engine.InjectedFault;
-import io.crashpoint.simulator.engine.RunObserver;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.fault.FaultPolicy;
+import io.crashpoint.simulator.fault.InjectedFault;
+import io.crashpoint.simulator.recording.RunListener;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Watches a run's crash points. This base only counts them, which is all that the random strategy
  * does.
  */
-class Survey implements RunObserver {
+class Survey implements RunListener, FaultPolicy {
   /**
    * What a survey adds to its run's result.
    *

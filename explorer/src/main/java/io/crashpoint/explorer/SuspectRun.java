@@ -8,17 +8,18 @@ import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.simulator.engine.CrashPoint;
-import io.crashpoint.simulator.engine.InjectedFault;
-import io.crashpoint.simulator.engine.RunObserver;
-import io.crashpoint.simulator.engine.RunOutcome;
-import io.crashpoint.simulator.engine.Simulation;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.fault.FaultPolicy;
+import io.crashpoint.simulator.fault.InjectedFault;
+import io.crashpoint.simulator.recording.RunListener;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Repeats the crashes of a {@link Suspect} in the whole cluster, which gives a replayable seed. */
-final class SuspectRun implements RunObserver {
+final class SuspectRun implements RunListener, FaultPolicy {
   /** {@code schedule} replays to {@code outcome} without an observer. */
   record Result(Schedule schedule, RunOutcome outcome) {}
 
@@ -62,7 +63,8 @@ final class SuspectRun implements RunObserver {
   }
 
   private Result runSchedule(LoadedTarget target, ScenarioFactory factory, Schedule schedule) {
-    RunOutcome outcome = Simulation.runScenario(target, factory.createScenario(schedule), this);
+    RunOutcome outcome =
+        Simulation.runScenario(target, factory.createScenario(schedule), this, this);
     return new Result(schedule.withAddedFaults(chosenFaults), outcome);
   }
 

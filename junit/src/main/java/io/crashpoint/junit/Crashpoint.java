@@ -20,9 +20,9 @@ import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.generation.Schedule;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.simulator.engine.RunObserver;
-import io.crashpoint.simulator.engine.RunOutcome;
-import io.crashpoint.simulator.engine.Simulation;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -133,7 +133,7 @@ public final class Crashpoint implements AutoCloseable {
     Scenario scenario =
         new ScenarioFactory(config, loaded.getTarget(), buildId)
             .createScenario(Schedule.createFresh(0, config.getLong(Option.SEED)));
-    return Simulation.runScenario(loaded, scenario, RunObserver.NONE);
+    return Simulation.runScenario(loaded, scenario, RunListener.NONE);
   }
 
   @Override

@@ -8,10 +8,10 @@ import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.simulator.engine.InjectedFault;
-import io.crashpoint.simulator.engine.RunObserver;
-import io.crashpoint.simulator.engine.RunOutcome;
-import io.crashpoint.simulator.engine.Simulation;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.fault.InjectedFault;
+import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.RecoveredState;
@@ -40,7 +40,7 @@ record RecordedRun(RunOutcome outcome, List<NodeEvent> events, List<Restart> res
         Simulation.runScenario(
             target,
             scenario,
-            new RunObserver() {
+            new RunListener() {
               @Override
               public void onFault(InjectedFault fault) {
                 if (fault.effect().kind() == FaultKind.PROCESS_KILL) {

@@ -7,9 +7,9 @@ import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.generation.Schedule;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.simulator.engine.CrashPoint;
-import io.crashpoint.simulator.engine.RunObserver;
-import io.crashpoint.simulator.engine.Simulation;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.Target;
 import java.nio.file.Path;
@@ -41,7 +41,7 @@ final class MirroredRun {
     Simulation.runScenario(
         loaded.withTarget(mirroredTarget),
         createScenario(loaded, Integer.parseInt(arguments[0])),
-        new RunObserver() {
+        new RunListener() {
           @Override
           public void onCrashPoint(CrashPoint point) {
             if (point.address().toString().equals(arguments[2])) {

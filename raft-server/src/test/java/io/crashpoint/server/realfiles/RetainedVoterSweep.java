@@ -15,11 +15,11 @@ import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.simulator.engine.CrashPoint;
-import io.crashpoint.simulator.engine.FileRoles;
-import io.crashpoint.simulator.engine.IsolatedNode;
-import io.crashpoint.simulator.engine.RunObserver;
-import io.crashpoint.simulator.engine.Simulation;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.fault.FileRoles;
+import io.crashpoint.simulator.node.IsolatedNode;
+import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.NodeObserver;
 import io.crashpoint.targets.raft.KeyValueAdapter;
@@ -87,7 +87,7 @@ class RetainedVoterSweep {
     Simulation.runScenario(
         target,
         scenario,
-        new RunObserver() {
+        new RunListener() {
           @Override
           public void onCrashPoint(CrashPoint point) {
             CallAddress address = point.address();

@@ -9,10 +9,10 @@ import io.crashpoint.model.Violation;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.simulator.engine.CrashPoint;
-import io.crashpoint.simulator.engine.InjectedFault;
-import io.crashpoint.simulator.engine.RunObserver;
-import io.crashpoint.simulator.engine.RunOutcome;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.fault.InjectedFault;
+import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.EventSink;
 import io.crashpoint.trace.Message;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Collects {@link Evidence} in one pass and bounded memory, so that a debugger stops at each
  * breakpoint once. Stacks are captured at every storage call, and resolved only around faults.
  */
-final class EvidenceRecorder implements RunObserver {
+final class EvidenceRecorder implements RunListener {
   private static final int MAX_PRECEDING_CALL_COUNT = 4;
   private static final int MAX_FOLLOWING_CALL_COUNT = 3;
   private static final int MAX_FAULT_COUNT = 128;

@@ -6,7 +6,7 @@ import io.crashpoint.model.NodeView;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.ValueType;
-import io.crashpoint.simulator.engine.InjectedFault;
+import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.RecoveredState;
 import java.util.List;

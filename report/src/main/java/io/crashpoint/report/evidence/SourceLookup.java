@@ -1,7 +1,7 @@
 package io.crashpoint.report.evidence;
 
 import io.crashpoint.sandbox.LoadedTarget;
-import io.crashpoint.simulator.engine.FailureCause;
+import io.crashpoint.simulator.node.FailureCause;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;

@@ -1,0 +1,73 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The end of a run detects a voter that counts in no quorum after it lost its disk. */
+class LivenessCheckIT {
+  private static final int RUN_COUNT = 6;
+  private static final String CONFIG =
+      """
+      runs: %d
+      strategy: random
+      cluster: {voters: 5}
+      disk: {latency: 10ms}
+      library: {segment_bytes: 128}
+      steps: [{elect: A}, {write: 3}, {lose_disk: B}, {wait: 1s}, %s]
+      """;
+
+  @TempDir Path directory;
+
+  @Test
+  void aCallThatOutlastsTheBoundIsNoStall() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path config =
+        launcher.writeFile(
+            "config.yaml",
+"""
+runs: 2
+steps:
+  - {write: 1}
+  - {crash: {nodes: B, kind: slow-call, downtime: 3m, at_call: 1}}
+  - {crash: {nodes: C, kind: slow-call, downtime: 3m, at_call: 1}}
+  - {write: 1}
+""");
+
+    launcher.runCommand("check", config, "--output", "good").assertStatus(0);
+
+    JsonNode firstRun =
+        new ObjectMapper()
+            .readTree(Files.readAllLines(directory.resolve("good/runs.ndjson")).get(0));
+    // Three minutes hold 3,600 heartbeats.
+    assertThat(firstRun.get("event_count").asInt()).isGreaterThan(3_600);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{crash: {nodes: B, kind: slow-call, downtime: 1s, at_call: 1}}, {write: 3}",
+        "{crash: {nodes: B, kind: short-write, at_call: 1}}, {write: 3}",
+        "{burst: {count: 300, nodes: leader}}"
+      })
+  void noEarlierFaultOrBacklogHidesTheStall(String lastSteps) throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path config = launcher.writeFile("config.yaml", CONFIG.formatted(RUN_COUNT, lastSteps));
+    Path mutant = Launcher.buildMutant("../cli/src/test/resources/catch-up-never-ends");
+
+    launcher.runCommand("check", config, "--output", "good").assertStatus(0);
+    launcher.runCommand("check", config, "--output", "bad", "--library", mutant).assertStatus(1);
+
+    JsonNode summary = launcher.readSummary("bad");
+    assertThat(summary.at("/runs/violated").asInt()).isEqualTo(RUN_COUNT);
+    assertThat(summary.at("/findings/0/rule").asText()).isEqualTo("no-progress");
+  }
+}

@@ -1,0 +1,128 @@
+package io.crashpoint.simulator;
+
+import io.crashpoint.disk.PagePool;
+import io.crashpoint.model.TraceValidator;
+import io.crashpoint.model.ValidationResult;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.simulator.cluster.Cluster;
+import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.fault.FaultInjector;
+import io.crashpoint.simulator.fault.FaultPolicy;
+import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.recording.Recorder;
+import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.simulator.recording.RunStatistics;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.simulator.step.StepRunner;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Event;
+
+/** Runs scenarios. A trace is a function of the scenario and the build alone. */
+public final class Simulation {
+  private Simulation() {}
+
+  public static Configuration getInitialConfiguration(Scenario scenario) {
+    return RunContext.getInitialConfiguration(scenario);
+  }
+
+  /**
+   * Runs {@code scenario} on the calling thread, until its end or its first violation.
+   *
+   * @throws IllegalStateException if the target cannot be formatted, or escapes the simulation
+   */
+  public static RunOutcome runScenario(
+      LoadedTarget target, Scenario scenario, RunListener listener) {
+    return runScenario(target, scenario, listener, false);
+  }
+
+  /** With {@code keepGoing}, the run continues after a violation, to show its consequences. */
+  public static RunOutcome runScenario(
+      LoadedTarget target, Scenario scenario, RunListener listener, boolean keepGoing) {
+    return runScenario(
+        RunContext.create(target, scenario, new PagePool(0)),
+        listener,
+        FaultPolicy.NONE,
+        keepGoing);
+  }
+
+  /** Also injects the faults that {@code faultPolicy} chooses. */
+  public static RunOutcome runScenario(
+      LoadedTarget target, Scenario scenario, RunListener listener, FaultPolicy faultPolicy) {
+    return runScenario(target, scenario, listener, faultPolicy, new PagePool(0));
+  }
+
+  /** Takes the disks' pages from {@code pagePool}, whose release invalidates captured states. */
+  public static RunOutcome runScenario(
+      LoadedTarget target,
+      Scenario scenario,
+      RunListener listener,
+      FaultPolicy faultPolicy,
+      PagePool pagePool) {
+    return runScenario(RunContext.create(target, scenario, pagePool), listener, faultPolicy, false);
+  }
+
+  private static RunOutcome runScenario(
+      RunContext context, RunListener listener, FaultPolicy faultPolicy, boolean keepGoing) {
+    Scenario scenario = context.scenario();
+    TraceValidator validator =
+        new TraceValidator(
+            context.target().getTarget().getProtocolProfile(),
+            getInitialConfiguration(scenario),
+            true);
+    Recorder recorder = new Recorder(context, validator, listener, faultPolicy, keepGoing);
+    Cluster cluster = new Cluster(context, recorder);
+    try {
+      cluster.startNewNodes(scenario.settings().getInitialVoters());
+      StepRunner runner = new StepRunner(context, cluster, recorder);
+      for (int index = 0; index < scenario.steps().size() && !context.queue().isHalted(); index++) {
+        listener.onStep(index, context.queue().getNowMicros());
+        runner.runStep(scenario.steps().get(index), index);
+      }
+    } finally {
+      cluster.getNodes().forEach(ClusterNode::releaseResources);
+    }
+    recorder.throwCheckerError();
+    context.checkEscape();
+    return createOutcome(scenario, cluster, recorder);
+  }
+
+  private static RunOutcome createOutcome(Scenario scenario, Cluster cluster, Recorder recorder) {
+    TraceValidator validator = recorder.getValidator();
+    RunStatistics statistics = recorder.getStatistics();
+    statistics.noteSituation(
+        Situation.FIVE_VOTERS, scenario.settings().getInt(Setting.VOTERS) == 5);
+    statistics.noteSituation(
+        Situation.VOTERS_CHANGED,
+        cluster.getSavedVoters() != scenario.settings().getInitialVoters());
+    boolean failureViolation =
+        validator.getFirstViolation() != null && recorder.getLastEvent() instanceof Event.Failed;
+    ValidationResult result = validator.finish();
+    Verdict verdict = result.verdict();
+    String message = verdict == Verdict.INCONCLUSIVE ? "the model could not decide the trace" : "";
+    if (verdict == Verdict.PASS && recorder.isEventLimitReached()) {
+      verdict = Verdict.INCONCLUSIVE;
+      message = "the run reached its limit of " + statistics.getEventCount() + " events";
+    }
+    FaultInjector injector = cluster.getFaultInjector();
+    String missingFault = verdict == Verdict.PASS ? injector.describeMissingFault() : null;
+    if (missingFault != null) {
+      verdict = Verdict.INCONCLUSIVE;
+      message = missingFault;
+    }
+    FailureCause failure = cluster.getLastFailure();
+    return new RunOutcome(
+        verdict,
+        validator.getFirstViolation(),
+        result.violations().stream().skip(1).toList(),
+        failureViolation && failure != null ? failure.site() : "",
+        message,
+        recorder.getDigest(),
+        statistics.isFullSize(scenario.settings()),
+        injector.getPendingFaultCount(),
+        statistics);
+  }
+}

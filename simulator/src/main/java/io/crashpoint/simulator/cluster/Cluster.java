@@ -1,0 +1,208 @@
+package io.crashpoint.simulator.cluster;
+
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.simulator.fault.FaultInjector;
+import io.crashpoint.simulator.fault.InjectedFault;
+import io.crashpoint.simulator.network.Network;
+import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.node.Incarnation;
+import io.crashpoint.simulator.recording.Recorder;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.simulator.workload.Clients;
+import io.crashpoint.trace.NodeSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The nodes of one run with their network and clients. A spare starts when a voter change first
+ * names it.
+ */
+public final class Cluster {
+  private final RunContext context;
+  private final Recorder recorder;
+  private final List<ClusterNode> nodes;
+  private final Network network;
+  private final Clients clients;
+  private final FaultInjector faultInjector;
+  private final RollbackGuard rollbackGuard;
+  private final RandomStream restartRandom;
+  private @Nullable ClusterNode leader;
+  private long highestLeaderTerm;
+  private boolean settling;
+  private long slowCallEndMicros;
+  private @Nullable FailureCause lastFailure;
+
+  public Cluster(RunContext context, Recorder recorder) {
+    this.context = context;
+    this.recorder = recorder;
+    rollbackGuard = new RollbackGuard(context.scenario().settings().getNodeCount());
+    nodes =
+        IntStream.range(0, context.scenario().settings().getNodeCount())
+            .mapToObj(id -> new ClusterNode(this, context, recorder, id))
+            .toList();
+    network = new Network(context, packet -> getNode(packet.receiver()).receivePacket(packet));
+    clients = new Clients(context, this);
+    faultInjector = new FaultInjector(context.scenario().faults());
+    restartRandom = context.createRandom("restarts", 0);
+  }
+
+  /** Returns the {@link NodeSet} that {@code selector} denotes now. */
+  public long resolveNodes(long selector) {
+    long resolved = selector & ((1L << nodes.size()) - 1);
+    if ((selector & ValueType.Nodes.ALL) != 0) {
+      resolved = (1L << nodes.size()) - 1;
+    }
+    return (selector & ValueType.Nodes.LEADER) != 0 && leader != null
+        ? resolved | NodeSet.createSingleton(leader.getId())
+        : resolved;
+  }
+
+  /** Returns the nodes that {@code selector} denotes now and that have been started. */
+  public List<ClusterNode> selectNodes(long selector) {
+    long resolved = resolveNodes(selector);
+    List<ClusterNode> selected = new ArrayList<>(nodes.size());
+    for (ClusterNode node : nodes) {
+      if (NodeSet.contains(resolved, node.getId()) && node.wasStarted()) {
+        selected.add(node);
+      }
+    }
+    return selected;
+  }
+
+  public void startNewNodes(long nodeSet) {
+    nodes.stream()
+        .filter(node -> NodeSet.contains(nodeSet, node.getId()) && !node.wasStarted())
+        .forEach(ClusterNode::start);
+  }
+
+  /** Delays the storage call that {@code incarnation} is making, and pauses the effect's peers. */
+  void slowCall(Incarnation incarnation, FaultEffect effect) {
+    incarnation.delayTask(effect.downtimeMicros());
+    slowCallEndMicros = Math.max(slowCallEndMicros, incarnation.getTaskTimeMicros());
+    long pauseEndMicros = context.queue().getNowMicros() + effect.downtimeMicros() * 2 / 3;
+    selectNodes(effect.peers())
+        .forEach(node -> node.withIncarnation(peer -> peer.pauseUntil(pauseEndMicros)));
+  }
+
+  /** Returns the virtual time at which the last slow call returns, or 0. */
+  public long getSlowCallEndMicros() {
+    return slowCallEndMicros;
+  }
+
+  public void crashNodes(long selector, FaultEffect effect) {
+    selectNodes(selector).forEach(node -> node.crash(effect, null, -1));
+  }
+
+  /**
+   * Sometimes meets a node that has just restarted with a client call and late messages, which it
+   * must not serve early.
+   */
+  void handleRestart(int node) {
+    if (restartRandom.nextBoolean()) {
+      long count = restartRandom.nextInt(4);
+      context
+          .queue()
+          .scheduleAfter(
+              restartRandom.nextLong(context.getSetting(Setting.DISK_LATENCY)),
+              () -> {
+                clients.callOnce(getNode(node), true);
+                network.redeliverPackets(node, count, false);
+              });
+    }
+  }
+
+  /** Returns a deposed leader if there is one, and otherwise any node. */
+  public ClusterNode drawOtherNode(RandomStream random) {
+    for (ClusterNode node : nodes) {
+      if (node.getLeaderTerm() != 0 && node != leader) {
+        return node;
+      }
+    }
+    return random.drawElement(nodes);
+  }
+
+  void updateLeader() {
+    leader = null;
+    for (ClusterNode node : nodes) {
+      recorder
+          .getStatistics()
+          .noteSituation(Situation.TWO_LEADERS, node.getLeaderTerm() != 0 && leader != null);
+      if (node.getLeaderTerm() > (leader == null ? 0 : leader.getLeaderTerm())) {
+        leader = node;
+        highestLeaderTerm = Math.max(highestLeaderTerm, node.getLeaderTerm());
+      }
+    }
+  }
+
+  void reportFault(InjectedFault fault) {
+    recorder
+        .getStatistics()
+        .noteSituation(
+            Situation.CRASH_OF_SEVERAL_NODES,
+            nodes.stream().filter(node -> node.wasStarted() && !node.isRunning()).count() > 1);
+    recorder.getListener().onFault(fault);
+  }
+
+  void reportFailure(FailureCause cause) {
+    if (!context.queue().isHalted()) {
+      lastFailure = cause;
+    }
+  }
+
+  /** Turns the random network and disk faults off, or on again. */
+  public void setSettling(boolean value) {
+    settling = value;
+    network.setReliable(value);
+  }
+
+  boolean isSettling() {
+    return settling;
+  }
+
+  /** Returns the running node that claims to lead in the highest term, or null. */
+  public @Nullable ClusterNode getLeader() {
+    return leader;
+  }
+
+  public long getSavedVoters() {
+    return recorder.getValidator().getSavedConfiguration().voters();
+  }
+
+  public long getHighestLeaderTerm() {
+    return highestLeaderTerm;
+  }
+
+  public @Nullable FailureCause getLastFailure() {
+    return lastFailure;
+  }
+
+  public ClusterNode getNode(int id) {
+    return nodes.get(id);
+  }
+
+  public List<ClusterNode> getNodes() {
+    return nodes;
+  }
+
+  public Network getNetwork() {
+    return network;
+  }
+
+  public Clients getClients() {
+    return clients;
+  }
+
+  public RollbackGuard getRollbackGuard() {
+    return rollbackGuard;
+  }
+
+  public FaultInjector getFaultInjector() {
+    return faultInjector;
+  }
+}

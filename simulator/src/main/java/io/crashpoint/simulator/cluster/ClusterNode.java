@@ -1,0 +1,330 @@
+package io.crashpoint.simulator.cluster;
+
+import io.crashpoint.disk.DiskImage;
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.DiskState;
+import io.crashpoint.disk.IoFault;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.StorageCall;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.simulator.fault.FileRoles;
+import io.crashpoint.simulator.fault.InjectedFault;
+import io.crashpoint.simulator.network.Network;
+import io.crashpoint.simulator.network.Packet;
+import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.node.Incarnation;
+import io.crashpoint.simulator.node.IncarnationHost;
+import io.crashpoint.simulator.node.IsolatedNode;
+import io.crashpoint.simulator.recording.Recorder;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.TargetNode;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One machine of the cluster: its disk, its current incarnation, and the crashes and restarts
+ * between incarnations.
+ */
+public final class ClusterNode implements IncarnationHost {
+  private final Cluster cluster;
+  private final RunContext context;
+  private final Recorder recorder;
+  private final int id;
+  private final StorageInterceptor storage;
+  private final RollbackGuard rollbackGuard;
+  private final RandomStream stalls;
+  private DiskImage image = DiskImage.EMPTY;
+  private DiskImage currentStartImage = DiskImage.EMPTY;
+  private DiskImage previousStartImage = DiskImage.EMPTY;
+  private Event.DiskOrigin diskOrigin = Event.DiskOrigin.RETAINED;
+  private @Nullable Incarnation incarnation;
+  private int incarnationNumber;
+  private long sequence;
+  private boolean corrupted;
+  private boolean diskReplaced;
+  private boolean retired;
+  private boolean recovered;
+  private boolean installing;
+  private boolean installEnding;
+  private long leaderTerm;
+  private long savedSnapshotCount;
+
+  ClusterNode(Cluster cluster, RunContext context, Recorder recorder, int id) {
+    this.cluster = cluster;
+    this.context = context;
+    this.recorder = recorder;
+    this.id = id;
+    storage =
+        new StorageInterceptor(cluster, recorder, id, new FileRoles(context.target().getTarget()));
+    rollbackGuard = cluster.getRollbackGuard();
+    stalls = context.createRandom("stalls", id);
+  }
+
+  /** Starts the node if it is down, and formats its disk before the first start. */
+  public void start() {
+    if (isRunning() || retired || context.queue().isHalted()) {
+      return;
+    }
+    if (incarnationNumber == 0) {
+      image = IsolatedNode.formatDisk(context, id);
+    }
+    releaseResources();
+    previousStartImage = incarnationNumber == 0 ? image : currentStartImage;
+    currentStartImage = image;
+    incarnationNumber++;
+    sequence = 0;
+    recovered = false;
+    installing = false;
+    installEnding = false;
+    storage.resetIncarnationState();
+    rollbackGuard.recordStart(id);
+    Incarnation started = new Incarnation(context, this, id, incarnationNumber, image);
+    incarnation = started;
+    recordEvent(new Event.Started(diskOrigin));
+    diskOrigin = Event.DiskOrigin.RETAINED;
+    started.startNode();
+    if (incarnationNumber > 1) {
+      cluster.handleRestart(id);
+    }
+  }
+
+  /**
+   * Crashes the node if it is running; {@code address} is the call that it was about to make, or
+   * null.
+   */
+  void crash(FaultEffect effect, @Nullable CallAddress address, int armingStep) {
+    if (incarnation == null || !incarnation.isAlive()) {
+      return;
+    }
+    boolean powerLoss = effect.kind() == FaultKind.POWER_LOSS;
+    DiskModel model = powerLoss ? context.scenario().settings().getDiskModel() : DiskModel.PROCESS;
+    recorder
+        .getStatistics()
+        .noteCrash(
+            id,
+            address == null ? getPhase() : address.phase(),
+            effect.kind(),
+            storage.getPreviousFault());
+    DiskState state = incarnation.end();
+    cluster.reportFault(new InjectedFault(id, address, effect, armingStep, state));
+    recordEvent(new Event.Crashed(powerLoss));
+    storage.setPreviousFault(effect.kind());
+    // Damage may legally stop a quorum for good; before the first saved entry, the run would then
+    // test nothing.
+    if (model == DiskModel.CORRUPT && recorder.getValidator().getSavedIndex() == 0) {
+      model = DiskModel.LINUX;
+    }
+    corrupted |= model == DiskModel.CORRUPT;
+    scheduleRestart(state.createImage(model, effect.loss()), effect.downtimeMicros());
+  }
+
+  /**
+   * Cuts the power, and replaces the disk with an empty one or with the copy from the previous
+   * incarnation's start.
+   */
+  public void loseDisk(boolean olderCopy) {
+    replaceDisk(olderCopy ? previousStartImage : DiskImage.EMPTY);
+  }
+
+  /** Cuts the power, and restores the disk with which the latest incarnation started. */
+  public void rollBackDisk() {
+    replaceDisk(currentStartImage);
+    rollbackGuard.recordRollback(id, cluster.getNetwork().getNextMessageId());
+  }
+
+  private void replaceDisk(DiskImage replacement) {
+    crash(FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL), null, -1);
+    image = replacement;
+    diskOrigin = Event.DiskOrigin.REPLACED;
+    diskReplaced = true;
+  }
+
+  private void scheduleRestart(DiskImage nextImage, long downtimeMicros) {
+    image = nextImage;
+    leaderTerm = 0;
+    cluster.updateLeader();
+    int endedNumber = incarnationNumber;
+    context
+        .queue()
+        .scheduleAfter(
+            downtimeMicros,
+            () -> {
+              if (incarnationNumber == endedNumber) {
+                start();
+              }
+            });
+  }
+
+  @Override
+  public void handleFailure(Event.FailureKind kind, FailureCause cause) {
+    DiskState state = Objects.requireNonNull(incarnation).end();
+    cluster.reportFailure(cause);
+    boolean ioFault = storage.hasIoFault();
+    recordEvent(new Event.Failed(kind, cause.reason(), ioFault || corrupted));
+    // A node that stopped on damaged data needs an operator.
+    retired = corrupted && !ioFault;
+    scheduleRestart(
+        state.createImage(DiskModel.PROCESS, Loss.NONE), FaultEffect.DEFAULT_DOWNTIME_MICROS);
+  }
+
+  @Override
+  public @Nullable IoFault interceptCall(StorageCall call) {
+    Phase phase = getPhase();
+    if (installEnding && call.kind().isMutation()) {
+      installing = false;
+      installEnding = false;
+    }
+    return storage.interceptCall(
+        Objects.requireNonNull(incarnation), incarnationNumber, phase, call);
+  }
+
+  @Override
+  public void sendMessage(int receiver, Object payload, Message message, long departureMicros) {
+    Network network = cluster.getNetwork();
+    long messageId = network.createMessageId();
+    recordEvent(new Event.MessageSent(messageId, receiver, message));
+    installEnding |= installing && message.kind() == Message.Kind.VOTE_REQUEST;
+    network.sendPacket(new Packet(messageId, id, receiver, payload, message), departureMicros);
+  }
+
+  void receivePacket(Packet packet) {
+    updateWitnessState();
+    if (incarnation != null && !rollbackGuard.isPacketDropped(packet)) {
+      Incarnation receiver = incarnation;
+      receiver.submitCall(
+          node -> {
+            if (packet.message().kind() == Message.Kind.SNAPSHOT_CHUNK) {
+              installing = true;
+              installEnding = false;
+            }
+            receiver.recordEvent(
+                new Event.MessageReceived(packet.id(), packet.sender(), packet.message()));
+            if (recovered) {
+              rollbackGuard.recordHandledPacket(packet, cluster.getNetwork().getNextMessageId());
+            }
+            node.receiveMessage(packet.sender(), packet.payload());
+          });
+    }
+  }
+
+  /**
+   * Tells the {@link RollbackGuard} if this node has finished the work for the packets it handled.
+   */
+  public void updateWitnessState() {
+    if (rollbackGuard.hasUnsavedPackets(id)
+        && incarnation != null
+        && incarnation.isAlive()
+        && incarnation.isIdle()
+        && !storage.hasIoFault()) {
+      rollbackGuard.recordIdleNode(id);
+    }
+  }
+
+  @Override
+  public void recordEvent(Event event) {
+    recorder.recordEvent(id, incarnationNumber, sequence++, event);
+    if (event instanceof Event.EntryAppended) {
+      installEnding = installing;
+    } else if (event instanceof Event.BecameLeader elected) {
+      leaderTerm = elected.term();
+      cluster.updateLeader();
+    } else if (event instanceof Event.SteppedDown) {
+      leaderTerm = 0;
+      cluster.updateLeader();
+    } else if (event instanceof Event.SnapshotSaved) {
+      savedSnapshotCount++;
+    } else if (event instanceof Event.Recovered) {
+      recovered = true;
+    }
+  }
+
+  @Override
+  public long drawStall() {
+    return !cluster.isSettling()
+            && stalls.drawPercent(context.getSetting(Setting.DISK_STALL_PERCENT))
+        ? stalls.nextLong(context.getSetting(Setting.DISK_STALL))
+        : 0;
+  }
+
+  private Phase getPhase() {
+    if (!recovered) {
+      return Phase.RECOVERY;
+    }
+    if (leaderTerm != 0) {
+      return Phase.LEADER;
+    }
+    return installing ? Phase.INSTALL : Phase.FOLLOWER;
+  }
+
+  /** Releases the native resources of the last incarnation. No task may be running. */
+  public void releaseResources() {
+    if (incarnation != null) {
+      incarnation.end();
+      incarnation.releaseResources();
+    }
+  }
+
+  /** Runs {@code action} on the current incarnation, if the node is running. */
+  public void withIncarnation(Consumer<Incarnation> action) {
+    if (incarnation != null && incarnation.isAlive()) {
+      action.accept(incarnation);
+    }
+  }
+
+  /** Calls the library on its protocol executor, if the node is running. */
+  public void submitCall(Consumer<TargetNode> call) {
+    withIncarnation(current -> current.submitCall(call));
+  }
+
+  /**
+   * Returns the index of the last command that the node has applied, or -1 if it is down or
+   * recovering.
+   */
+  public long getAppliedCommandIndex() {
+    return incarnation != null && incarnation.isAlive() && recovered
+        ? incarnation.getStateMachine().getDigest().lastCommandIndex()
+        : -1;
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  public boolean isRunning() {
+    return incarnation != null && incarnation.isAlive();
+  }
+
+  public boolean wasStarted() {
+    return incarnationNumber > 0;
+  }
+
+  public boolean wasDiskReplaced() {
+    return diskReplaced;
+  }
+
+  /** Returns whether a storage call of the latest incarnation failed. */
+  public boolean wasIoErrorInjected() {
+    return storage.wasIoErrorInjected();
+  }
+
+  public boolean isCorrupted() {
+    return corrupted;
+  }
+
+  /** Returns the term in which the node claims to lead, or 0. */
+  public long getLeaderTerm() {
+    return leaderTerm;
+  }
+
+  public long getSavedSnapshotCount() {
+    return savedSnapshotCount;
+  }
+}

@@ -1,0 +1,156 @@
+package io.crashpoint.simulator.cluster;
+
+import io.crashpoint.disk.CallKind;
+import io.crashpoint.disk.IoFault;
+import io.crashpoint.disk.StorageCall;
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.fault.FaultInjector;
+import io.crashpoint.simulator.fault.FileRoles;
+import io.crashpoint.simulator.fault.InjectedFault;
+import io.crashpoint.simulator.node.Incarnation;
+import io.crashpoint.simulator.recording.Recorder;
+import io.crashpoint.trace.Event;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Intercepts one node's storage calls: gives each an address, reports it as a crash point, injects
+ * the fault that is due at it, and tracks the I/O errors of the current incarnation.
+ */
+final class StorageInterceptor {
+  private final Cluster cluster;
+  private final Recorder recorder;
+  private final int nodeId;
+  private final FileRoles roles;
+  private @Nullable FaultKind previousFault;
+  private boolean ioErrorInjected;
+
+  /**
+   * The file of a short write whose remainder has not been written; stopping is legal until it is.
+   */
+  private @Nullable String shortWritePath;
+
+  StorageInterceptor(Cluster cluster, Recorder recorder, int nodeId, FileRoles roles) {
+    this.cluster = cluster;
+    this.recorder = recorder;
+    this.nodeId = nodeId;
+    this.roles = roles;
+  }
+
+  /** Clears the call counts and the I/O error state at the start of an incarnation. */
+  void resetIncarnationState() {
+    ioErrorInjected = false;
+    shortWritePath = null;
+    roles.resetCallCounts();
+  }
+
+  /** Returns the error with which {@code call} fails, or null; may crash the node instead. */
+  @Nullable IoFault interceptCall(
+      Incarnation incarnation, int incarnationNumber, Phase phase, StorageCall call) {
+    String declaredRole = incarnation.getStorageRole();
+    FileRoles.Role role =
+        declaredRole == null ? roles.getRole(call.path()) : roles.getRoleByName(declaredRole);
+    CallAddress address =
+        new CallAddress(
+            nodeId,
+            incarnationNumber,
+            phase,
+            role.name(),
+            call.kind(),
+            FileRoles.countCall(role, phase, call.kind()));
+    long callHash = (long) role.hash() << 8 | call.kind().ordinal();
+    FaultInjector injector = cluster.getFaultInjector();
+    boolean allFaultsInjected = injector.getPendingFaultCount() == 0;
+    FaultInjector.Injection injection = injector.findInjection(address);
+    FaultEffect chosen =
+        recorder.reportCrashPoint(
+            new CrashPoint(
+                address,
+                call,
+                callHash,
+                incarnation.getCurrentExecutor().exchangeLastCallHash(callHash),
+                previousFault,
+                allFaultsInjected && injection == null,
+                incarnation.getDisk(),
+                roles,
+                recorder.getValidator()),
+            injection != null);
+    if (chosen != null) {
+      injection = new FaultInjector.Injection(chosen, -1);
+    }
+    IoFault error = injection == null ? null : injection.effect().kind().getIoFault();
+    if (injection != null && injection.effect().kind().isCrash()) {
+      cluster.getNode(nodeId).crash(injection.effect(), address, injection.armingStep());
+      cluster.crashNodes(injection.effect().peers(), injection.effect());
+      return null;
+    }
+    if (call.kind() == CallKind.WRITE && call.path().equals(shortWritePath)) {
+      shortWritePath = null;
+    }
+    if (injection != null) {
+      FaultEffect effect = injection.effect();
+      if (error == null) {
+        cluster.slowCall(incarnation, effect);
+      } else {
+        recordIoError(call, effect.kind());
+      }
+      cluster.reportFault(
+          new InjectedFault(
+              nodeId,
+              address,
+              effect,
+              injection.armingStep(),
+              incarnation.getDisk().captureState()));
+    }
+    recordCall(call, declaredRole, error != null);
+    return error;
+  }
+
+  private void recordCall(StorageCall call, @Nullable String declaredRole, boolean failed) {
+    // How many reads a Files method makes depends on the JDK, so only failed ones enter the trace.
+    if (failed || call.kind().isMutation()) {
+      cluster
+          .getNode(nodeId)
+          .recordEvent(
+              new Event.StorageCalled(
+                  call.kind().name(),
+                  declaredRole == null ? call.path() : call.path() + ":" + declaredRole,
+                  call.offset(),
+                  call.length(),
+                  failed));
+    }
+  }
+
+  private void recordIoError(StorageCall call, FaultKind kind) {
+    previousFault = kind;
+    if (previousFault.getIoFault() == IoFault.SHORT_WRITE) {
+      shortWritePath = call.path();
+    } else {
+      ioErrorInjected = true;
+    }
+    recorder.getStatistics().noteSituation(Situation.IO_ERROR, true);
+  }
+
+  /** Returns whether a storage call of the latest incarnation failed. */
+  boolean wasIoErrorInjected() {
+    return ioErrorInjected;
+  }
+
+  /** Returns whether a failed call or an incomplete short write permits the node to stop. */
+  boolean hasIoFault() {
+    return ioErrorInjected || shortWritePath != null;
+  }
+
+  /** Returns the kind of the node's latest crash or I/O error, or null. */
+  @Nullable FaultKind getPreviousFault() {
+    return previousFault;
+  }
+
+  void setPreviousFault(FaultKind kind) {
+    previousFault = kind;
+  }
+}

@@ -1,0 +1,29 @@
+package io.crashpoint.simulator.fault;
+
+import io.crashpoint.disk.SimulatedDisk;
+import io.crashpoint.disk.StorageCall;
+import io.crashpoint.model.TraceValidator;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.FaultKind;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The instant before a storage call takes effect. The disk, the roles and the validator are live
+ * objects: read them only during the call that receives this point.
+ *
+ * @param callHash a hash of the call's kind and file role
+ * @param previousCallHash the same for the executor's previous call
+ * @param previousFault what ended the node's previous incarnation, or was injected into this one;
+ *     null for nothing
+ * @param allFaultsInjected whether every addressed fault of the scenario lies before this point
+ */
+public record CrashPoint(
+    CallAddress address,
+    StorageCall call,
+    long callHash,
+    long previousCallHash,
+    @Nullable FaultKind previousFault,
+    boolean allFaultsInjected,
+    SimulatedDisk disk,
+    FileRoles roles,
+    TraceValidator validator) {}

@@ -1,0 +1,145 @@
+package io.crashpoint.simulator.fault;
+
+import io.crashpoint.disk.IoFault;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Parameter;
+import io.crashpoint.scenario.step.Step;
+import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.trace.NodeSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides at which storage calls a fault is injected: those that a scenario addresses, and those
+ * that a step counts down to.
+ */
+public final class FaultInjector {
+  /** A fault to inject, and the index of the step that armed it, or -1. */
+  public record Injection(FaultEffect effect, int armingStep) {}
+
+  private static final class Countdown {
+    final long nodes;
+    final long phase;
+    final Injection injection;
+    final Step step;
+    long remainingCalls;
+
+    Countdown(long nodes, Step step, int stepIndex) {
+      this.nodes = nodes;
+      this.step = step;
+      phase = step.getArgument(Parameter.PHASE);
+      injection = new Injection(step.getFaultEffect(), stepIndex);
+      remainingCalls = step.getArgument(Parameter.AT_CALL);
+    }
+  }
+
+  private final List<Fault> pendingFaults;
+  private final List<Countdown> countdowns = new ArrayList<>();
+
+  private @Nullable String firstSkippedStep;
+
+  public FaultInjector(List<Fault> faults) {
+    pendingFaults = new ArrayList<>(faults);
+  }
+
+  /** Arms the crash {@code step} for the {@link NodeSet} {@code nodes}. */
+  public void armStep(long nodes, Step step, int stepIndex) {
+    countdowns.add(new Countdown(nodes, step, stepIndex));
+  }
+
+  /**
+   * Cancels the countdowns. Addressed faults stay, because they may name a call in the fault-free
+   * end.
+   */
+  public void disarmSteps() {
+    for (Countdown countdown : countdowns) {
+      if (countdown.step.isFaultRequired()) {
+        long callCount = countdown.step.getArgument(Parameter.AT_CALL) - countdown.remainingCalls;
+        recordSkippedStep(
+            countdown.step,
+            countdown.injection.armingStep(),
+            countdown.remainingCalls > 0
+                ? "the count of matching storage calls before settle was only " + callCount
+                : "no storage call from at_call until settle can fail with this kind of error");
+      }
+    }
+    countdowns.clear();
+  }
+
+  /** Records that {@code step} injected no fault; ignores an optional step. */
+  public void recordSkippedStep(Step step, int stepIndex, String reason) {
+    if (firstSkippedStep == null && step.isFaultRequired()) {
+      firstSkippedStep = "step " + (stepIndex + 1) + " (" + step + ") injected no fault: " + reason;
+    }
+  }
+
+  /** Describes the first required fault that was not injected; returns null if there is none. */
+  public @Nullable String describeMissingFault() {
+    if (firstSkippedStep != null || pendingFaults.isEmpty()) {
+      return firstSkippedStep;
+    }
+    Fault fault = pendingFaults.get(0);
+    CallAddress address = fault.address();
+    return "the addressed fault (%s on %s, incarnation %d, %s) was not injected: %s"
+        .formatted(
+            ValueType.formatName(fault.effect().kind()),
+            NodeSet.formatNode(address.node()),
+            address.incarnation(),
+            address.formatCall(),
+            isApplicable(fault.effect(), address)
+                ? "the run never made that storage call"
+                : "that kind of call cannot fail with this kind of error");
+  }
+
+  private static boolean isApplicable(FaultEffect effect, CallAddress address) {
+    IoFault error = effect.kind().getIoFault();
+    return error == null || error.isApplicableTo(address.call());
+  }
+
+  public int getPendingFaultCount() {
+    return pendingFaults.size();
+  }
+
+  /** Counts the call at {@code address}; returns the fault to inject at it, or null. */
+  public @Nullable Injection findInjection(CallAddress address) {
+    Countdown due = advanceCountdowns(address);
+    for (int index = 0; index < pendingFaults.size(); index++) {
+      CallAddress expected = pendingFaults.get(index).address();
+      if (expected.occurrence() == address.occurrence()
+          && expected.incarnation() == address.incarnation()
+          && expected.isSameSite(address)
+          && isApplicable(pendingFaults.get(index).effect(), address)) {
+        return new Injection(pendingFaults.remove(index).effect(), -1);
+      }
+    }
+    if (due == null) {
+      return null;
+    }
+    countdowns.remove(due);
+    return due.injection;
+  }
+
+  /** Counts the call at {@code address}; returns the first countdown that is due, or null. */
+  private @Nullable Countdown advanceCountdowns(CallAddress address) {
+    if (!address.isJdkIndependent()) {
+      return null;
+    }
+    Countdown due = null;
+    for (Countdown countdown : countdowns) {
+      // A crash before a read repeats the disk of the crash before the next mutation.
+      if ((address.call().isMutation() || countdown.injection.effect().kind() == FaultKind.EIO)
+          && NodeSet.contains(countdown.nodes, address.node())
+          && address.phase().matchesFilter(countdown.phase)
+          && --countdown.remainingCalls <= 0
+          && due == null
+          && isApplicable(countdown.injection.effect(), address)) {
+        due = countdown;
+      }
+    }
+    return due;
+  }
+}

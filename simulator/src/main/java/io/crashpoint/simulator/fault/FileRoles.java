@@ -1,0 +1,66 @@
+package io.crashpoint.simulator.fault;
+
+import io.crashpoint.disk.CallKind;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.target.Target;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/** Maps one node's paths to the roles that the target declares. */
+public final class FileRoles {
+  /**
+   * A role, its {@link CallAddress#hashRole}, and the incarnation's calls so far by phase and kind.
+   */
+  public record Role(String name, int hash, int[] callCounts) {}
+
+  private static final int KIND_COUNT = CallKind.values().length;
+  private static final int PHASE_COUNT = Phase.values().length;
+
+  private final Target target;
+  private final Map<String, Role> rolesByPath = new HashMap<>();
+  private final Map<String, Role> rolesByName = new HashMap<>();
+
+  private final ToLongFunction<String> hashFunction = this::getRoleHash;
+
+  public FileRoles(Target target) {
+    this.target = target;
+  }
+
+  public long getRoleHash(String path) {
+    return getRole(path).hash();
+  }
+
+  /**
+   * Returns {@link #getRoleHash} as the same instance each time, which lets a disk cache results.
+   */
+  public ToLongFunction<String> getHashFunction() {
+    return hashFunction;
+  }
+
+  public Role getRole(String path) {
+    Role role = rolesByPath.get(path);
+    if (role == null) {
+      String name = path.equals(".") ? "data-directory" : target.getFileRole(path);
+      role = getRoleByName(name);
+      rolesByPath.put(path, role);
+    }
+    return role;
+  }
+
+  public Role getRoleByName(String name) {
+    return rolesByName.computeIfAbsent(
+        name, key -> new Role(key, CallAddress.hashRole(key), new int[KIND_COUNT * PHASE_COUNT]));
+  }
+
+  /** Counts a call and returns its occurrence. */
+  public static int countCall(Role role, Phase phase, CallKind kind) {
+    return ++role.callCounts()[phase.ordinal() * KIND_COUNT + kind.ordinal()];
+  }
+
+  public void resetCallCounts() {
+    rolesByName.values().forEach(role -> Arrays.fill(role.callCounts(), 0));
+  }
+}

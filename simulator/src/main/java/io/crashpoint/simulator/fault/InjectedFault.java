@@ -1,0 +1,16 @@
+package io.crashpoint.simulator.fault;
+
+import io.crashpoint.disk.DiskState;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.FaultEffect;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A fault that happened.
+ *
+ * @param address the call at which it was injected, or null for a crash between tasks
+ * @param armingStep the index of the step that armed it, or -1
+ * @param disk the node's disk at that instant
+ */
+public record InjectedFault(
+    int node, @Nullable CallAddress address, FaultEffect effect, int armingStep, DiskState disk) {}

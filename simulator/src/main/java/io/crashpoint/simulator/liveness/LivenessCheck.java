@@ -1,0 +1,235 @@
+package io.crashpoint.simulator.liveness;
+
+import io.crashpoint.model.TraceValidator;
+import io.crashpoint.scenario.step.Action;
+import io.crashpoint.scenario.step.Parameter;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.simulator.cluster.Cluster;
+import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.simulator.workload.Clients;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.NodeSet;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fault-free end of a run. Within a generous bound of virtual time the cluster must save a new
+ * write, and every member of the saved configuration must apply it. The cluster must then answer a
+ * read, and a voter that lost its disk must count in a quorum again.
+ */
+public final class LivenessCheck {
+  private static final int QUORUM_ATTEMPT_COUNT = 10;
+
+  private static final int SYNCS_PER_ENTRY = 10;
+  private static final int MAX_RETRY_INTERVAL_HEARTBEATS = 64;
+
+  private final RunContext context;
+  private final Cluster cluster;
+  private final TraceValidator validator;
+  private final long startMicros;
+  private long previousIndex;
+  private long retryTerm;
+  private long retryCount;
+  private boolean restartRequired;
+
+  public LivenessCheck(RunContext context, Cluster cluster, TraceValidator validator) {
+    this.context = context;
+    this.cluster = cluster;
+    this.validator = validator;
+    startMicros = context.queue().getNowMicros();
+    previousIndex = validator.getSavedIndex();
+  }
+
+  /** Returns the {@link NodeSet} of the saved configuration's voters and learners. */
+  public static long getMembers(TraceValidator validator) {
+    Configuration saved = validator.getSavedConfiguration();
+    return saved.voters() | saved.outgoingVoters() | saved.learners();
+  }
+
+  public void checkLiveness() {
+    cluster.setSettling(true);
+    cluster.getFaultInjector().disarmSteps();
+    cluster.getClients().dropBacklog();
+    cluster.getNetwork().healNodes(cluster.resolveNodes(ValueType.Nodes.ALL));
+    long blockedMicros =
+        context.scenario().steps().stream()
+            .filter(step -> step.action() == Action.PAUSE || step.action() == Action.STALL_DISK)
+            .mapToLong(step -> step.getArgument(Parameter.DURATION))
+            .max()
+            .orElse(0);
+    // Damaged data may legally keep a node down, and with it a quorum, so progress is then awaited
+    // briefly but not required.
+    boolean corrupted = isAnyNodeCorrupted();
+    long bound =
+        corrupted
+            ? context.getElectionTimeouts(10)
+            : context.getLivenessBoundMicros() + blockedMicros + getBacklogMicros();
+    if (!waitUntil(() -> isWriteSaved() && findLaggingMember() == null, this::addWrite, bound)) {
+      reportStall(
+          isWriteSaved() || cluster.getLeader() == null ? findLaggingMember() : cluster.getLeader(),
+          isWriteSaved() ? "the node did not apply a saved write" : "the cluster saved no write",
+          bound);
+    } else if (!corrupted) {
+      requireRead(bound);
+      cluster.getNodes().stream()
+          .filter(ClusterNode::wasDiskReplaced)
+          .forEach(this::requireQuorumWith);
+    }
+    cluster.setSettling(false);
+    if (restartRequired) {
+      new LivenessCheck(context, cluster, validator).checkLiveness();
+    }
+  }
+
+  /**
+   * Returns a bound on the time that a slow disk needs for the whole log, which it may still have
+   * queued.
+   */
+  private long getBacklogMicros() {
+    return SYNCS_PER_ENTRY * validator.getSavedIndex() * context.getSetting(Setting.DISK_LATENCY);
+  }
+
+  /** Restarts nodes that are down and runs {@code action}, each heartbeat interval. */
+  private boolean waitUntil(BooleanSupplier condition, Runnable action, long timeoutMicros) {
+    return context
+        .queue()
+        .repeatUntil(
+            () -> {
+              cluster.selectNodes(ValueType.Nodes.ALL).forEach(ClusterNode::start);
+              action.run();
+            },
+            context.getSetting(Setting.HEARTBEAT_INTERVAL),
+            condition,
+            timeoutMicros);
+  }
+
+  private void requireRead(long timeoutMicros) {
+    Clients clients = cluster.getClients();
+    long previousCount = clients.getAnsweredReadCount();
+    if (clients.areReadsSupported()
+        && !waitUntil(
+            () -> clients.getAnsweredReadCount() > previousCount,
+            () -> clients.callLeader(true),
+            timeoutMicros)) {
+      reportStall(cluster.getLeader(), "the cluster answered no read", timeoutMicros);
+    }
+  }
+
+  /**
+   * Requires a write that is saved while a minority of the other voters is isolated. The node may
+   * need those voters to finish its catch-up, so they return between the attempts.
+   */
+  private void requireQuorumWith(ClusterNode node) {
+    long timeoutMicros = context.getLivenessBoundMicros() / QUORUM_ATTEMPT_COUNT;
+    for (int attempt = 0; attempt < QUORUM_ATTEMPT_COUNT; attempt++) {
+      long voters = validator.getSavedConfiguration().voters();
+      if (!NodeSet.contains(voters, node.getId())) {
+        return;
+      }
+      // The quorum also needs every voter that stays, so a slow disk must first empty its queue.
+      waitUntil(() -> areLogsDurable(voters), () -> {}, timeoutMicros + getBacklogMicros());
+      long minority = selectMinority(voters, node);
+      cluster.getNetwork().isolateNodes(minority);
+      // An isolated voter may already have acknowledged any entry that exists now.
+      previousIndex = getLastIndex(voters);
+      retryCount = 0;
+      boolean saved = waitUntil(this::isWriteSaved, this::addWrite, timeoutMicros);
+      cluster.getNetwork().healNodes(minority);
+      if (saved) {
+        return;
+      }
+      waitUntil(() -> false, () -> {}, timeoutMicros);
+    }
+    reportStall(node, "the node counted in no quorum", QUORUM_ATTEMPT_COUNT * timeoutMicros);
+  }
+
+  private boolean areLogsDurable(long voters) {
+    long lastIndex = getLastIndex(voters);
+    return Arrays.stream(NodeSet.toArray(voters))
+        .allMatch(voter -> validator.getNodeView(voter).durableIndex() >= lastIndex);
+  }
+
+  private long getLastIndex(long voters) {
+    return Arrays.stream(NodeSet.toArray(voters))
+        .mapToLong(voter -> validator.getNodeView(voter).lastIndex())
+        .reduce(validator.getSavedIndex(), Math::max);
+  }
+
+  /** Returns the largest minority of {@code voters} without {@code node} and the leader. */
+  private long selectMinority(long voters, ClusterNode node) {
+    long minority =
+        voters
+            & ~NodeSet.createSingleton(node.getId())
+            & ~cluster.resolveNodes(ValueType.Nodes.LEADER);
+    while (Long.bitCount(minority) > (Long.bitCount(voters) - 1) / 2) {
+      minority ^= Long.lowestOneBit(minority);
+    }
+    return minority;
+  }
+
+  private boolean isAnyNodeCorrupted() {
+    return cluster.getNodes().stream().anyMatch(ClusterNode::isCorrupted);
+  }
+
+  /**
+   * Retries with exponential backoff for each leader, because a steady stream of writes would keep
+   * a slow disk behind for ever.
+   */
+  private void addWrite() {
+    ClusterNode leader = cluster.getLeader();
+    if (leader == null || isWriteSaved()) {
+      return;
+    }
+    if (leader.getLeaderTerm() != retryTerm) {
+      retryTerm = leader.getLeaderTerm();
+      retryCount = 0;
+    }
+    retryCount++;
+    if (Long.bitCount(retryCount) == 1 || retryCount % MAX_RETRY_INTERVAL_HEARTBEATS == 0) {
+      cluster.getClients().callLeader(false);
+    }
+  }
+
+  private boolean isWriteSaved() {
+    return cluster.getClients().getHighestAcknowledgedIndex() > previousIndex;
+  }
+
+  private @Nullable ClusterNode findLaggingMember() {
+    long members = getMembers(validator);
+    for (ClusterNode node : cluster.getNodes()) {
+      if (NodeSet.contains(members, node.getId())
+          && node.getAppliedCommandIndex() <= previousIndex) {
+        return node;
+      }
+    }
+    return null;
+  }
+
+  private void reportStall(@Nullable ClusterNode suspect, String problem, long timeoutMicros) {
+    if (context.queue().isHalted() || isAnyNodeCorrupted()) {
+      return;
+    }
+    if (cluster.getSlowCallEndMicros() > startMicros) {
+      restartRequired = true; // The bound counts only time without faults.
+      return;
+    }
+    ClusterNode node = Objects.requireNonNullElse(suspect, cluster.getNode(0));
+    String reason =
+        problem
+            + " within "
+            + timeoutMicros / ValueType.SECOND
+            + " s of virtual time without faults";
+    node.start();
+    // An I/O error excuses this incarnation's stall, but not the next incarnation's.
+    restartRequired |= node.wasIoErrorInjected();
+    node.withIncarnation(
+        incarnation ->
+            node.handleFailure(Event.FailureKind.STALLED, new FailureCause(reason, problem)));
+  }
+}

@@ -1,0 +1,172 @@
+package io.crashpoint.simulator.node;
+
+import io.crashpoint.disk.DiskImage;
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.DiskState;
+import io.crashpoint.disk.FileSummary;
+import io.crashpoint.disk.IoFault;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.PagePool;
+import io.crashpoint.disk.ReadSet;
+import io.crashpoint.disk.SimulatedDisk;
+import io.crashpoint.disk.StorageCall;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.fault.FileRoles;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.Capability;
+import io.crashpoint.target.Target;
+import io.crashpoint.trace.Digests;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.RecoveredState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a library alone on one disk, with no peers and no faults: to format the disk, or to probe a
+ * recovery.
+ */
+public final class IsolatedNode implements IncarnationHost {
+  private final RunContext context;
+  private final Incarnation incarnation;
+  private final FileRoles roles;
+  private final SortedSet<Long> repairs = new TreeSet<>();
+  private final List<RecoveryPoint> points = new ArrayList<>();
+  private long previousCallHash;
+  private @Nullable RecoveredState state;
+  private Event.@Nullable Failed failure;
+  private String failureSite = "";
+
+  /**
+   * What a recovery did; exactly one of {@code state} and {@code failure} is null.
+   *
+   * @param failureSite see {@link FailureCause#site}
+   * @param repairHash a hash of the kinds and file roles of the recovery's mutating storage calls
+   * @param readSet all that the recovery read
+   * @param files the files that it left
+   * @param points its own crash points: one before each mutating call, then its end
+   */
+  public record Recovery(
+      @Nullable RecoveredState state,
+      Event.@Nullable Failed failure,
+      String failureSite,
+      long repairHash,
+      ReadSet readSet,
+      List<FileSummary> files,
+      List<RecoveryPoint> points) {}
+
+  /**
+   * An instant of a recovery at which the node may crash again.
+   *
+   * @param contextHash a hash of the next mutating call, the previous one, and the shape of
+   *     unsynced data
+   */
+  public record RecoveryPoint(long contextHash, DiskState disk) {}
+
+  private IsolatedNode(RunContext context, int node, DiskImage image, FileRoles roles) {
+    this.context = context;
+    this.roles = roles;
+    incarnation = new Incarnation(context, this, node, 0, image);
+  }
+
+  /** Returns the formatted disk of a node that has never run. */
+  public static DiskImage formatDisk(RunContext context, int node) {
+    Target target = context.target().getTarget();
+    IsolatedNode formatter =
+        new IsolatedNode(context, node, DiskImage.EMPTY, new FileRoles(target));
+    formatter.incarnation.runAdapterCall(
+        () ->
+            target.formatNode(
+                formatter.incarnation, RunContext.getInitialConfiguration(context.scenario())));
+    if (formatter.failure != null) {
+      throw new IllegalStateException(
+          "the target could not format node "
+              + NodeSet.formatNode(node)
+              + ": "
+              + formatter.failure.reason());
+    }
+    // The process model keeps unsynced data unsynced.
+    boolean synced = target.getCapabilities().contains(Capability.DURABLE_FORMAT);
+    return formatter
+        .incarnation
+        .end()
+        .createImage(synced ? DiskModel.PROCESS : DiskModel.LINUX, Loss.NONE);
+  }
+
+  /**
+   * Runs the library's recovery of {@code node} on {@code image}. No run may be in progress on this
+   * thread.
+   */
+  public static Recovery probeRecovery(
+      LoadedTarget target, Scenario scenario, int node, DiskImage image, FileRoles roles) {
+    RunContext context = RunContext.create(target, scenario, new PagePool(0));
+    IsolatedNode probe = new IsolatedNode(context, node, image, roles);
+    probe.incarnation.startNode();
+    if (!context
+        .queue()
+        .runUntil(
+            () -> probe.state != null || probe.failure != null, context.getLivenessBoundMicros())) {
+      probe.handleFailure(
+          Event.FailureKind.STALLED,
+          new FailureCause("recovery did not finish", "the node did not apply a saved write"));
+    }
+    ReadSet readSet = probe.incarnation.getDisk().getReadSet();
+    List<FileSummary> files = probe.incarnation.end().listFiles();
+    probe.incarnation.releaseResources();
+    context.checkEscape();
+    return new Recovery(
+        probe.state,
+        probe.failure,
+        probe.failureSite,
+        probe.repairs.stream().reduce(0L, Digests::combine),
+        readSet,
+        files,
+        probe.points);
+  }
+
+  @Override
+  public void recordEvent(Event event) {
+    if (event instanceof Event.Recovered recovered && state == null) {
+      capturePoint(0);
+      state = recovered.state();
+    }
+  }
+
+  @Override
+  public @Nullable IoFault interceptCall(StorageCall call) {
+    if (call.kind().isMutation()) {
+      long callHash = roles.getRoleHash(call.path()) << 8 | call.kind().ordinal();
+      repairs.add(callHash);
+      capturePoint(callHash);
+    }
+    return null;
+  }
+
+  private void capturePoint(long callHash) {
+    if (state == null) {
+      SimulatedDisk disk = incarnation.getDisk();
+      long shape = disk.getUnsyncedShape(roles.getHashFunction());
+      points.add(
+          new RecoveryPoint(
+              Digests.combine(callHash << 32 | previousCallHash, shape), disk.captureState()));
+      previousCallHash = callHash;
+    }
+  }
+
+  @Override
+  public void handleFailure(Event.FailureKind kind, FailureCause cause) {
+    incarnation.end();
+    if (state == null) {
+      failure =
+          new Event.Failed(
+              kind,
+              cause.reason(),
+              context.scenario().settings().getDiskModel() == DiskModel.CORRUPT);
+      failureSite = cause.site();
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package io.crashpoint.simulator.node;
+
+import io.crashpoint.simulator.run.EventQueue;
+import io.crashpoint.target.TaskExecutor;
+import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
+
+/**
+ * A serial executor in virtual time. A task runs at one instant. The time that its syncs take
+ * delays what it posts or sends afterwards, and the executor's next task. A background task also
+ * waits a random time before it starts, which lets other work into the window between a write and
+ * its sync.
+ */
+public final class SimulatedExecutor implements TaskExecutor {
+  private record Task(long earliestMicros, Runnable action) {}
+
+  private final Incarnation incarnation;
+  private final EventQueue queue;
+  private final LongSupplier startDelay;
+  private final ArrayDeque<Task> tasks = new ArrayDeque<>();
+  private final Runnable runNextTask = this::runNextTask;
+  private long availableMicros;
+  private boolean scheduled;
+  private long lastCallHash;
+
+  SimulatedExecutor(Incarnation incarnation, EventQueue queue, LongSupplier startDelay) {
+    this.incarnation = incarnation;
+    this.queue = queue;
+    this.startDelay = startDelay;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(new Task(incarnation.getTaskTimeMicros(), task));
+    scheduleNextTask();
+  }
+
+  @Override
+  public void schedule(Runnable task, long delayMillis) {
+    Runnable timerTask =
+        () -> {
+          incarnation.recordEvent(Incarnation.TIMER_FIRED);
+          task.run();
+        };
+    queue.scheduleAt(
+        incarnation.getTaskTimeMicros() + incarnation.convertDelay(delayMillis),
+        () -> submitFromOutside(timerTask));
+  }
+
+  /**
+   * Like {@link #execute} for a caller that is not a task: an idle executor runs {@code task} at
+   * once.
+   */
+  void submitFromOutside(Runnable task) {
+    if (scheduled || availableMicros > queue.getNowMicros()) {
+      execute(task);
+    } else {
+      runTask(task);
+    }
+  }
+
+  /** Returns whether no task is running or queued. Timers do not count. */
+  boolean isIdle() {
+    return !scheduled;
+  }
+
+  /** Runs no task before {@code timeMicros}. */
+  void blockUntil(long timeMicros) {
+    availableMicros = Math.max(availableMicros, timeMicros);
+  }
+
+  /** Stores the hash of a storage call of this executor, and returns that of the one before. */
+  public long exchangeLastCallHash(long callHash) {
+    long previous = lastCallHash;
+    lastCallHash = callHash;
+    return previous;
+  }
+
+  private void scheduleNextTask() {
+    Task next = tasks.peek();
+    if (next != null && !scheduled && incarnation.isAlive()) {
+      scheduled = true;
+      queue.scheduleAt(
+          Math.max(next.earliestMicros(), availableMicros) + startDelay.getAsLong(), runNextTask);
+    }
+  }
+
+  private void runNextTask() {
+    if (availableMicros > queue.getNowMicros()) {
+      queue.scheduleAt(availableMicros, runNextTask);
+    } else {
+      runTask(tasks.remove().action());
+    }
+  }
+
+  private void runTask(Runnable task) {
+    scheduled = true;
+    blockUntil(incarnation.runTask(this, task));
+    scheduled = false;
+    scheduleNextTask();
+  }
+}

@@ -1,0 +1,122 @@
+package io.crashpoint.simulator.recording;
+
+import io.crashpoint.model.TraceValidator;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.fault.FaultPolicy;
+import io.crashpoint.simulator.run.EventQueue;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.TraceDigest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes each event of a run to the statistics, the digest, the validator and the listener, and
+ * halts the run at its first violation.
+ */
+public final class Recorder {
+  private final EventQueue queue;
+  private final TraceValidator validator;
+  private final RunListener listener;
+  private final FaultPolicy faultPolicy;
+  private final RunStatistics statistics;
+  private final TraceDigest digest = new TraceDigest();
+  private final long maxEventCount;
+  private final boolean keepGoing;
+  private @Nullable RuntimeException checkerError;
+  private @Nullable Event lastEvent;
+  private boolean stopped;
+
+  public Recorder(
+      RunContext context,
+      TraceValidator validator,
+      RunListener listener,
+      FaultPolicy faultPolicy,
+      boolean keepGoing) {
+    this.keepGoing = keepGoing;
+    queue = context.queue();
+    this.validator = validator;
+    this.listener = listener;
+    this.faultPolicy = faultPolicy;
+    statistics = new RunStatistics(validator);
+    long operationCount = context.scenario().countOperations();
+    maxEventCount =
+        5_000_000
+            + 1_000 * (operationCount + context.scenario().settings().getSnapshotChunkCount());
+  }
+
+  public void recordEvent(int node, int incarnation, long sequence, Event event) {
+    if (stopped) {
+      return;
+    }
+    try {
+      if (event instanceof Event.Recovered recovered) {
+        listener.onRecovery(
+            node,
+            recovered.state(),
+            validator.checkRecovery(validator.captureObligation(node), recovered.state()));
+      }
+      statistics.countEvent(node, incarnation, event);
+      digest.accept(node, incarnation, sequence, event);
+      validator.accept(node, incarnation, sequence, event);
+      listener.onEvent(queue.getNowMicros(), node, incarnation, sequence, event);
+    } catch (RuntimeException exception) {
+      checkerError = exception;
+    }
+    if (checkerError != null
+        || (!keepGoing && validator.getFirstViolation() != null)
+        || isEventLimitReached()) {
+      lastEvent = event;
+      stopped = true;
+      queue.halt();
+    }
+  }
+
+  /** Returns the fault that the policy chooses for {@code point}, or null. */
+  public @Nullable FaultEffect reportCrashPoint(CrashPoint point, boolean faultDue) {
+    try {
+      if (!stopped) {
+        listener.onCrashPoint(point);
+        return faultDue ? null : faultPolicy.chooseFault(point);
+      }
+    } catch (RuntimeException exception) {
+      checkerError = exception;
+    }
+    return null;
+  }
+
+  public boolean isEventLimitReached() {
+    return statistics.getEventCount() >= maxEventCount;
+  }
+
+  /**
+   * Rethrows an exception of the checker itself, which must not unwind through the library and
+   * count as its failure.
+   */
+  public void throwCheckerError() {
+    if (checkerError != null) {
+      throw checkerError;
+    }
+  }
+
+  /** Returns the event at which the run was halted, or null. */
+  public @Nullable Event getLastEvent() {
+    return lastEvent;
+  }
+
+  public long getDigest() {
+    return digest.getDigest();
+  }
+
+  public TraceValidator getValidator() {
+    return validator;
+  }
+
+  public RunStatistics getStatistics() {
+    return statistics;
+  }
+
+  public RunListener getListener() {
+    return listener;
+  }
+}

@@ -1,0 +1,24 @@
+package io.crashpoint.simulator.recording;
+
+import io.crashpoint.model.RecoveryCheck;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.fault.InjectedFault;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.RecoveredState;
+
+/** Receives the events of a run, and cannot change it. */
+public interface RunListener {
+  RunListener NONE = new RunListener() {};
+
+  default void onStep(int stepIndex, long timeMicros) {}
+
+  /** Called after the validator has consumed the event. */
+  default void onEvent(long timeMicros, int node, int incarnation, long sequence, Event event) {}
+
+  default void onCrashPoint(CrashPoint point) {}
+
+  default void onFault(InjectedFault fault) {}
+
+  /** Called with the model's judgement of a finished recovery, before its event. */
+  default void onRecovery(int node, RecoveredState state, RecoveryCheck check) {}
+}

@@ -1,0 +1,188 @@
+package io.crashpoint.simulator.recording;
+
+import io.crashpoint.model.NodeView;
+import io.crashpoint.model.TraceValidator;
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Settings;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
+import io.crashpoint.trace.NodeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Counts what makes a run full-size, and notes the situations that it reaches. */
+public final class RunStatistics {
+  static final long FULL_SIZE_EVENT_COUNT = 50_000;
+  static final long FULL_SIZE_WRITE_COUNT = 500;
+  static final long FULL_SIZE_SNAPSHOT_BYTES = 20_000_000;
+  public static final long FULL_SIZE_SNAPSHOT_COUNT = 5;
+
+  private final TraceValidator validator;
+  private long eventCount;
+  private long idleEventCount;
+  private long crashCount;
+  private long savedSnapshotCount;
+  private long installCount;
+  private long restoreCount;
+  private long situations;
+
+  RunStatistics(TraceValidator validator) {
+    this.validator = validator;
+  }
+
+  /** Counts {@code event} before the validator consumes it. */
+  void countEvent(int node, int incarnation, Event event) {
+    eventCount++;
+    if (event instanceof Event.MessageSent sent) {
+      countMessage(sent.message());
+      noteSituation(
+          Situation.RESTARTED_NODE_SENDS_SNAPSHOT,
+          incarnation > 1 && sent.message().kind() == Message.Kind.SNAPSHOT_CHUNK);
+    } else if (event instanceof Event.MessageReceived received) {
+      countMessage(received.message());
+    } else if (event instanceof Event.TimerFired) {
+      idleEventCount++;
+    } else if (!(event instanceof Event.StorageCalled
+        || event instanceof Event.EntryAppended
+        || event instanceof Event.Applied
+        || event instanceof Event.Committed
+        || event instanceof Event.LogDurable)) {
+      countRareEvent(node, incarnation, event);
+    }
+  }
+
+  private void countMessage(Message message) {
+    if (message.kind() == Message.Kind.HEARTBEAT
+        || message.kind() == Message.Kind.HEARTBEAT_RESPONSE) {
+      idleEventCount++;
+    }
+  }
+
+  private void countRareEvent(int node, int incarnation, Event event) {
+    if (event instanceof Event.Crashed) {
+      crashCount++;
+    } else if (event instanceof Event.SnapshotRestored) {
+      restoreCount++;
+    } else if (event instanceof Event.BecameLeader) {
+      noteSituation(Situation.RESTARTED_NODE_LEADS, incarnation > 1);
+    } else if (event instanceof Event.LogTruncated truncated) {
+      noteSituation(Situation.LOG_TRUNCATED, true);
+      noteSituation(
+          Situation.CONFIGURATION_TRUNCATED,
+          validator.getNodeView(node).configurationIndex() >= truncated.firstRemovedIndex());
+    } else if (event instanceof Event.ConfigurationChanged changed) {
+      noteSituation(Situation.JOINT_CONFIGURATION, changed.configuration().outgoingVoters() != 0);
+      noteSituation(
+          Situation.LEADER_OUTSIDE_CONFIGURATION,
+          validator.getNodeView(node).leader()
+              && !NodeSet.contains(
+                  changed.configuration().voters() | changed.configuration().outgoingVoters(),
+                  node));
+    } else if (event instanceof Event.SnapshotSaved saved) {
+      savedSnapshotCount++;
+      noteSituation(Situation.SNAPSHOT, true);
+      noteSituation(
+          Situation.SNAPSHOT_OF_JOINT_CONFIGURATION,
+          saved.snapshot().configuration().outgoingVoters() != 0);
+      noteSituation(
+          Situation.SNAPSHOT_BELOW_NEWER_CONFIGURATION,
+          validator.getNodeView(node).configurationIndex() > saved.snapshot().index());
+    } else if (event instanceof Event.InstallStarted started) {
+      NodeView view = validator.getNodeView(node);
+      Configuration installed = started.snapshot().configuration();
+      noteSituation(
+          Situation.INSTALL_DURING_JOINT_CONFIGURATION,
+          (installed.outgoingVoters() | view.configuration().outgoingVoters()) != 0);
+      noteSituation(
+          Situation.INSTALL_ACROSS_VOTER_CHANGE,
+          installed.voters() != view.configuration().voters());
+      noteSituation(Situation.INSTALL_OVER_DIVERGED_LOG, view.diverged());
+    } else if (event instanceof Event.InstallFinished finished) {
+      installCount++;
+      noteSituation(Situation.INSTALL, true);
+      noteSituation(
+          Situation.INSTALL_KEEPS_SUFFIX, finished.lastIndex() > finished.snapshot().index());
+    } else if (event instanceof Event.Recovered recovered && incarnation > 1) {
+      noteSituation(Situation.RECOVERY_FROM_SNAPSHOT, recovered.state().snapshot() != null);
+      noteSituation(
+          Situation.RECOVERY_OF_UNSAVED_CONFIGURATION,
+          recovered.state().entries().stream()
+              .anyMatch(
+                  entry ->
+                      entry.configuration() != null && entry.index() > validator.getSavedIndex()));
+    }
+  }
+
+  /** Notes a crash of {@code node}, before the validator learns of it. */
+  public void noteCrash(int node, Phase phase, FaultKind kind, @Nullable FaultKind previousFault) {
+    NodeView view = validator.getNodeView(node);
+    long ownVoters = view.configuration().voters();
+    long savedVoters = validator.getSavedConfiguration().voters();
+    noteSituation(
+        kind == FaultKind.POWER_LOSS ? Situation.POWER_LOSS : Situation.PROCESS_KILL, true);
+    noteSituation(
+        Situation.POWER_LOSS_AFTER_PROCESS_KILL,
+        kind == FaultKind.POWER_LOSS && previousFault == FaultKind.PROCESS_KILL);
+    noteSituation(Situation.CRASH_OF_LEADER, phase == Phase.LEADER);
+    noteSituation(Situation.CRASH_IN_RECOVERY, phase == Phase.RECOVERY);
+    noteSituation(Situation.CRASH_IN_INSTALL, phase == Phase.INSTALL);
+    noteSituation(Situation.CRASH_IN_TRUNCATION, view.truncationPending());
+    noteSituation(
+        Situation.CRASH_IN_JOINT_CONFIGURATION, view.configuration().outgoingVoters() != 0);
+    noteSituation(
+        Situation.RETAINED_VOTER_CRASH_IN_INSTALL,
+        phase == Phase.INSTALL
+            && ownVoters != savedVoters
+            && NodeSet.contains(ownVoters & savedVoters, node));
+  }
+
+  public void noteSituation(Situation situation, boolean reached) {
+    if (reached) {
+      situations |= situation.getBit();
+    }
+  }
+
+  /** Returns whether the run has enough events and saved writes to be full-size. */
+  public boolean hasFullSizeTraffic() {
+    return eventCount >= FULL_SIZE_EVENT_COUNT
+        && 2 * idleEventCount <= eventCount
+        && validator.getSavedCommandCount() >= FULL_SIZE_WRITE_COUNT;
+  }
+
+  public boolean isFullSize(Settings settings) {
+    return hasFullSizeTraffic()
+        && crashCount > 0
+        && savedSnapshotCount >= FULL_SIZE_SNAPSHOT_COUNT
+        && installCount > 0
+        && settings.getLong(Setting.SNAPSHOT_BYTES) >= FULL_SIZE_SNAPSHOT_BYTES;
+  }
+
+  public long getEventCount() {
+    return eventCount;
+  }
+
+  public long getCrashCount() {
+    return crashCount;
+  }
+
+  public long getSavedSnapshotCount() {
+    return savedSnapshotCount;
+  }
+
+  public long getInstallCount() {
+    return installCount;
+  }
+
+  /** Returns how often a state machine loaded a snapshot, in an install or a recovery. */
+  public long getRestoreCount() {
+    return restoreCount;
+  }
+
+  /** Returns the {@link Situation#getBit} of each situation reached. */
+  public long getSituations() {
+    return situations;
+  }
+}

@@ -1,0 +1,93 @@
+package io.crashpoint.simulator.run;
+
+import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Virtual time in microseconds. Actions due at the same time run in the order in which they were
+ * scheduled.
+ */
+public final class EventQueue {
+  private record Entry(long timeMicros, long order, Runnable action) implements Comparable<Entry> {
+    @Override
+    public int compareTo(Entry other) {
+      return timeMicros != other.timeMicros
+          ? Long.compare(timeMicros, other.timeMicros)
+          : Long.compare(order, other.order);
+    }
+  }
+
+  private static final long TIMEOUT_THRESHOLD_MICROS = 20_000;
+
+  /** Hundreds of timeouts are pending at once; in a heap of their own they slow no other action. */
+  private final PriorityQueue<Entry> timeouts = new PriorityQueue<>();
+
+  private final SortedActions shortDelays = new SortedActions();
+  private long nowMicros;
+  private long scheduledCount;
+  private boolean halted;
+
+  public long getNowMicros() {
+    return nowMicros;
+  }
+
+  public void scheduleAt(long timeMicros, Runnable action) {
+    if (timeMicros - nowMicros < TIMEOUT_THRESHOLD_MICROS) {
+      shortDelays.addAction(Math.max(nowMicros, timeMicros), action);
+    } else {
+      timeouts.add(new Entry(timeMicros, scheduledCount++, action));
+    }
+  }
+
+  public void scheduleAfter(long delayMicros, Runnable action) {
+    scheduleAt(nowMicros + delayMicros, action);
+  }
+
+  /** Ends the run: no further action runs, and every wait returns at once. */
+  public void halt() {
+    halted = true;
+  }
+
+  public boolean isHalted() {
+    return halted;
+  }
+
+  /**
+   * Runs actions until {@code condition} holds or {@code timeoutMicros} have passed; returns
+   * whether it holds.
+   */
+  public boolean runUntil(BooleanSupplier condition, long timeoutMicros) {
+    long deadline = nowMicros + timeoutMicros;
+    while (!condition.getAsBoolean()) {
+      long timeoutDueMicros = timeouts.isEmpty() ? Long.MAX_VALUE : timeouts.element().timeMicros();
+      long dueMicros = Math.min(timeoutDueMicros, shortDelays.getEarliestMicros());
+      if (halted) {
+        return false;
+      }
+      if (dueMicros > deadline) {
+        nowMicros = deadline;
+        return false;
+      }
+      nowMicros = dueMicros;
+      // Of two actions that are due together, the one with the longer delay was scheduled first.
+      Runnable action =
+          dueMicros == timeoutDueMicros ? timeouts.remove().action() : shortDelays.removeEarliest();
+      action.run();
+    }
+    return true;
+  }
+
+  /**
+   * Like {@link #runUntil}, but runs {@code request} first and again after each {@code
+   * intervalMicros}.
+   */
+  public boolean repeatUntil(
+      Runnable request, long intervalMicros, BooleanSupplier condition, long timeoutMicros) {
+    long deadline = nowMicros + timeoutMicros;
+    while (!halted && nowMicros < deadline && !condition.getAsBoolean()) {
+      request.run();
+      runUntil(condition, intervalMicros);
+    }
+    return condition.getAsBoolean();
+  }
+}

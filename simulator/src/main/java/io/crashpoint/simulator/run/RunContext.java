@@ -1,0 +1,62 @@
+package io.crashpoint.simulator.run;
+
+import io.crashpoint.disk.PagePool;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.Sandbox;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.trace.Configuration;
+
+/** What all incarnations of one run, or of one probe, share. */
+public record RunContext(
+    LoadedTarget target, Scenario scenario, EventQueue queue, Sandbox sandbox, PagePool pagePool) {
+  /** Starts virtual time and the sandbox's counters from zero. */
+  public static RunContext create(LoadedTarget target, Scenario scenario, PagePool pagePool) {
+    Sandbox sandbox = Sandbox.getCurrent();
+    sandbox.resetRun();
+    return new RunContext(target, scenario, new EventQueue(), sandbox, pagePool);
+  }
+
+  public static Configuration getInitialConfiguration(Scenario scenario) {
+    return new Configuration(scenario.settings().getInitialVoters(), 0, 0);
+  }
+
+  /** Throws {@link IllegalStateException} if the target has escaped the simulation. */
+  public void checkEscape() {
+    String escape = sandbox.getEscape();
+    if (escape != null) {
+      throw new IllegalStateException("the target escaped the simulation: " + escape);
+    }
+  }
+
+  public long getSetting(Setting setting) {
+    return scenario.settings().getLong(setting);
+  }
+
+  public RandomStream createRandom(String purpose, long index) {
+    return new RandomStream(scenario.seed(), purpose, index);
+  }
+
+  /** Returns {@code count} election timeouts in microseconds. */
+  public long getElectionTimeouts(long count) {
+    return count * getSetting(Setting.ELECTION_TIMEOUT);
+  }
+
+  /**
+   * Returns a generous bound on the virtual time in which one snapshot is written, sent or loaded
+   * without faults.
+   */
+  public long getSnapshotTimeMicros() {
+    long blockCount =
+        scenario.settings().getSnapshotChunkCount() + getSetting(Setting.SNAPSHOT_BYTES) / 65_536;
+    return 10 * blockCount * (getSetting(Setting.NETWORK_DELAY) + getSetting(Setting.DISK_LATENCY));
+  }
+
+  /** Returns the virtual time within which a cluster without faults must recover and catch up. */
+  public long getLivenessBoundMicros() {
+    return getElectionTimeouts(300)
+        + getSetting(Setting.DISK_STALL)
+        + scenario.settings().getNodeCount() * getSnapshotTimeMicros();
+  }
+}

@@ -1,0 +1,326 @@
+package io.crashpoint.simulator.step;
+
+import io.crashpoint.model.TraceValidator;
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.step.Action;
+import io.crashpoint.scenario.step.ChangeStage;
+import io.crashpoint.scenario.step.Parameter;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Step;
+import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.simulator.cluster.Cluster;
+import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.cluster.RollbackGuard;
+import io.crashpoint.simulator.fault.FaultInjector;
+import io.crashpoint.simulator.liveness.LivenessCheck;
+import io.crashpoint.simulator.network.Network;
+import io.crashpoint.simulator.recording.Recorder;
+import io.crashpoint.simulator.run.EventQueue;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.Capability;
+import io.crashpoint.target.TargetNode;
+import io.crashpoint.trace.NodeSet;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+
+/** Runs the steps of a scenario on a cluster. Every wait has a timeout in virtual time. */
+public final class StepRunner {
+  private static final long ALL = ValueType.Nodes.ALL;
+  private static final long MAX_WAIT_MICROS = Long.MAX_VALUE / 4;
+
+  private final RunContext context;
+  private final EventQueue queue;
+  private final Cluster cluster;
+  private final Recorder recorder;
+  private final TraceValidator validator;
+  private final long heartbeatMicros;
+  private boolean diskLost;
+
+  /** The started nodes that some voter change has left out. */
+  private long removedNodes;
+
+  public StepRunner(RunContext context, Cluster cluster, Recorder recorder) {
+    this.context = context;
+    this.cluster = cluster;
+    this.recorder = recorder;
+    queue = context.queue();
+    validator = recorder.getValidator();
+    heartbeatMicros = context.getSetting(Setting.HEARTBEAT_INTERVAL);
+  }
+
+  public void runStep(Step step, int stepIndex) {
+    long selector =
+        step.action().getParameters().contains(Parameter.NODES)
+            ? step.getArgument(Parameter.NODES)
+            : 0;
+    if ((selector & ValueType.Nodes.LEADER) != 0) {
+      waitForLeader();
+    }
+    long nodes = cluster.resolveNodes(selector);
+    List<ClusterNode> selected = cluster.selectNodes(selector);
+    Network network = cluster.getNetwork();
+    switch (step.action()) {
+      case WRITE ->
+          runWrites(step.getArgument(Parameter.COUNT), step.getArgument(Parameter.WAIT) != 0);
+      case BURST ->
+          selected.forEach(
+              node ->
+                  LongStream.range(0, step.getArgument(Parameter.COUNT))
+                      .forEach(index -> cluster.getClients().callOnce(node, false)));
+      case WAIT -> queue.runUntil(() -> false, step.getArgument(Parameter.DURATION));
+      case CATCH_UP -> waitForCatchUp(selected);
+      case ELECT -> electLeader(nodes, (selector & ALL) != 0);
+      case TRANSFER -> transferLeadership(nodes);
+      case CHANGE_VOTERS ->
+          changeVoters(
+              excludeRemovedNodes(step.getArgument(Parameter.TO)),
+              ChangeStage.values()[(int) step.getArgument(Parameter.UNTIL)]);
+      case SNAPSHOT -> takeSnapshots(selected, step.getArgument(Parameter.WAIT) != 0);
+      case ISOLATE -> network.isolateNodes(nodes);
+      case BLOCK ->
+          network.blockLinks(
+              cluster.resolveNodes(step.getArgument(Parameter.FROM)),
+              cluster.resolveNodes(step.getArgument(Parameter.TO)));
+      case HEAL -> network.healNodes(nodes);
+      case REDELIVER ->
+          selected.forEach(
+              node ->
+                  network.redeliverPackets(node.getId(), step.getArgument(Parameter.COUNT), true));
+      case PAUSE ->
+          selected.forEach(
+              node ->
+                  node.withIncarnation(incarnation -> incarnation.pauseUntil(getEndMicros(step))));
+      case STALL_DISK ->
+          selected.forEach(
+              node ->
+                  node.withIncarnation(
+                      incarnation ->
+                          incarnation.stallExecutors(
+                              step.getArgument(Parameter.EXECUTOR), getEndMicros(step))));
+      case CRASH -> injectFault(nodes, step, stepIndex);
+      case RESTART -> selected.forEach(ClusterNode::start);
+      case LOSE_DISK, ROLL_BACK_DISK -> loseDisk(selected, step, stepIndex);
+      case FILL ->
+          new FullSizeFiller(
+                  context, cluster, recorder.getStatistics(), filler -> runStep(filler, stepIndex))
+              .fillRun();
+      case SETTLE -> new LivenessCheck(context, cluster, validator).checkLiveness();
+    }
+  }
+
+  private long getEndMicros(Step step) {
+    return queue.getNowMicros() + step.getArgument(Parameter.DURATION);
+  }
+
+  private void waitForLeader() {
+    queue.runUntil(() -> cluster.getLeader() != null, context.getElectionTimeouts(6));
+  }
+
+  private void runWrites(long count, boolean wait) {
+    cluster.getClients().addOperations(count);
+    if (wait) {
+      queue.runUntil(cluster.getClients()::isIdle, MAX_WAIT_MICROS);
+    }
+  }
+
+  private void waitForCatchUp(List<ClusterNode> nodes) {
+    long commandIndex = validator.getLastSavedCommandIndex();
+    waitForLeader();
+    for (ClusterNode node : nodes) {
+      queue.runUntil(
+          () -> node.getAppliedCommandIndex() >= commandIndex || !canCatchUp(node),
+          context.getElectionTimeouts(8) + context.getSnapshotTimeMicros());
+    }
+  }
+
+  private boolean canCatchUp(ClusterNode node) {
+    ClusterNode leader = cluster.getLeader();
+    return NodeSet.contains(LivenessCheck.getMembers(validator), node.getId())
+        && (leader == null || cluster.getNetwork().isConnected(leader.getId(), node.getId()));
+  }
+
+  /**
+   * Steers an election with message loss alone, so it works for any library and breaks no
+   * assumption.
+   */
+  private void electLeader(long candidates, boolean newTerm) {
+    ClusterNode current = cluster.getLeader();
+    if (!newTerm && current != null && NodeSet.contains(candidates, current.getId())) {
+      return;
+    }
+    long previousTerm = cluster.getHighestLeaderTerm();
+    cluster
+        .getNetwork()
+        .setDropFilter(
+            packet ->
+                switch (packet.message().kind()) {
+                  case PRE_VOTE_REQUEST, VOTE_REQUEST ->
+                      !NodeSet.contains(candidates, packet.sender());
+                  case PRE_VOTE_RESPONSE, VOTE_RESPONSE -> false;
+                  default -> cluster.getNode(packet.sender()).getLeaderTerm() != 0;
+                });
+    queue.runUntil(
+        () -> cluster.getHighestLeaderTerm() > previousTerm, context.getElectionTimeouts(8));
+    cluster.getNetwork().setDropFilter(packet -> false);
+  }
+
+  private void transferLeadership(long successors) {
+    if (!context.target().getTarget().getCapabilities().contains(Capability.LEADERSHIP_TRANSFER)) {
+      electLeader(successors, false);
+      return;
+    }
+    ClusterNode leader = cluster.getLeader();
+    if (leader != null && successors != 0) {
+      leader.submitCall(
+          library -> library.transferLeadership(Long.numberOfTrailingZeros(successors)));
+    }
+  }
+
+  /**
+   * Where a removed node must not return, no change names it again. If too few voters would remain,
+   * the change names every node that is still eligible.
+   */
+  private long excludeRemovedNodes(long voters) {
+    if (context.target().getTarget().getCapabilities().contains(Capability.REJOIN_AFTER_REMOVAL)) {
+      return voters;
+    }
+    long startedNodes = 0;
+    for (ClusterNode node : cluster.getNodes()) {
+      startedNodes |= node.wasStarted() ? NodeSet.createSingleton(node.getId()) : 0;
+    }
+    long eligible = voters & ~removedNodes;
+    if (Long.bitCount(eligible) < Math.min(3, Long.bitCount(voters))) {
+      eligible |= startedNodes & ~removedNodes;
+    }
+    removedNodes |= startedNodes & ~eligible;
+    return eligible;
+  }
+
+  private void changeVoters(long voters, ChangeStage stage) {
+    if (!waitForRollbackDetection()) {
+      return;
+    }
+    cluster.startNewNodes(voters);
+    waitForLeader();
+    Runnable request =
+        () -> {
+          ClusterNode leader = cluster.getLeader();
+          if (leader != null) {
+            leader.submitCall(library -> library.changeVoters(voters));
+          }
+        };
+    long previousVoters = validator.getSavedConfiguration().voters();
+    BooleanSupplier committed =
+        () ->
+            validator.getSavedConfiguration().voters() == voters
+                && validator.getSavedConfiguration().outgoingVoters() == 0;
+    BooleanSupplier reached =
+        switch (stage) {
+          case REQUESTED -> () -> true;
+          case FIRST_APPENDED ->
+              () ->
+                  cluster.getLeader() == null
+                      || validator.getNodeView(cluster.getLeader().getId()).configuration().voters()
+                          != previousVoters;
+          case FIRST_COMMITTED ->
+              () -> validator.getSavedConfiguration().voters() != previousVoters;
+          case COMMITTED -> committed;
+        };
+    if (stage == ChangeStage.REQUESTED) {
+      request.run();
+    }
+    long timeout =
+        stage == ChangeStage.FIRST_APPENDED
+            ? context.getElectionTimeouts(1)
+            : context.getElectionTimeouts(8) + context.getSnapshotTimeMicros();
+    queue.repeatUntil(
+        request,
+        heartbeatMicros,
+        () -> committed.getAsBoolean() || reached.getAsBoolean(),
+        timeout);
+  }
+
+  /**
+   * Lets each node apply what it knows to be committed, so that a snapshot right after a commit
+   * covers that entry.
+   */
+  private void takeSnapshots(List<ClusterNode> nodes, boolean wait) {
+    if (wait) {
+      queue.runUntil(() -> false, 3 * context.getSetting(Setting.DISK_LATENCY));
+    }
+    long[] previousCounts = nodes.stream().mapToLong(ClusterNode::getSavedSnapshotCount).toArray();
+    nodes.forEach(node -> node.submitCall(TargetNode::requestSnapshot));
+    long deadline = queue.getNowMicros() + heartbeatMicros + context.getSnapshotTimeMicros();
+    for (int index = 0; wait && index < nodes.size(); index++) {
+      ClusterNode node = nodes.get(index);
+      long previousCount = previousCounts[index];
+      queue.runUntil(
+          () -> node.getSavedSnapshotCount() > previousCount || !node.isRunning(),
+          Math.max(0, deadline - queue.getNowMicros()));
+    }
+  }
+
+  private void injectFault(long nodes, Step step, int stepIndex) {
+    if (!step.isArmedFault()) {
+      if (!isAnyNodeRunning(nodes)) {
+        cluster
+            .getFaultInjector()
+            .recordSkippedStep(step, stepIndex, "none of its nodes was running");
+      }
+      cluster.crashNodes(nodes | step.getArgument(Parameter.PEERS), step.getFaultEffect());
+    } else {
+      cluster.getFaultInjector().armStep(nodes, step, stepIndex);
+    }
+  }
+
+  /**
+   * No protocol survives the loss of a majority's disks, so this needs at least three voters and
+   * happens once.
+   */
+  private void loseDisk(List<ClusterNode> nodes, Step step, int stepIndex) {
+    FaultInjector injector = cluster.getFaultInjector();
+    if (nodes.isEmpty()) {
+      injector.recordSkippedStep(step, stepIndex, "none of its nodes had been started");
+    } else if (diskLost) {
+      injector.recordSkippedStep(step, stepIndex, "at most one disk is lost in a run");
+    } else if (context.getSetting(Setting.VOTERS) < 3) {
+      injector.recordSkippedStep(step, stepIndex, "cluster.voters is less than 3");
+    } else if (step.action() == Action.LOSE_DISK) {
+      diskLost = true;
+      recorder.getStatistics().noteSituation(Situation.LOST_DISK, true);
+      nodes.get(0).loseDisk(step.getArgument(Parameter.OLDER_COPY) != 0);
+    } else if (queue.runUntil(
+        () -> isRollbackDetectable(nodes.get(0)), context.getElectionTimeouts(2))) {
+      diskLost = true;
+      recorder.getStatistics().noteSituation(Situation.DISK_ROLLBACK, true);
+      nodes.get(0).rollBackDisk();
+    } else {
+      injector.recordSkippedStep(
+          step, stepIndex, "a peer had handled no response from the node's latest incarnation");
+    }
+  }
+
+  private boolean isRollbackDetectable(ClusterNode node) {
+    for (ClusterNode peer : cluster.getNodes()) {
+      peer.updateWitnessState();
+    }
+    return cluster.getRollbackGuard().isRollbackDetectable(node.getId());
+  }
+
+  /** Waits until no rollback is pending; returns false on a timeout. */
+  private boolean waitForRollbackDetection() {
+    RollbackGuard guard = cluster.getRollbackGuard();
+    return !guard.isRollbackPending()
+        || queue.runUntil(() -> !guard.isRollbackPending(), context.getElectionTimeouts(8));
+  }
+
+  private boolean isAnyNodeRunning(long nodes) {
+    for (ClusterNode node : cluster.selectNodes(nodes)) {
+      if (node.isRunning()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

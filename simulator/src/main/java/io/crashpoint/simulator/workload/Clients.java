@@ -1,0 +1,216 @@
+package io.crashpoint.simulator.workload;
+
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.simulator.cluster.Cluster;
+import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.node.Incarnation;
+import io.crashpoint.simulator.run.EventQueue;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.Capability;
+import io.crashpoint.target.Command;
+import io.crashpoint.target.OperationCallback;
+import io.crashpoint.trace.Digests;
+import io.crashpoint.trace.Event;
+import java.util.function.Consumer;
+
+/**
+ * Closed-loop clients with skewed keys. They call the leader, and sometimes any other node, and
+ * retry a failed operation with a new command.
+ */
+public final class Clients {
+  private static final int OTHER_NODE_PERCENT = 5;
+  private static final int PROGRESS_ELECTION_TIMEOUTS = 8;
+
+  private final RunContext context;
+  private final Cluster cluster;
+  private final RandomStream random;
+  private final boolean readsSupported;
+  private long callCount;
+  private long backlog;
+  private int activeClientCount;
+  private long lastProgressMicros;
+  private long highestAcknowledgedIndex;
+  private long answeredReadCount;
+
+  public Clients(RunContext context, Cluster cluster) {
+    this.context = context;
+    this.cluster = cluster;
+    random = context.createRandom("clients", 0);
+    readsSupported =
+        context.target().getTarget().getCapabilities().contains(Capability.LINEARIZABLE_READS);
+  }
+
+  /**
+   * Adds {@code count} operations to the backlog, which is dropped if no operation succeeds for
+   * some election timeouts.
+   */
+  public void addOperations(long count) {
+    backlog += count;
+    lastProgressMicros = context.queue().getNowMicros();
+    while (activeClientCount < Math.min(backlog, context.getSetting(Setting.CLIENTS))) {
+      activeClientCount++;
+      context.queue().scheduleAfter(0, this::runClient);
+    }
+  }
+
+  /** Makes one call on the leader, if there is one, without a retry. */
+  public void callLeader(boolean read) {
+    ClusterNode leader = cluster.getLeader();
+    if (leader != null) {
+      callOnce(leader, read);
+    }
+  }
+
+  public void dropBacklog() {
+    backlog = 0;
+  }
+
+  public boolean isIdle() {
+    return activeClientCount == 0;
+  }
+
+  public boolean areReadsSupported() {
+    return readsSupported;
+  }
+
+  public long getAnsweredReadCount() {
+    return answeredReadCount;
+  }
+
+  public long getHighestAcknowledgedIndex() {
+    return highestAcknowledgedIndex;
+  }
+
+  /** Makes one call that is not retried. Without linearizable reads, every call is a write. */
+  public void callOnce(ClusterNode node, boolean read) {
+    startCall(node, read, success -> {});
+  }
+
+  private void runClient() {
+    EventQueue queue = context.queue();
+    if (queue.getNowMicros() - lastProgressMicros
+        > context.getElectionTimeouts(PROGRESS_ELECTION_TIMEOUTS)) {
+      dropBacklog();
+    }
+    if (backlog < activeClientCount) {
+      activeClientCount--;
+      return;
+    }
+    ClusterNode leader = cluster.getLeader();
+    boolean read = random.drawPercent(context.getSetting(Setting.READ_PERCENT));
+    if (random.drawPercent(OTHER_NODE_PERCENT)) {
+      callOnce(cluster.drawOtherNode(random), true);
+    }
+    if (leader == null) {
+      queue.scheduleAfter(context.getSetting(Setting.HEARTBEAT_INTERVAL), this::runClient);
+      return;
+    }
+    Operation operation = new Operation();
+    queue.scheduleAfter(context.getElectionTimeouts(1), () -> operation.finish(false));
+    startCall(leader, read, operation::finish);
+  }
+
+  /** One operation of a closed-loop client, which ends with its reply or its timeout. */
+  private final class Operation {
+    private boolean finished;
+
+    void finish(boolean success) {
+      if (finished) {
+        return;
+      }
+      finished = true;
+      if (success) {
+        backlog = Math.max(0, backlog - 1);
+        lastProgressMicros = context.queue().getNowMicros();
+      }
+      context
+          .queue()
+          .scheduleAfter(
+              success
+                  ? random.nextLong(context.getSetting(Setting.NETWORK_DELAY) + 1)
+                  : context.getSetting(Setting.HEARTBEAT_INTERVAL) / 2,
+              Clients.this::runClient);
+    }
+  }
+
+  private void startCall(ClusterNode node, boolean read, Consumer<Boolean> completion) {
+    long callId = ++callCount;
+    byte[] command = read && readsSupported ? null : createCommand(callId);
+    long commandHash = command == null ? 0 : Digests.hashCommand(command);
+    node.withIncarnation(
+        incarnation ->
+            incarnation.submitCall(
+                library -> {
+                  incarnation.recordEvent(new Event.ClientCalled(callId, commandHash));
+                  Reply reply = new Reply(incarnation, callId, commandHash, completion);
+                  if (command == null) {
+                    library.requestRead(reply);
+                  } else {
+                    library.proposeCommand(command, reply);
+                  }
+                }));
+  }
+
+  /** Records a reply, unless its incarnation has crashed. */
+  private final class Reply implements OperationCallback {
+    private final Incarnation incarnation;
+    private final long callId;
+    private final long commandHash;
+    private final Consumer<Boolean> completion;
+
+    Reply(Incarnation incarnation, long callId, long commandHash, Consumer<Boolean> completion) {
+      this.incarnation = incarnation;
+      this.callId = callId;
+      this.commandHash = commandHash;
+      this.completion = completion;
+    }
+
+    @Override
+    public void onSuccess(long index) {
+      if (!incarnation.isAlive()) {
+        return;
+      }
+      if (commandHash == 0) {
+        incarnation.recordEvent(
+            new Event.ReadAnswered(callId, incarnation.getStateMachine().getDigest()));
+        answeredReadCount++;
+      } else {
+        incarnation.recordEvent(new Event.WriteAcknowledged(callId, commandHash, index));
+        highestAcknowledgedIndex = Math.max(highestAcknowledgedIndex, index);
+      }
+      completion.accept(true);
+    }
+
+    @Override
+    public void onFailure() {
+      if (incarnation.isAlive()) {
+        incarnation.recordEvent(new Event.ClientFailed(callId));
+        completion.accept(false);
+      }
+    }
+  }
+
+  private byte[] createCommand(long callId) {
+    long keyCount = context.getSetting(Setting.KEYS);
+    String key =
+        "key"
+            + random.nextLong(
+                random.drawPercent(context.getSetting(Setting.HOT_KEY_PERCENT))
+                    ? (keyCount + 99) / 100
+                    : keyCount);
+    Command.Operation operation = Command.Operation.PUT;
+    if (random.drawPercent(context.getSetting(Setting.DELETE_PERCENT))) {
+      operation = Command.Operation.DELETE;
+    } else if (random.drawPercent(context.getSetting(Setting.COMPARE_AND_SET_PERCENT))) {
+      operation = Command.Operation.COMPARE_AND_SET;
+    }
+    byte[] value =
+        new byte
+            [operation == Command.Operation.DELETE
+                ? 0
+                : (int) random.drawBetween(1, context.getSetting(Setting.VALUE_BYTES))];
+    random.nextBytes(value);
+    return new Command(callId, operation, key, new byte[0], value).encode();
+  }
+}
