@@ -1,8 +1,8 @@
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.CampaignTotals;
-import io.crashpoint.explorer.LocalRunner;
-import io.crashpoint.explorer.ResultStore;
-import io.crashpoint.explorer.RunExecutor;
+import io.crashpoint.explorer.plan.CampaignTotals;
+import io.crashpoint.explorer.execution.LocalRunner;
+import io.crashpoint.explorer.execution.ResultStore;
+import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.CampaignConfig;

@@ -1,4 +1,5 @@
 @import io.crashpoint.explorer.*
+@import io.crashpoint.explorer.plan.*
 @import io.crashpoint.report.*
 @import io.crashpoint.report.html.GrowthPlot
 @import io.crashpoint.report.terminal.SweepTable

@@ -1,5 +1,5 @@
-@import io.crashpoint.explorer.FindingGroup
-@import io.crashpoint.explorer.CampaignTotals
+@import io.crashpoint.explorer.finding.FindingGroup
+@import io.crashpoint.explorer.plan.CampaignTotals
 @import io.crashpoint.explorer.RunResult
 @import io.crashpoint.model.Verdict
 @import io.crashpoint.report.*

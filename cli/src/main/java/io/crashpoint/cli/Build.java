@@ -1,10 +1,10 @@
 package io.crashpoint.cli;
 
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.CampaignTotals;
-import io.crashpoint.explorer.LocalRunner;
-import io.crashpoint.explorer.ResultStore;
-import io.crashpoint.explorer.RunExecutor;
+import io.crashpoint.explorer.execution.LocalRunner;
+import io.crashpoint.explorer.execution.ResultStore;
+import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.report.evidence.Evidence;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;

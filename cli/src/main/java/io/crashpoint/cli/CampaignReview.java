@@ -1,9 +1,9 @@
 package io.crashpoint.cli;
 
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.CampaignTotals;
-import io.crashpoint.explorer.RunExecutor;
 import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.Check;

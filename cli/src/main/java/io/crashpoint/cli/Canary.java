@@ -1,8 +1,8 @@
 package io.crashpoint.cli;
 
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.CampaignTotals;
-import io.crashpoint.explorer.FindingGroup;
+import io.crashpoint.explorer.finding.FindingGroup;
+import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.Check;
 import io.crashpoint.report.Formats;

@@ -1,8 +1,8 @@
 package io.crashpoint.cli;
 
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.CampaignTotals;
-import io.crashpoint.explorer.RunExecutor;
+import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.ledger.CampaignRunner;
 import io.crashpoint.ledger.HeapEstimate;
 import io.crashpoint.report.CampaignReport;

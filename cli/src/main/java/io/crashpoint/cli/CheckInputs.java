@@ -1,6 +1,6 @@
 package io.crashpoint.cli;
 
-import io.crashpoint.explorer.RunExecutor;
+import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.ConfigReader;

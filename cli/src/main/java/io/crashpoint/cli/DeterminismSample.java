@@ -1,7 +1,7 @@
 package io.crashpoint.cli;
 
-import io.crashpoint.explorer.RunExecutor;
 import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.Check;
 import io.crashpoint.report.Formats;

@@ -1,11 +1,11 @@
 package io.crashpoint.cli;
 
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.Finding;
-import io.crashpoint.explorer.FindingGroup;
-import io.crashpoint.explorer.RunExecutor;
 import io.crashpoint.explorer.RunResult;
-import io.crashpoint.explorer.Shrinker;
+import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.finding.Finding;
+import io.crashpoint.explorer.finding.FindingGroup;
+import io.crashpoint.explorer.shrink.Shrinker;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.Check;
 import io.crashpoint.report.ReplayCommands;

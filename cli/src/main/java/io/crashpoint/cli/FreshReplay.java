@@ -1,7 +1,7 @@
 package io.crashpoint.cli;
 
-import io.crashpoint.explorer.FindingId;
 import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;

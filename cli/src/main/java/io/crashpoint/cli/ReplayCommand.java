@@ -2,8 +2,8 @@ package io.crashpoint.cli;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.crashpoint.explorer.FindingId;
 import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.model.Violation;
 import io.crashpoint.report.Formats;
 import io.crashpoint.report.ReplayCommands;

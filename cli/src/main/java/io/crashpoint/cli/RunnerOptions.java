@@ -1,7 +1,7 @@
 package io.crashpoint.cli;
 
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.RunExecutor;
+import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.fleet.client.RemoteRunner;
 import io.crashpoint.ledger.CampaignRunner;
 import io.crashpoint.ledger.ResumableRunner;

@@ -3,11 +3,11 @@ package io.crashpoint.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.CampaignTotals;
-import io.crashpoint.explorer.LocalRunner;
-import io.crashpoint.explorer.ResultStore;
-import io.crashpoint.explorer.RunExecutor;
 import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.execution.LocalRunner;
+import io.crashpoint.explorer.execution.ResultStore;
+import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;

@@ -39,7 +39,7 @@ public final class CoverageMap {
   }
 
   /** Adds {@code key}, and returns whether it is new. */
-  boolean addKey(int round, long key) {
+  public boolean addKey(int round, long key) {
     if (2 * keyCount >= table.keys().length) {
       growTable();
     }

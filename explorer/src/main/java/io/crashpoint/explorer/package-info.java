@@ -1,4 +1,4 @@
-/** Plans a campaign in deterministic rounds, executes its runs, and tallies their results. */
+/** The values that planning and execution exchange: a campaign, its tasks and their results. */
 @NullMarked
 package io.crashpoint.explorer;
 

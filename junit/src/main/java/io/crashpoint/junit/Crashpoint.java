@@ -1,13 +1,13 @@
 package io.crashpoint.junit;
 
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.CampaignTotals;
-import io.crashpoint.explorer.Finding;
-import io.crashpoint.explorer.LocalRunner;
-import io.crashpoint.explorer.ResultStore;
-import io.crashpoint.explorer.RunExecutor;
 import io.crashpoint.explorer.RunResult;
-import io.crashpoint.explorer.Shrinker;
+import io.crashpoint.explorer.execution.LocalRunner;
+import io.crashpoint.explorer.execution.ResultStore;
+import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.finding.Finding;
+import io.crashpoint.explorer.plan.CampaignTotals;
+import io.crashpoint.explorer.shrink.Shrinker;
 import io.crashpoint.explorer.verification.CheckResult;
 import io.crashpoint.explorer.verification.TargetVerifier;
 import io.crashpoint.model.Verdict;

@@ -1,7 +1,7 @@
 package io.crashpoint.ledger;
 
-import io.crashpoint.explorer.CampaignTotals;
-import io.crashpoint.explorer.LocalRunner;
+import io.crashpoint.explorer.execution.LocalRunner;
+import io.crashpoint.explorer.plan.CampaignTotals;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package io.crashpoint.ledger;
 
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.ResultStore;
-import io.crashpoint.explorer.Round;
 import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.execution.ResultStore;
+import io.crashpoint.explorer.plan.Round;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.Option;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package io.crashpoint.ledger;
 
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.CampaignTotals;
-import io.crashpoint.explorer.LocalRunner;
-import io.crashpoint.explorer.RunExecutor;
+import io.crashpoint.explorer.execution.LocalRunner;
+import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import java.nio.file.Path;
 import java.time.Duration;

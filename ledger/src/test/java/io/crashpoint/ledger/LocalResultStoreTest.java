@@ -3,9 +3,9 @@ package io.crashpoint.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.Round;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.plan.Round;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;

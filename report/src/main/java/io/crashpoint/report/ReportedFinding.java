@@ -1,6 +1,6 @@
 package io.crashpoint.report;
 
-import io.crashpoint.explorer.Finding;
+import io.crashpoint.explorer.finding.Finding;
 import io.crashpoint.model.Rule;
 import io.crashpoint.report.evidence.Evidence;
 import java.nio.file.Path;

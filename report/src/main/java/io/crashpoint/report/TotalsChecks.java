@@ -1,6 +1,6 @@
 package io.crashpoint.report;
 
-import io.crashpoint.explorer.CampaignTotals;
+import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Policy;

@@ -53,15 +53,16 @@ public final class TargetVerifier {
 
   private void runChecks(int runCount) {
     if (!runCheck("declarations", this::findDeclarationProblem)
-        || !runExercise(Exercise.REPLICATION)) {
+        || !runExercise(ConformanceCheck.REPLICATION)) {
       return;
     }
-    Exercise.listFeatureExercises(target.getTarget().getCapabilities()).forEach(this::runExercise);
+    ConformanceCheck.listFeatureExercises(target.getTarget().getCapabilities())
+        .forEach(this::runExercise);
     runCheck("recovery from the disk alone", this::findProbeProblem);
     runCheck("determinism", () -> findNondeterminism(runCount));
   }
 
-  private boolean runExercise(Exercise exercise) {
+  private boolean runExercise(ConformanceCheck exercise) {
     return addResult(
         exercise.name(),
         () ->

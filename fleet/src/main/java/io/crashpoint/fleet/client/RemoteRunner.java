@@ -1,11 +1,11 @@
 package io.crashpoint.fleet.client;
 
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.CampaignTotals;
-import io.crashpoint.explorer.LocalRunner;
-import io.crashpoint.explorer.Planner;
-import io.crashpoint.explorer.Round;
 import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.execution.LocalRunner;
+import io.crashpoint.explorer.plan.CampaignTotals;
+import io.crashpoint.explorer.plan.Planner;
+import io.crashpoint.explorer.plan.Round;
 import io.crashpoint.fleet.protocol.CampaignSpecification;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.fleet.protocol.Messages;

@@ -1,8 +1,8 @@
 package io.crashpoint.fleet.coordinator;
 
-import io.crashpoint.explorer.Round;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.plan.Round;
 import io.crashpoint.ledger.Batch;
 import io.crashpoint.ledger.BatchQueue;
 import io.crashpoint.scenario.config.CampaignConfig;

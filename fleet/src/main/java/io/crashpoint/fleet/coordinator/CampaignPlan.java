@@ -1,10 +1,10 @@
 package io.crashpoint.fleet.coordinator;
 
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.Planner;
-import io.crashpoint.explorer.Round;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.plan.Planner;
+import io.crashpoint.explorer.plan.Round;
 import io.crashpoint.fleet.protocol.Messages;
 import io.crashpoint.ledger.Batch;
 import io.crashpoint.ledger.BatchQueue;

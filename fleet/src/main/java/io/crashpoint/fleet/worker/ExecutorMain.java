@@ -1,9 +1,9 @@
 package io.crashpoint.fleet.worker;
 
 import io.crashpoint.explorer.CoverageMap;
-import io.crashpoint.explorer.RunExecutor;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.fleet.protocol.CampaignSpecification;
 import io.crashpoint.fleet.protocol.Messages;
 import io.crashpoint.ledger.Codec;

@@ -1,6 +1,6 @@
 package io.crashpoint.report.html;
 
-import io.crashpoint.explorer.CampaignTotals;
+import io.crashpoint.explorer.plan.CampaignTotals;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 

@@ -4,7 +4,7 @@ import gg.jte.ContentType;
 import gg.jte.TemplateEngine;
 import gg.jte.output.StringOutput;
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.CampaignTotals;
+import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.report.TotalsChecks;

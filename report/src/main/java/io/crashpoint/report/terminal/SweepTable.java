@@ -1,6 +1,6 @@
 package io.crashpoint.report.terminal;
 
-import io.crashpoint.explorer.SweepRow;
+import io.crashpoint.explorer.plan.SweepRow;
 import io.crashpoint.report.Formats;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.ValueType;

@@ -1,6 +1,6 @@
 package io.crashpoint.report.terminal;
 
-import io.crashpoint.explorer.CampaignTotals;
+import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.Check;

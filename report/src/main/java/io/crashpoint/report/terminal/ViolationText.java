@@ -1,6 +1,6 @@
 package io.crashpoint.report.terminal;
 
-import io.crashpoint.explorer.FindingGroup;
+import io.crashpoint.explorer.finding.FindingGroup;
 import io.crashpoint.model.Answer;
 import io.crashpoint.model.Violation;
 import io.crashpoint.report.CampaignReport;

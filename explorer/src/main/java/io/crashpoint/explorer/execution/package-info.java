@@ -1,0 +1,5 @@
+/** Executes planned runs in this process. */
+@NullMarked
+package io.crashpoint.explorer.execution;
+
+import org.jspecify.annotations.NullMarked;

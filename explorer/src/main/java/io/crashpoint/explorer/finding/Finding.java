@@ -1,0 +1,39 @@
+package io.crashpoint.explorer.finding;
+
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.model.Violation;
+import io.crashpoint.scenario.config.ScenarioWriter;
+import io.crashpoint.scenario.step.Scenario;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * A group of violations with its shrunk example.
+ *
+ * @param seed replays the shrunk scenario
+ * @param violation what the shrunk scenario shows
+ * @param mildestModel the mildest disk model under which it was seen
+ * @param faultCount the crashes, I/O errors and slow calls in the shrunk run
+ */
+public record Finding(
+    FindingGroup group,
+    String seed,
+    Scenario scenario,
+    Violation violation,
+    long traceDigest,
+    DiskModel mildestModel,
+    int faultCount) {
+  /** Returns the content of the finding's self-contained file. */
+  public String formatFile(Campaign campaign) {
+    SortedMap<String, String> fields = new TreeMap<>();
+    fields.put("id", group.id());
+    fields.put("rule", violation.rule().getId());
+    fields.put("message", violation.message());
+    fields.put("seed", seed);
+    fields.put("build", campaign.buildId());
+    fields.put("trace_digest", RunResult.formatDigest(traceDigest));
+    return ScenarioWriter.formatScenario(campaign.target(), scenario, fields);
+  }
+}

@@ -1,0 +1,32 @@
+package io.crashpoint.explorer.finding;
+
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.model.Violation;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.trace.Digests;
+
+/**
+ * Groups violations by cause. An id holds nothing of a seed, node, index or line number, so it
+ * stays the same from night to night.
+ */
+public final class FindingId {
+  private FindingId() {}
+
+  /**
+   * Returns the id of {@code violation}; {@code failureSite} is that of a node's failure, or empty.
+   */
+  public static String compute(Violation violation, String failureSite) {
+    long hash = Digests.combine(violation.cause().hashCode(), failureSite.hashCode());
+    return violation.rule().getId() + "-" + RunResult.formatDigest(hash).substring(0, 6);
+  }
+
+  /** Returns the id of the violation in {@code outcome}, or an empty string. */
+  public static String compute(RunOutcome outcome) {
+    return outcome.violation() == null ? "" : compute(outcome.violation(), outcome.failureSite());
+  }
+
+  /** Returns the key under which {@link CoverageMap} holds {@code findingId}. */
+  public static long computeKey(String findingId) {
+    return Digests.combine(-1, findingId.hashCode());
+  }
+}

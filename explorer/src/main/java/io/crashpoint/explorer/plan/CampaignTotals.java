@@ -1,0 +1,231 @@
+package io.crashpoint.explorer.plan;
+
+import io.crashpoint.explorer.CrashPointCounts;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.finding.FindingGroup;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.ImpliedSituations;
+import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.trace.Digests;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+
+/** The totals of a campaign's closed rounds. Every count derives from results, in run id order. */
+public final class CampaignTotals {
+  private static final int MAX_UNDECIDED_EXAMPLE_COUNT = 20;
+  private static final int GROWTH_POINT_COUNT = 200;
+
+  /**
+   * After {@code runCount} runs, {@code recoveredStateCount} states were known, and {@code
+   * productiveRunCount} runs had found a new one.
+   */
+  public record GrowthPoint(long runCount, long recoveredStateCount, long productiveRunCount) {}
+
+  private record SweepKey(int profileIndex, CallAddress address) {}
+
+  private final CampaignConfig config;
+  private final long[] verdictCounts = new long[Verdict.values().length];
+  private final long[] situationCounts = new long[Situation.values().length];
+  private final long[] profileRunCounts;
+  private final Map<String, FindingGroup> groups = new LinkedHashMap<>();
+  private final Map<SweepKey, SweepRow> sweepRows = new LinkedHashMap<>();
+  private final List<RunResult> undecidedExamples = new ArrayList<>();
+  private final List<GrowthPoint> growth = new ArrayList<>();
+  private final List<String> addedGaps = new ArrayList<>();
+  private CrashPointCounts crashPoints = CrashPointCounts.ZERO;
+  private long digest;
+  private long plannedCount;
+  private long completedCount;
+  private long fullSizeCount;
+  private long guidedCount;
+  private long eventCount;
+  private long recoveredStateCount;
+  private long productiveRunCount;
+  private long runCpuNanos;
+  private boolean finished;
+
+  CampaignTotals(CampaignConfig config) {
+    this.config = config;
+    profileRunCounts = new long[config.profiles().size()];
+  }
+
+  void addResult(RunTask task, RunResult result, int newStateCount) {
+    digest = Digests.combine(digest, result.computeDigest());
+    completedCount++;
+    verdictCounts[result.verdict().ordinal()]++;
+    profileRunCounts[task.schedule().profileIndex()]++;
+    fullSizeCount += result.fullSize() ? 1 : 0;
+    guidedCount += task.originSignature() == 0 ? 0 : 1;
+    eventCount += result.eventCount();
+    recoveredStateCount += newStateCount;
+    productiveRunCount += newStateCount > 0 ? 1 : 0;
+    runCpuNanos += result.cpuNanos();
+    crashPoints = crashPoints.add(result.crashPoints());
+    for (int index = 0; index < situationCounts.length; index++) {
+      situationCounts[index] += result.situations() >>> index & 1;
+    }
+    if (completedCount
+            % Math.max(
+                1,
+                Math.min(
+                    config.getLong(Option.RUNS) / GROWTH_POINT_COUNT,
+                    Long.highestOneBit(completedCount) / 16))
+        == 0) {
+      growth.add(new GrowthPoint(completedCount, recoveredStateCount, productiveRunCount));
+    }
+    String profile = config.profiles().get(task.schedule().profileIndex()).name();
+    if (result.violation() != null) {
+      groups.merge(
+          result.findingId(),
+          new FindingGroup(
+              result.findingId(),
+              result.violation(),
+              result,
+              result.runId(),
+              1,
+              new TreeSet<>(List.of(profile))),
+          FindingGroup::merge);
+    } else if (result.verdict() != Verdict.PASS
+        && undecidedExamples.size() < MAX_UNDECIDED_EXAMPLE_COUNT) {
+      undecidedExamples.add(result);
+    }
+    if (config.isSweep() && !task.schedule().faults().isEmpty()) {
+      CallAddress address = task.schedule().faults().get(0).address();
+      sweepRows.merge(
+          new SweepKey(task.schedule().profileIndex(), address),
+          SweepRow.create(profile, address, result),
+          SweepRow::merge);
+    }
+  }
+
+  void setProgress(long plannedRunCount, boolean campaignFinished) {
+    plannedCount = plannedRunCount;
+    finished = campaignFinished;
+  }
+
+  /** Records a reason, known only to the runner, why the campaign does not count as fully run. */
+  public void addGap(String reason) {
+    addedGaps.add(reason);
+  }
+
+  /** Returns the reasons why the campaign does not count as fully run; empty if it does. */
+  public List<String> listGaps() {
+    List<String> gaps = new ArrayList<>(addedGaps);
+    if (!finished && !(config.isOpenEnded() && completedCount > 0)) {
+      gaps.add(
+          config.isSweep()
+              ? "the sweep stopped after " + completedCount + " runs, with crash points left"
+              : "only "
+                  + completedCount
+                  + " of "
+                  + config.getLong(Option.RUNS)
+                  + " runs were completed");
+    }
+    for (int index = 0; finished && config.isSweep() && index < profileRunCounts.length; index++) {
+      if (profileRunCounts[index] < 2) {
+        gaps.add(
+            "the sweep found no crash point in profile '"
+                + config.profiles().get(index).name()
+                + "'");
+      }
+    }
+    double freshShare = 1 - (double) guidedCount / Math.max(1, completedCount);
+    gaps.addAll(
+        ImpliedSituations.listMissingSituations(
+            config, index -> freshShare * profileRunCounts[index], this::getReachCount));
+    return gaps;
+  }
+
+  /** Returns the campaign's verdict. A campaign with a gap or an undecided run is never a pass. */
+  public Verdict getVerdict() {
+    for (Verdict verdict : List.of(Verdict.VIOLATION, Verdict.ERROR, Verdict.INCONCLUSIVE)) {
+      if (getRunCount(verdict) > 0) {
+        return verdict;
+      }
+    }
+    return listGaps().isEmpty() ? Verdict.PASS : Verdict.INCONCLUSIVE;
+  }
+
+  /** Returns the groups of violations, in the order in which they were first seen. */
+  public List<FindingGroup> getFindingGroups() {
+    return List.copyOf(groups.values());
+  }
+
+  /** Returns the table of a sweep by profile, each in the order of its storage calls. */
+  public List<SweepRow> getSweepRows() {
+    return sweepRows.entrySet().stream()
+        .sorted(Comparator.comparingInt(entry -> entry.getKey().profileIndex()))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
+  /** Returns the first runs that were inconclusive or ended in an error. */
+  public List<RunResult> getUndecidedExamples() {
+    return List.copyOf(undecidedExamples);
+  }
+
+  public List<GrowthPoint> getGrowth() {
+    return List.copyOf(growth);
+  }
+
+  public long getCampaignDigest() {
+    return digest;
+  }
+
+  public long getPlannedCount() {
+    return plannedCount;
+  }
+
+  public long getCompletedCount() {
+    return completedCount;
+  }
+
+  public long getRunCount(Verdict verdict) {
+    return verdictCounts[verdict.ordinal()];
+  }
+
+  /** Returns the number of runs that reached {@code situation}. */
+  public long getReachCount(Situation situation) {
+    return situationCounts[situation.ordinal()];
+  }
+
+  public long getProfileRunCount(int profileIndex) {
+    return profileRunCounts[profileIndex];
+  }
+
+  public long getFullSizeCount() {
+    return fullSizeCount;
+  }
+
+  public long getGuidedCount() {
+    return guidedCount;
+  }
+
+  public long getEventCount() {
+    return eventCount;
+  }
+
+  public long getRecoveredStateCount() {
+    return recoveredStateCount;
+  }
+
+  /**
+   * Returns the CPU time of the threads that executed the runs, without compilation and garbage
+   * collection.
+   */
+  public long getRunCpuNanos() {
+    return runCpuNanos;
+  }
+
+  public CrashPointCounts getCrashPoints() {
+    return crashPoints;
+  }
+}

@@ -1,0 +1,181 @@
+package io.crashpoint.explorer.plan;
+
+import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.CorpusCandidate;
+import io.crashpoint.explorer.CoverageMap;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.finding.FindingId;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.generation.Schedule;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans a campaign in rounds. A fixed number of rounds, the lag, is open at any time; closing the
+ * oldest plans the next. So the plan is a function of the campaign and the results alone, whatever
+ * order they arrive in, and feeding stored results to a new planner rebuilds it.
+ */
+public final class Planner {
+  /** Rounds grow so that this fraction of the runs planned so far is open at once. */
+  private static final int OPEN_FRACTION_DIVISOR = 3;
+
+  private final CampaignConfig config;
+  private final CoverageMap knowledge = new CoverageMap();
+  private final CampaignTotals totals;
+  private final ArrayDeque<Round> openRounds = new ArrayDeque<>();
+  private final List<ProfileQueue> queues;
+  private final long[] profileCredits;
+  private int roundCount;
+  private long plannedCount;
+
+  public Planner(Campaign campaign) {
+    config = campaign.config();
+    totals = new CampaignTotals(config);
+    queues =
+        IntStream.range(0, config.profiles().size())
+            .mapToObj(index -> new ProfileQueue(campaign.config(), index))
+            .toList();
+    profileCredits = new long[queues.size()];
+    for (int index = 0; index < config.getInt(Option.ROUND_LAG); index++) {
+      planRound(new long[0]);
+    }
+  }
+
+  /** Returns the rounds that are planned and not closed, oldest first. */
+  public List<Round> getOpenRounds() {
+    return List.copyOf(openRounds);
+  }
+
+  /** Returns whether no run is open and none will be planned. */
+  public boolean isFinished() {
+    return openRounds.stream().allMatch(round -> round.tasks().isEmpty());
+  }
+
+  /** Returns the knowledge of all planned rounds, for runs in this process. */
+  public CoverageMap getKnowledge() {
+    return knowledge;
+  }
+
+  /** Returns the totals of the closed rounds. */
+  public CampaignTotals getTotals() {
+    return totals;
+  }
+
+  /**
+   * Closes the oldest open round with its {@code results}, in run id order, and returns the round
+   * that this plans.
+   */
+  public Round closeRound(List<RunResult> results) {
+    Round closed = openRounds.element();
+    if (!results.stream()
+        .map(RunResult::runId)
+        .toList()
+        .equals(closed.tasks().stream().map(RunTask::runId).toList())) {
+      throw new IllegalArgumentException(
+          "results must hold exactly the "
+              + closed.tasks().size()
+              + " runs of round "
+              + closed.index()
+              + ", in order");
+    }
+    openRounds.remove();
+    LongStream.Builder newKeys = LongStream.builder();
+    for (int index = 0; index < results.size(); index++) {
+      RunTask task = closed.tasks().get(index);
+      RunResult result = results.get(index);
+      for (long key : result.probedKeys()) {
+        learnKey(key, newKeys);
+      }
+      if (result.violation() != null) {
+        learnKey(FindingId.computeKey(result.findingId()), newKeys);
+      }
+      int newStateCount = 0;
+      for (CorpusCandidate discovery : result.discoveries()) {
+        newStateCount += addDiscovery(task.schedule(), discovery, newKeys) ? 1 : 0;
+      }
+      totals.addResult(task, result, newStateCount);
+    }
+    Round planned = planRound(newKeys.build().toArray());
+    totals.setProgress(
+        plannedCount,
+        isFinished() && (!config.isSweep() || queues.stream().allMatch(ProfileQueue::isCovered)));
+    return planned;
+  }
+
+  private boolean learnKey(long key, LongConsumer newKeys) {
+    boolean added = knowledge.addKey(roundCount, key);
+    if (added) {
+      newKeys.accept(key);
+    }
+    return added;
+  }
+
+  /**
+   * Queues the run that {@code discovery} earns, and returns whether it is a new recovered state.
+   */
+  private boolean addDiscovery(Schedule parent, CorpusCandidate discovery, LongConsumer newKeys) {
+    ProfileQueue queue = queues.get(parent.profileIndex());
+    if (discovery.signatures().length == 0) {
+      queue.addRequired(parent, discovery);
+      return false;
+    }
+    if (!learnKey(discovery.signatures()[1], newKeys)) {
+      return false;
+    }
+    if (parent.faults().size() < config.getInt(Option.MAX_FAULTS)) {
+      queue.addGuided(parent, discovery);
+    }
+    return discovery.fault().effect().kind().isCrash();
+  }
+
+  private Round planRound(long[] newKeys) {
+    long grownSize = plannedCount / (OPEN_FRACTION_DIVISOR * config.getLong(Option.ROUND_LAG));
+    long size =
+        Math.max(
+            config.getLong(Option.MIN_ROUND_SIZE),
+            Math.min(grownSize, config.getLong(Option.MAX_ROUND_SIZE)));
+    List<RunTask> tasks = new ArrayList<>();
+    while (tasks.size() < size && plannedCount < config.getLong(Option.RUNS)) {
+      Frontier.Entry entry = chooseRun();
+      if (entry == null) {
+        break;
+      }
+      tasks.add(new RunTask(plannedCount++, roundCount, entry.schedule(), entry.classKey()));
+    }
+    Round round = new Round(roundCount++, List.copyOf(tasks), newKeys);
+    openRounds.add(round);
+    return round;
+  }
+
+  private Frontier.@Nullable Entry chooseRun() {
+    int first = chooseProfile();
+    for (int offset = 0; offset < queues.size(); offset++) {
+      Frontier.Entry entry = queues.get((first + offset) % queues.size()).pollEntry();
+      if (entry != null) {
+        return entry;
+      }
+    }
+    return null;
+  }
+
+  /** Smooth weighted round-robin: every prefix of the campaign has each profile's share. */
+  private int chooseProfile() {
+    int chosen = 0;
+    long totalWeight = 0;
+    for (int index = 0; index < profileCredits.length; index++) {
+      int weight = config.profiles().get(index).weight();
+      totalWeight += weight;
+      profileCredits[index] += weight;
+      chosen = profileCredits[index] > profileCredits[chosen] ? index : chosen;
+    }
+    profileCredits[chosen] -= totalWeight;
+    return chosen;
+  }
+}

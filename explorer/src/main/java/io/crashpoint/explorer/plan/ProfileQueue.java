@@ -1,0 +1,121 @@
+package io.crashpoint.explorer.plan;
+
+import io.crashpoint.explorer.CorpusCandidate;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.generation.Branch;
+import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.trace.Digests;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the next run of one profile: a required run, a guided crash, a guided I/O error, or a
+ * fresh seed.
+ */
+final class ProfileQueue {
+  /** Share of guided runs that inject an I/O error, while any is waiting. */
+  private static final int IO_ERROR_PERCENT = 30;
+
+  /**
+   * A fixed scenario reaches each signature only once, so each gets several runs: one with the
+   * scenario's own later steps, the others with generated ones.
+   */
+  private static final int FIXED_SCENARIO_FOLLOW_UP_COUNT = 4;
+
+  private final CampaignConfig config;
+  private final int profileIndex;
+  private final RandomStream random;
+  private final ArrayDeque<Frontier.Entry> required = new ArrayDeque<>();
+  private final Frontier crashes = new Frontier();
+  private final Frontier ioErrors = new Frontier();
+  private long freshCount;
+
+  ProfileQueue(CampaignConfig config, int profileIndex) {
+    this.config = config;
+    this.profileIndex = profileIndex;
+    random = new RandomStream(config.getLong(Option.SEED), "planner", profileIndex);
+  }
+
+  /** Queues a run that precedes all others. */
+  void addRequired(Schedule parent, CorpusCandidate discovery) {
+    required.add(
+        new Frontier.Entry(
+            parent.withFault(discovery.fault(), config.isSweep() ? null : createBranch(discovery)),
+            Arrays.stream(discovery.signatures()).findFirst().orElse(1)));
+  }
+
+  /**
+   * Queues a guided run. It varies how long the node stays down, whether all nodes crash with it,
+   * and whether the parent's later steps are kept.
+   */
+  void addGuided(Schedule parent, CorpusCandidate discovery) {
+    if (hasOneScenario()) {
+      required.add(
+          new Frontier.Entry(parent.withFault(discovery.fault(), null), discovery.signatures()[0]));
+      for (int index = 1; index < FIXED_SCENARIO_FOLLOW_UP_COUNT; index++) {
+        addRequired(parent, discovery);
+      }
+      return;
+    }
+    FaultEffect effect = discovery.fault().effect();
+    boolean crash = effect.kind().isCrash();
+    long downtimeMicros =
+        random.drawPercent(25)
+            ? random.drawBetween(1, 600) * ValueType.MILLISECOND
+            : effect.downtimeMicros();
+    long peers = crash && random.drawPercent(10) ? ValueType.Nodes.ALL : 0;
+    Fault fault =
+        new Fault(
+            discovery.fault().address(),
+            new FaultEffect(effect.kind(), effect.loss(), downtimeMicros, peers));
+    Schedule child =
+        parent.withFault(fault, random.drawPercent(15) ? null : createBranch(discovery));
+    (crash ? crashes : ioErrors).addEntry(new Frontier.Entry(child, discovery.signatures()[0]));
+  }
+
+  private Branch createBranch(CorpusCandidate discovery) {
+    return new Branch(
+        discovery.stepIndex() + 1, discovery.fault().address().node(), random.nextInt(1 << 14));
+  }
+
+  /** Returns whether the profile has had a run and no required run is waiting. */
+  boolean isCovered() {
+    return freshCount > 0 && required.isEmpty();
+  }
+
+  /** Returns the next run, or null if any run would repeat an earlier one. */
+  Frontier.@Nullable Entry pollEntry() {
+    if (!required.isEmpty()) {
+      return required.remove();
+    }
+    boolean freshAllowed = freshCount == 0 || !hasOneScenario();
+    Frontier.Entry entry =
+        !freshAllowed || random.drawPercent(config.getLong(Option.GUIDED_PERCENT))
+            ? pollGuided()
+            : null;
+    if (entry != null || !freshAllowed) {
+      return entry;
+    }
+    long seed =
+        RandomStream.deriveSeed(
+            Digests.combine(config.getLong(Option.SEED), profileIndex), "fresh", freshCount++);
+    // 49 bits are 7 bytes of a printed seed.
+    return new Frontier.Entry(Schedule.createFresh(profileIndex, seed >>> 15), 0);
+  }
+
+  private boolean hasOneScenario() {
+    return config.isSweep() || config.profiles().get(profileIndex).scenarioSeed() != null;
+  }
+
+  private Frontier.@Nullable Entry pollGuided() {
+    boolean ioErrorFirst = random.drawPercent(IO_ERROR_PERCENT);
+    Frontier.Entry entry = (ioErrorFirst ? ioErrors : crashes).pollEntry();
+    return entry != null ? entry : (ioErrorFirst ? crashes : ioErrors).pollEntry();
+  }
+}

@@ -1,0 +1,69 @@
+package io.crashpoint.explorer.plan;
+
+import io.crashpoint.explorer.RecoveryAnswer;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.model.Answer;
+import io.crashpoint.model.Violation;
+import io.crashpoint.scenario.step.CallAddress;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * All runs of a sweep whose first crash is at one storage call.
+ *
+ * @param runCount one for each class of loss, and for each crash during the recovery that follows
+ * @param histories "old", "new" or both
+ * @param configurations the voter sets that were recovered
+ */
+public record SweepRow(
+    String profile,
+    CallAddress address,
+    long runCount,
+    long violationCount,
+    Answer data,
+    Answer voters,
+    SortedSet<String> histories,
+    SortedSet<String> configurations) {
+  static SweepRow create(String profile, CallAddress address, RunResult result) {
+    RecoveryAnswer recovery = result.recovery();
+    Violation violation = result.violation();
+    SortedSet<String> histories = new TreeSet<>();
+    SortedSet<String> configurations = new TreeSet<>();
+    Answer data = Answer.UNKNOWN;
+    Answer voters = Answer.UNKNOWN;
+    if (recovery != null) {
+      histories.add(recovery.installedHistory() ? "new" : "old");
+      configurations.add(recovery.configuration());
+      data = recovery.data();
+      voters = recovery.voters();
+    }
+    if (violation != null && violation.node() == address.node()) {
+      data = violation.data();
+      voters = violation.voters();
+    }
+    return new SweepRow(
+        profile, address, 1, violation == null ? 0 : 1, data, voters, histories, configurations);
+  }
+
+  SweepRow merge(SweepRow other) {
+    return new SweepRow(
+        profile,
+        address,
+        runCount + other.runCount,
+        violationCount + other.violationCount,
+        mergeAnswers(data, other.data),
+        mergeAnswers(voters, other.voters),
+        mergeSets(histories, other.histories),
+        mergeSets(configurations, other.configurations));
+  }
+
+  private static Answer mergeAnswers(Answer first, Answer second) {
+    return first == Answer.INCORRECT || second == Answer.CORRECT ? first : second;
+  }
+
+  private static SortedSet<String> mergeSets(SortedSet<String> first, SortedSet<String> second) {
+    SortedSet<String> union = new TreeSet<>(first);
+    union.addAll(second);
+    return union;
+  }
+}

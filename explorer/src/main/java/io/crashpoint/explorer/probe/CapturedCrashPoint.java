@@ -1,0 +1,37 @@
+package io.crashpoint.explorer.probe;
+
+import io.crashpoint.disk.DiskState;
+import io.crashpoint.model.RecoveryObligation;
+import io.crashpoint.model.TraceValidator;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.fault.FileRoles;
+
+/**
+ * A crash point, captured so that it can be probed after the run.
+ *
+ * @param chosenFaultCount the faults that the survey injected before it
+ * @param peers see {@link CrashContext#describePeers}
+ */
+public record CapturedCrashPoint(
+    CallAddress address,
+    int stepIndex,
+    int chosenFaultCount,
+    DiskState disk,
+    FileRoles roles,
+    TraceValidator validator,
+    RecoveryObligation obligation,
+    long peers) {
+  public static CapturedCrashPoint capture(CrashPoint point, int stepIndex, int chosenFaultCount) {
+    int node = point.address().node();
+    return new CapturedCrashPoint(
+        point.address(),
+        stepIndex,
+        chosenFaultCount,
+        point.disk().captureState(),
+        point.roles(),
+        point.validator(),
+        point.validator().captureObligation(node),
+        CrashContext.describePeers(point.validator(), node));
+  }
+}

@@ -1,0 +1,177 @@
+package io.crashpoint.explorer.probe;
+
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.FileSummary;
+import io.crashpoint.explorer.CorpusCandidate;
+import io.crashpoint.explorer.CrashPointCounts;
+import io.crashpoint.explorer.finding.FindingId;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.simulator.node.IsolatedNode;
+import io.crashpoint.trace.Digests;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Probes the crashes of one run, and collects the new signatures and violations that they show. */
+public final class ProbeEvaluator {
+  /** Losses to try at the end of a recovery; within it, only the two extreme ones. */
+  private static final int MAX_END_CRASH_COUNT = 8;
+
+  private final Prober prober;
+  private final DiskModel model;
+  private final KnownKeys contexts;
+  private final KnownKeys signatures;
+  private final boolean logicalSignatures;
+  private final boolean positional;
+  private final long secondCrashBudget;
+  private final Set<CallAddress> probedAddresses = new HashSet<>();
+  private final List<CorpusCandidate> discoveries = new ArrayList<>();
+  private long secondRecoveryCount;
+  private @Nullable UnconfirmedViolation suspect;
+
+  /**
+   * {@code secondCrashBudget} is the number of recoveries that may follow a crash in a recovery. If
+   * {@code positional}, a signature includes its node and step.
+   */
+  public ProbeEvaluator(
+      Prober prober,
+      DiskModel model,
+      KnownKeys contexts,
+      KnownKeys signatures,
+      boolean logicalSignatures,
+      boolean positional,
+      long secondCrashBudget) {
+    this.positional = positional;
+    this.prober = prober;
+    this.model = model;
+    this.contexts = contexts;
+    this.signatures = signatures;
+    this.logicalSignatures = logicalSignatures;
+    this.secondCrashBudget = secondCrashBudget;
+  }
+
+  /** Returns whether the probe showed a new signature or violation. */
+  public boolean probeCrash(CapturedCrashPoint candidate, FaultEffect effect) {
+    probedAddresses.add(candidate.address());
+    Prober.Probe probe = prober.probeCrash(candidate, effect);
+    if (!probe.findingId().isEmpty()) {
+      return addSuspect(probe, new UnconfirmedViolation(candidate, effect, null));
+    }
+    probeSecondCrashes(candidate, effect, probe);
+    long[] keys = computeSignatures(candidate, effect, probe);
+    if (positional) {
+      keys[1] += CrashContext.hashPosition(candidate.address().node(), candidate.stepIndex());
+    }
+    // A guided run extends the planned schedule, which lacks the faults that were chosen on the
+    // way.
+    return candidate.chosenFaultCount() > 0
+        ? !signatures.contains(keys[1])
+        : addDiscovery(
+            new CorpusCandidate(
+                keys, new Fault(candidate.address(), effect), candidate.stepIndex()));
+  }
+
+  /** Adds {@code discovery} if its signature is new, and returns whether it is. */
+  public boolean addDiscovery(CorpusCandidate discovery) {
+    return signatures.add(discovery.signatures()[1]) && discoveries.add(discovery);
+  }
+
+  /**
+   * Cuts the power at each new context of {@code probe}'s recovery. Its end goes first, and has
+   * half of the budget to itself: whatever is unsynced there is what the node goes on to rely on.
+   */
+  private void probeSecondCrashes(
+      CapturedCrashPoint candidate, FaultEffect effect, Prober.Probe probe) {
+    List<IsolatedNode.RecoveryPoint> points = probe.points();
+    for (int index = points.size() - 1; index >= 0; index--) {
+      boolean end = index == points.size() - 1;
+      if (secondRecoveryCount >= (end ? secondCrashBudget : secondCrashBudget / 2)) {
+        return;
+      }
+      IsolatedNode.RecoveryPoint point = points.get(index);
+      if (contexts.add(
+          Digests.combine(point.contextHash(), (end ? probe.repairs() : 0) + model.ordinal()))) {
+        List<FaultEffect> crashes = CrashContext.listCrashes(point.disk(), model);
+        int crashCount = Math.max(1, Math.min(end ? MAX_END_CRASH_COUNT : 2, crashes.size() - 1));
+        long previousCount = prober.getRecoveryCount();
+        for (FaultEffect crash : crashes.subList(0, crashCount)) {
+          Prober.Probe second = prober.probeCrash(candidate, point.disk(), crash);
+          if (!second.findingId().isEmpty()) {
+            addSuspect(
+                second,
+                new UnconfirmedViolation(
+                    candidate, effect, new UnconfirmedViolation.SecondCrash(index, crash)));
+          }
+        }
+        secondRecoveryCount += prober.getRecoveryCount() - previousCount;
+      }
+    }
+  }
+
+  private boolean addSuspect(Prober.Probe probe, UnconfirmedViolation found) {
+    if (!signatures.add(FindingId.computeKey(probe.findingId()))) {
+      return false;
+    }
+    suspect = Objects.requireNonNullElse(suspect, found);
+    // A run of its own reports it even if this run reports another.
+    if (found.candidate().chosenFaultCount() == 0) {
+      discoveries.add(
+          new CorpusCandidate(new long[0], found.getFault(), found.candidate().stepIndex()));
+    }
+    return true;
+  }
+
+  /**
+   * The class says where the node crashed and what recovery had to repair; the signature adds the
+   * recovered state, leftovers and peers.
+   */
+  private long[] computeSignatures(
+      CapturedCrashPoint candidate, FaultEffect effect, Prober.Probe probe) {
+    if (logicalSignatures) {
+      return new long[] {probe.shape(), probe.shape()};
+    }
+    CallAddress address = candidate.address();
+    long damage =
+        switch (CrashDamageKind.classifyCrash(effect)) {
+          case NONE, PARTIAL_OPERATIONS -> 0;
+          case UNSYNCED_STATE -> 1;
+          case TORN_DATA ->
+              2
+                  + CrashContext.classifySize(
+                      candidate.disk().listFiles().stream()
+                          .mapToLong(FileSummary::unsyncedBytes)
+                          .sum());
+        };
+    long classKey =
+        Digests.combine(
+            probe.repairs(),
+            ((long) address.role().hashCode() << 3 | address.phase().ordinal()) * 8 + damage);
+    long state =
+        Digests.combine(Digests.combine(probe.shape(), probe.leftovers()), candidate.peers());
+    return new long[] {classKey, Digests.combine(classKey, state)};
+  }
+
+  /** Returns the recoveries that probes executed, without those after a second crash. */
+  public long getFirstRecoveryCount() {
+    return prober.getRecoveryCount() - secondRecoveryCount;
+  }
+
+  public CrashPointCounts getCounts() {
+    return new CrashPointCounts(
+        0, probedAddresses.size(), prober.getRecoveryCount(), prober.getReuseCount(), 0, 0);
+  }
+
+  public List<CorpusCandidate> getDiscoveries() {
+    return discoveries;
+  }
+
+  /** Returns the first probe that showed a new violation, or null. */
+  public @Nullable UnconfirmedViolation getSuspect() {
+    return suspect;
+  }
+}

@@ -1,0 +1,150 @@
+package io.crashpoint.explorer.probe;
+
+import io.crashpoint.disk.DiskImage;
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.DiskState;
+import io.crashpoint.disk.FileSummary;
+import io.crashpoint.explorer.finding.FindingId;
+import io.crashpoint.model.RecoveryCheck;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.fault.FileRoles;
+import io.crashpoint.simulator.node.IsolatedNode;
+import io.crashpoint.trace.Digests;
+import io.crashpoint.trace.Event;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Runs the library's recovery alone on the disk of a crash point, and checks it against what the
+ * node had promised there. A recovery is reused for a disk that is equal in all that it read; its
+ * check never is.
+ */
+public final class Prober {
+  private static final int CACHED_RECOVERY_COUNT = 8;
+
+  /**
+   * The outcome of one probe.
+   *
+   * @param findingId the id of the violation that it shows, or empty
+   * @param shape the recovered state relative to the node's promises
+   * @param repairs the kinds of mutating call that recovery made
+   * @param leftovers the files that it left
+   * @param points the instants at which the recovery may crash again
+   */
+  public record Probe(
+      String findingId,
+      long shape,
+      long repairs,
+      long leftovers,
+      List<IsolatedNode.RecoveryPoint> points) {}
+
+  private record CachedRecovery(
+      int node, FaultKind kind, long fingerprint, IsolatedNode.Recovery recovery) {}
+
+  private final LoadedTarget target;
+  private final Scenario scenario;
+  private final boolean reuseRecoveries;
+  private final ArrayDeque<CachedRecovery> cache = new ArrayDeque<>();
+  private long recoveryCount;
+  private long reuseCount;
+
+  public Prober(LoadedTarget target, Scenario scenario, boolean reuseRecoveries) {
+    this.target = target;
+    this.scenario = scenario;
+    this.reuseRecoveries = reuseRecoveries;
+  }
+
+  public Probe probeCrash(CapturedCrashPoint candidate, FaultEffect effect) {
+    return probeCrash(candidate, candidate.disk(), effect);
+  }
+
+  /**
+   * Crashes {@code disk}, which a recovery from {@code candidate} left: a recovering node makes no
+   * promise and is released from none.
+   */
+  public Probe probeCrash(CapturedCrashPoint candidate, DiskState disk, FaultEffect effect) {
+    DiskModel model =
+        effect.kind() == FaultKind.POWER_LOSS
+            ? scenario.settings().getDiskModel()
+            : DiskModel.PROCESS;
+    IsolatedNode.Recovery recovery =
+        recoverImage(candidate, effect.kind(), disk.createImage(model, effect.loss()));
+    long leftovers = hashFiles(recovery.files(), candidate.roles());
+    if (recovery.state() == null) {
+      Event.Failed failure = Objects.requireNonNull(recovery.failure());
+      String findingId =
+          failure.faultInjected()
+              ? ""
+              : FindingId.compute(
+                  candidate.validator().createRecoveryFailure(candidate.obligation(), failure),
+                  recovery.failureSite());
+      return new Probe(
+          findingId, failure.kind().ordinal(), recovery.repairHash(), leftovers, List.of());
+    }
+    RecoveryCheck check =
+        candidate.validator().checkRecovery(candidate.obligation(), recovery.state());
+    return new Probe(
+        check.violation() == null ? "" : FindingId.compute(check.violation(), ""),
+        check.shape(),
+        recovery.repairHash(),
+        leftovers,
+        recovery.points());
+  }
+
+  private IsolatedNode.Recovery recoverImage(
+      CapturedCrashPoint candidate, FaultKind kind, DiskImage image) {
+    int node = candidate.address().node();
+    for (CachedRecovery cached : cache) {
+      // After a process kill, equal reads do not imply equal unsynced leftovers.
+      if (cached.node() == node
+          && cached.kind() == kind
+          && (cached.fingerprint() == image.getFingerprint()
+              || (kind == FaultKind.POWER_LOSS && image.matches(cached.recovery().readSet())))) {
+        reuseCount++;
+        return cached.recovery();
+      }
+    }
+    recoveryCount++;
+    IsolatedNode.Recovery recovery =
+        IsolatedNode.probeRecovery(target, scenario, node, image, candidate.roles());
+    if (reuseRecoveries) {
+      if (cache.size() == CACHED_RECOVERY_COUNT) {
+        cache.removeLast();
+      }
+      cache.addFirst(new CachedRecovery(node, kind, image.getFingerprint(), recovery));
+    }
+    return recovery;
+  }
+
+  /**
+   * Hashes, for each file role, whether it has one file or more, an empty file, and unsynced bytes.
+   */
+  private static long hashFiles(List<FileSummary> files, FileRoles roles) {
+    SortedMap<Long, Integer> flagsByRole = new TreeMap<>();
+    for (FileSummary file : files) {
+      int flags = (file.size() == 0 ? 2 : 0) | (file.unsyncedBytes() > 0 ? 4 : 0);
+      flagsByRole.merge(
+          roles.getRoleHash(file.path()), flags, (first, second) -> first | second | 1);
+    }
+    long hash = 0;
+    for (Map.Entry<Long, Integer> entry : flagsByRole.entrySet()) {
+      hash = Digests.combine(hash, entry.getKey() << 3 | entry.getValue());
+    }
+    return hash;
+  }
+
+  public long getRecoveryCount() {
+    return recoveryCount;
+  }
+
+  public long getReuseCount() {
+    return reuseCount;
+  }
+}

@@ -1,0 +1,36 @@
+package io.crashpoint.explorer.probe;
+
+import io.crashpoint.scenario.generation.Branch;
+import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A crash whose probe showed a violation.
+ *
+ * @param secondCrash a crash that follows during or right after the recovery, or null
+ */
+public record UnconfirmedViolation(
+    CapturedCrashPoint candidate, FaultEffect effect, @Nullable SecondCrash secondCrash) {
+  /**
+   * A crash before the recovering incarnation's mutating call {@code callIndex}, counted from 0.
+   */
+  public record SecondCrash(int callIndex, FaultEffect effect) {}
+
+  public Fault getFault() {
+    return new Fault(candidate.address(), effect);
+  }
+
+  /**
+   * Returns {@code planned} with the {@code chosenFaults} that precede the crash, the crash, and
+   * steps in which the node recovers before the run ends or replaces its disk.
+   */
+  public Schedule createSchedule(Schedule planned, List<Fault> chosenFaults) {
+    return planned
+        .withAddedFaults(chosenFaults.subList(0, candidate.chosenFaultCount()))
+        .withFault(
+            getFault(), new Branch(candidate.stepIndex() + 1, candidate.address().node(), 0));
+  }
+}

@@ -1,0 +1,212 @@
+package io.crashpoint.explorer.shrink;
+
+import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.finding.FindingGroup;
+import io.crashpoint.explorer.finding.FindingId;
+import io.crashpoint.explorer.probe.CapturedCrashPoint;
+import io.crashpoint.explorer.probe.Prober;
+import io.crashpoint.model.Violation;
+import io.crashpoint.scenario.generation.Reduction;
+import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunStatistics;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs edited schedules for the shrinker, within a counted budget, and says whether they still show
+ * one finding.
+ */
+final class Reproducer {
+  /** Events, plus one for every 500 snapshot bytes, that shrinking one finding may execute. */
+  private static final long WORK_BUDGET = 2_000_000;
+
+  /** That of 20 MB, so that a run with larger snapshots leaves budget to try smaller ones. */
+  private static final long MAX_SNAPSHOT_WORK = 40_000;
+
+  private static final int MAX_PROBED_POINT_COUNT = 16;
+  private static final int MAX_RERUN_POINT_COUNT = 2;
+
+  /**
+   * A run of {@code schedule}.
+   *
+   * @param faults those at storage calls, whether the schedule or a step asked for them, but not
+   *     the script's addressed ones
+   * @param effects one for each crash of a node and each I/O error
+   * @param lastStepIndex the step in which it ended
+   */
+  record Trial(
+      Schedule schedule,
+      Scenario scenario,
+      RunOutcome outcome,
+      List<StepRelativeFault> faults,
+      List<FaultEffect> effects,
+      int lastStepIndex) {}
+
+  private final RunExecutor executor;
+  private final String findingId;
+  private final Violation original;
+  private long work;
+
+  /**
+   * Whether a probe has shown the finding; points that no probe confirms are then not worth a run.
+   */
+  private boolean shownByProbe;
+
+  Reproducer(RunExecutor executor, FindingGroup group) {
+    this.executor = executor;
+    findingId = group.id();
+    original = group.violation();
+  }
+
+  /** Runs the reduced {@code schedule} with its own faults and {@code faults}. */
+  Trial runSchedule(Schedule schedule, List<StepRelativeFault> faults) {
+    return runSchedule(schedule, new StepRelativeRun(getReduction(schedule), faults, null));
+  }
+
+  /**
+   * Returns whether {@code trial} shows the finding with the same answers, and in a sweep on the
+   * same node.
+   */
+  boolean isReproduced(Trial trial) {
+    Violation violation = trial.outcome().violation();
+    return violation != null
+        && FindingId.compute(trial.outcome()).equals(findingId)
+        && violation.data() == original.data()
+        && violation.voters() == original.voters()
+        && (violation.node() == original.node() || !executor.isSweep());
+  }
+
+  /**
+   * Returns a run of the reduced {@code schedule} with {@code faults} that shows the finding, or
+   * null. An edit shifts storage calls, so the last fault is also tried at other calls of the same
+   * kind.
+   */
+  @Nullable Trial reproduceFinding(Schedule schedule, List<StepRelativeFault> faults) {
+    if (work > WORK_BUDGET) {
+      return null;
+    }
+    Trial trial = runSchedule(schedule, faults);
+    if (isReproduced(trial)) {
+      return trial;
+    }
+    if (faults.isEmpty()) {
+      return null;
+    }
+    return moveFault(
+        schedule,
+        faults.subList(0, faults.size() - 1),
+        faults.get(faults.size() - 1),
+        MAX_RERUN_POINT_COUNT);
+  }
+
+  /**
+   * Returns a run with {@code earlierFaults} that shows the finding, or null. It tries no further
+   * fault; then {@code fault} at a call of its kind whose probe shows the finding; or else at the
+   * {@code rerunCount} calls whose occurrence is nearest to its own.
+   */
+  @Nullable Trial moveFault(
+      Schedule schedule,
+      List<StepRelativeFault> earlierFaults,
+      StepRelativeFault fault,
+      int rerunCount) {
+    if (work > WORK_BUDGET) {
+      return null;
+    }
+    StepRelativeRun run = new StepRelativeRun(getReduction(schedule), earlierFaults, fault);
+    Trial trial = runSchedule(schedule, run);
+    if (isReproduced(trial)) {
+      return trial;
+    }
+    List<Schedule> movedSchedules =
+        chooseCandidates(trial.scenario(), run, fault, rerunCount).stream()
+            .map(
+                candidate ->
+                    schedule
+                        .withFaults(run.getChosenFaults().subList(0, candidate.chosenFaultCount()))
+                        .withFault(new Fault(candidate.address(), fault.effect()), null))
+            .toList();
+    run.releaseCandidates();
+    for (Schedule moved : movedSchedules) {
+      trial = runSchedule(moved, List.of());
+      if (isReproduced(trial)) {
+        return trial;
+      }
+    }
+    return null;
+  }
+
+  private List<CapturedCrashPoint> chooseCandidates(
+      Scenario scenario, StepRelativeRun run, StepRelativeFault fault, int rerunCount) {
+    List<CapturedCrashPoint> candidates = run.getSiteCandidates();
+    if (fault.isCrash()) {
+      Prober prober = new Prober(executor.getTarget(), scenario, true);
+      for (List<CapturedCrashPoint> group : List.of(run.getCandidatesAfterFaults(), candidates)) {
+        int stride = group.size() / MAX_PROBED_POINT_COUNT + 1;
+        for (int index = 0; index < group.size(); index += stride) {
+          work += 100 + getSnapshotWork(scenario);
+          if (prober.probeCrash(group.get(index), fault.effect()).findingId().equals(findingId)) {
+            shownByProbe = true;
+            return List.of(group.get(index));
+          }
+        }
+      }
+    }
+    return candidates.stream()
+        .filter(
+            candidate ->
+                candidate.address().node() == fault.node()
+                    && !candidate.address().equals(fault.address()))
+        .sorted(
+            Comparator.comparingInt((CapturedCrashPoint candidate) -> -candidate.chosenFaultCount())
+                .thenComparingInt(
+                    candidate ->
+                        Math.abs(candidate.address().occurrence() - fault.address().occurrence())))
+        .limit(shownByProbe ? 0 : rerunCount)
+        .toList();
+  }
+
+  private Trial runSchedule(Schedule schedule, StepRelativeRun run) {
+    ScenarioFactory factory = executor.getScenarioFactory();
+    Scenario scenario = factory.createScenario(schedule);
+    RunOutcome outcome = Simulation.runScenario(executor.getTarget(), scenario, run, run);
+    RunStatistics statistics = outcome.statistics();
+    work +=
+        statistics.getEventCount()
+            + (statistics.getSavedSnapshotCount() + statistics.getRestoreCount())
+                * getSnapshotWork(scenario);
+    List<Fault> scripted =
+        scenario.faults().subList(0, scenario.faults().size() - schedule.faults().size());
+    List<StepRelativeFault> faults =
+        run.getAnchoredFaults().stream()
+            .filter(
+                anchored ->
+                    scripted.stream()
+                        .noneMatch(fault -> fault.address().equals(anchored.address())))
+            .toList();
+    Schedule addressed = schedule.withAddedFaults(run.getChosenFaults());
+    return new Trial(
+        addressed,
+        factory.createScenario(addressed),
+        outcome,
+        faults,
+        run.getInjectedEffects(),
+        run.getStepIndex());
+  }
+
+  static Reduction getReduction(Schedule schedule) {
+    return Objects.requireNonNull(schedule.reduction());
+  }
+
+  private static long getSnapshotWork(Scenario scenario) {
+    return Math.min(MAX_SNAPSHOT_WORK, scenario.settings().getLong(Setting.SNAPSHOT_BYTES) / 500);
+  }
+}

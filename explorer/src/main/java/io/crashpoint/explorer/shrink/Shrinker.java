@@ -1,0 +1,321 @@
+package io.crashpoint.explorer.shrink;
+
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.finding.Finding;
+import io.crashpoint.explorer.finding.FindingGroup;
+import io.crashpoint.scenario.generation.Reduction;
+import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.generation.SeedToken;
+import io.crashpoint.scenario.step.Action;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Parameter;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Settings;
+import io.crashpoint.scenario.step.Step;
+import io.crashpoint.trace.NodeSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shrinks a violating run greedily: its faults, steps, settings, operation counts and lost writes.
+ * The result is a function of the run alone.
+ */
+public final class Shrinker {
+  private static final int MAX_PASS_COUNT = 4;
+  private static final int KILL_LEVEL = 3;
+  private static final int FEW_FAULT_COUNT = 3;
+  private static final int RELOCATION_ATTEMPT_COUNT = 16;
+
+  private final Reproducer reproducer;
+  private Reproducer.Trial best;
+  private final RandomStream random = new RandomStream(0, "shrinker", 0);
+  private long acceptedCount;
+
+  private Shrinker(Reproducer reproducer, Reproducer.Trial original) {
+    this.reproducer = reproducer;
+    best = original;
+  }
+
+  /**
+   * Returns {@code group} with its example shrunk.
+   *
+   * @throws IllegalStateException if the example does not replay to its trace digest
+   */
+  public static Finding shrinkGroup(RunExecutor executor, FindingGroup group) {
+    ScenarioFactory factory = executor.getScenarioFactory();
+    Schedule schedule = factory.getSchedule(SeedToken.parse(group.example().seed()));
+    Reproducer reproducer = new Reproducer(executor, group);
+    Reduction reduction =
+        Objects.requireNonNullElseGet(
+            schedule.reduction(), () -> Reduction.createIdentity(factory.createScenario(schedule)));
+    Reproducer.Trial original =
+        reproducer.runSchedule(schedule.withReduction(reduction), List.of());
+    if (original.outcome().traceDigest() != group.example().traceDigest()) {
+      throw new IllegalStateException(
+          "seed "
+              + group.example().seed()
+              + " did not replay to trace digest "
+              + RunResult.formatDigest(group.example().traceDigest())
+              + "; the target is not deterministic");
+    }
+    Reproducer.Trial shrunk = new Shrinker(reproducer, original).shrinkTrial();
+    boolean powerLost =
+        shrunk.effects().stream().anyMatch(effect -> effect.kind() == FaultKind.POWER_LOSS);
+    return new Finding(
+        group,
+        factory.formatSeed(shrunk.schedule()),
+        shrunk.scenario(),
+        Objects.requireNonNull(shrunk.outcome().violation()),
+        shrunk.outcome().traceDigest(),
+        powerLost ? shrunk.scenario().settings().getDiskModel() : DiskModel.PROCESS,
+        shrunk.effects().size());
+  }
+
+  private Reproducer.Trial shrinkTrial() {
+    pinFaults();
+    advanceLastFault();
+    trySettings(
+        1L << Setting.SNAPSHOT_BYTES.ordinal() | 1L << Setting.SNAPSHOT_CHUNK_BYTES.ordinal(), 0);
+    long previousCount = -1;
+    for (int pass = 0; pass < MAX_PASS_COUNT && previousCount != acceptedCount; pass++) {
+      previousCount = acceptedCount;
+      keepLastFaults();
+      removeChunks(() -> best.faults(), faults -> tryEdit(getReduction(), faults));
+      removeChunks(this::getSteps, this::trySteps);
+      simplifySettings();
+      simplifySteps();
+    }
+    simplifyFaults();
+    return best;
+  }
+
+  /**
+   * Replaces the steps that count down to a storage call with addressed faults, which survive edits
+   * better; drops what the run never reached.
+   */
+  private void pinFaults() {
+    List<Reduction.KeptStep> steps = new ArrayList<>();
+    for (int index = 0; index < Math.min(getSteps().size(), best.lastStepIndex() + 1); index++) {
+      if (!best.scenario().steps().get(index).isArmedFault()) {
+        steps.add(getSteps().get(index));
+      }
+    }
+    List<Fault> faults =
+        best.faults().stream().map(fault -> new Fault(fault.address(), fault.effect())).toList();
+    Reproducer.Trial pinned =
+        reproducer.runSchedule(
+            best.schedule().withFaults(faults).withReduction(getReduction().withKeptSteps(steps)),
+            List.of());
+    if (reproducer.isReproduced(pinned)) {
+      best = pinned;
+    }
+  }
+
+  /**
+   * Moves the last fault to the earliest point whose probe shows the finding, which drops every
+   * fault after the cause.
+   */
+  private void advanceLastFault() {
+    List<StepRelativeFault> faults = best.faults();
+    if (faults.size() > 1) {
+      tryMove(faults.subList(0, faults.size() - 1), faults.get(faults.size() - 1));
+    }
+  }
+
+  /** Most findings need only the last few faults of the node that shows them. */
+  private void keepLastFaults() {
+    int node = Objects.requireNonNull(best.outcome().violation()).node();
+    List<StepRelativeFault> own =
+        best.faults().stream().filter(fault -> fault.node() == node).toList();
+    for (int count = 0;
+        count <= Math.min(own.size(), FEW_FAULT_COUNT) && count < best.faults().size();
+        count++) {
+      if (tryEdit(getReduction(), own.subList(own.size() - count, own.size()))) {
+        return;
+      }
+    }
+    if (!own.isEmpty() && !getSteps().isEmpty() && best.faults().size() > FEW_FAULT_COUNT) {
+      relocateFaults(own);
+    }
+  }
+
+  /**
+   * Removing a fault changes all that follows, so the rest may miss the state that they need. This
+   * puts a late one of {@code faults} on every voter, at random calls of its kind, and probes for
+   * the last crash.
+   */
+  private void relocateFaults(List<StepRelativeFault> faults) {
+    StepRelativeFault last = faults.get(faults.size() - 1);
+    int lastCauseIndex = faults.size() - (last.isCrash() ? 2 : 1);
+    StepRelativeFault crash =
+        last.isCrash() ? last : last.withEffect(FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL));
+    for (int attempt = 1; attempt <= RELOCATION_ATTEMPT_COUNT; attempt++) {
+      // Every second attempt takes the last possible cause, every fourth the one before, and so on.
+      StepRelativeFault cause =
+          faults.get(Math.max(0, lastCauseIndex - Integer.numberOfTrailingZeros(attempt)));
+      List<StepRelativeFault> causes = new ArrayList<>();
+      for (int voter : NodeSet.toArray(best.scenario().settings().getInitialVoters())) {
+        int step = random.nextBoolean() ? cause.step() : random.drawElement(getSteps()).index();
+        causes.add(cause.withPosition(voter, step, 1 + random.nextInt(3)));
+      }
+      if (tryMove(causes, crash)) {
+        return;
+      }
+    }
+  }
+
+  /**
+   * Offers {@code edit} the current {@code elements} without each chunk, from halves to single
+   * elements.
+   */
+  private static <T> void removeChunks(Supplier<List<T>> elements, Consumer<List<T>> edit) {
+    for (int length = Math.max(1, Integer.highestOneBit(elements.get().size()) / 2);
+        length > 0;
+        length /= 2) {
+      for (int end = elements.get().size(); end > 0; end -= length) {
+        List<T> remaining = new ArrayList<>(elements.get());
+        if (end <= remaining.size()) {
+          remaining.subList(Math.max(0, end - length), end).clear();
+          edit.accept(remaining);
+        }
+      }
+    }
+  }
+
+  private void simplifySettings() {
+    long differing = 0;
+    for (Setting setting : Setting.values()) {
+      // Steps name nodes, so the cluster keeps its size; timing and a milder disk model stay as
+      // configured.
+      boolean fixed =
+          setting.isGeneratorInput()
+              || List.of(
+                      Setting.VOTERS,
+                      Setting.SPARES,
+                      Setting.ELECTION_TIMEOUT,
+                      Setting.HEARTBEAT_INTERVAL,
+                      Setting.SNAPSHOT_CHUNK_BYTES)
+                  .contains(setting)
+              || (setting == Setting.DISK_MODEL
+                  && best.scenario().settings().getDiskModel() == DiskModel.PROCESS);
+      if (!fixed
+          && best.scenario().settings().getLong(setting) != Settings.SIMPLEST.getLong(setting)) {
+        differing |= 1L << setting.ordinal();
+      }
+    }
+    if (differing != 0 && !trySettings(differing, 0)) {
+      for (long remaining = differing; remaining != 0; remaining &= remaining - 1) {
+        trySettings(Long.lowestOneBit(remaining), 0);
+      }
+    }
+    for (int index = 0; index < Math.min(Long.SIZE, best.scenario().library().size()); index++) {
+      trySettings(0, 1L << index);
+    }
+  }
+
+  private void simplifySteps() {
+    for (int index = 0; index < getSteps().size(); index++) {
+      boolean crash = best.scenario().steps().get(index).action() == Action.CRASH;
+      for (int level = crash ? KILL_LEVEL : Reduction.MAX_LEVEL;
+          index < getSteps().size() && level > getSteps().get(index).level();
+          level--) {
+        Step step = best.scenario().steps().get(index);
+        // A level that halves a count to below 1 repeats a lower level.
+        boolean counted =
+            step.action().getParameters().contains(Parameter.COUNT)
+                && step.getArgument(Parameter.COUNT) >> (level - getSteps().get(index).level()) > 0;
+        if (crash || counted) {
+          List<Reduction.KeptStep> steps = new ArrayList<>(getSteps());
+          steps.set(index, new Reduction.KeptStep(steps.get(index).index(), level));
+          trySteps(steps);
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns the effects to try instead of {@code effect}, simplest first and all without peers. A
+   * power loss precedes an I/O error, which would wrongly suggest a bug in error handling.
+   */
+  private static List<FaultEffect> listSimplerEffects(FaultEffect effect) {
+    FaultEffect kill = FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL);
+    FaultEffect powerLoss = FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL);
+    FaultEffect withoutPeers = FaultEffect.create(effect.kind(), effect.loss());
+    return switch (effect.kind()) {
+      case POWER_LOSS -> List.of(kill, powerLoss, withoutPeers);
+      case EIO, ENOSPC, SHORT_WRITE -> List.of(powerLoss, withoutPeers);
+      case PROCESS_KILL, SLOW_CALL -> List.of(withoutPeers);
+    };
+  }
+
+  private void simplifyFaults() {
+    for (int index = 0; index < best.faults().size(); index++) {
+      StepRelativeFault fault = best.faults().get(index);
+      for (FaultEffect effect : listSimplerEffects(fault.effect())) {
+        List<StepRelativeFault> faults = new ArrayList<>(best.faults());
+        faults.set(index, fault.withEffect(effect));
+        if (effect.equals(fault.effect()) || tryEdit(getReduction(), faults)) {
+          break;
+        }
+      }
+    }
+  }
+
+  private boolean trySettings(long settings, long library) {
+    Reduction reduction = getReduction();
+    Reduction changed =
+        new Reduction(
+            reduction.simplifiedSettings() | settings,
+            reduction.simplifiedLibrary() | library,
+            reduction.keptSteps());
+    return !changed.equals(reduction) && tryEdit(changed, best.faults());
+  }
+
+  private void trySteps(List<Reduction.KeptStep> steps) {
+    tryEdit(getReduction().withKeptSteps(steps), best.faults());
+  }
+
+  private boolean tryEdit(Reduction reduction, List<StepRelativeFault> faults) {
+    return acceptTrial(
+        reproducer.reproduceFinding(
+            best.schedule().withFaults(List.of()).withReduction(reduction), faults));
+  }
+
+  private boolean tryMove(List<StepRelativeFault> earlierFaults, StepRelativeFault lastFault) {
+    Reproducer.Trial trial =
+        reproducer.moveFault(best.schedule().withFaults(List.of()), earlierFaults, lastFault, 0);
+    return trial != null && trial.faults().size() <= best.faults().size() && acceptTrial(trial);
+  }
+
+  private boolean acceptTrial(Reproducer.@Nullable Trial trial) {
+    if (trial == null) {
+      return false;
+    }
+    best = trial;
+    acceptedCount++;
+    if (trial.outcome().unreachedFaultCount() > 0
+        || trial.lastStepIndex() + 1 < getSteps().size()) {
+      pinFaults();
+    }
+    return true;
+  }
+
+  private Reduction getReduction() {
+    return Reproducer.getReduction(best.schedule());
+  }
+
+  private List<Reduction.KeptStep> getSteps() {
+    return getReduction().keptSteps();
+  }
+}

@@ -1,0 +1,154 @@
+package io.crashpoint.explorer.strategy;
+
+import io.crashpoint.disk.CallKind;
+import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.probe.CapturedCrashPoint;
+import io.crashpoint.explorer.probe.CrashContext;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.trace.Digests;
+import io.crashpoint.trace.NodeSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Captures one crash point of each crash context that the campaign has not probed. */
+final class ContextFilter {
+  private static final int MAX_CONTEXT_COUNT = 384;
+
+  /**
+   * A captured point with the keys of its context.
+   *
+   * @param keys one for each {@link ContextLevel}
+   * @param sequenceCount one element: how often the run has made this sequence of three calls on
+   *     this file role
+   * @param error the I/O error that the incarnation met before this point, or null
+   */
+  record Context(
+      CapturedCrashPoint candidate,
+      long[] keys,
+      int[] sequenceCount,
+      ErrorTracker.@Nullable InjectedError error) {
+    /**
+     * Points after a survived error go first, then rare sequences; those of a stopping node go
+     * last.
+     */
+    int getRank() {
+      if (error != null) {
+        return error.isSurvived() ? 0 : Integer.MAX_VALUE;
+      }
+      return Integer.highestOneBit(sequenceCount[0] / 4 + 1);
+    }
+  }
+
+  private final LongPredicate knownBefore;
+  private final long salt;
+  private final boolean positional;
+  private final long originSignature;
+  private final int originNode;
+  private final Map<Long, int[]> sequenceCounts = new HashMap<>();
+  private final Map<Long, long[]> sequencesByNodeRole = new HashMap<>();
+  private final long[] lastWriteBytes = new long[NodeSet.MAX_NODE_COUNT];
+  private final Set<Long> seenKeys = new HashSet<>();
+  private final List<Context> contexts = new ArrayList<>();
+
+  /**
+   * Contexts of runs with different values of {@code salt} are distinct; if {@code positional}, so
+   * are those of different nodes and steps.
+   */
+  ContextFilter(RunTask task, LongPredicate knownBefore, long salt, boolean positional) {
+    this.positional = positional;
+    this.knownBefore = knownBefore;
+    this.salt = salt;
+    originSignature = task.originSignature();
+    List<Fault> faults = task.schedule().faults();
+    originNode =
+        faults.isEmpty() ? NodeSet.NO_NODE : faults.get(faults.size() - 1).address().node();
+  }
+
+  /** Returns whether {@code point} was captured. */
+  boolean capturePoint(
+      CrashPoint point, SearchStrategy survey, ErrorTracker.@Nullable InjectedError error) {
+    CallAddress address = point.address();
+    // What a crash left behind matters until the node has made each kind of call once.
+    boolean early = address.phase() == Phase.RECOVERY || address.occurrence() == 1;
+    long history =
+        early && point.previousFault() != null
+            ? (point.previousFault() == FaultKind.POWER_LOSS ? 1 : 2)
+            : 0;
+    long site =
+        Digests.combine(
+            CrashContext.hashSite(point),
+            salt
+                + (error == null ? 0 : error.site)
+                + (positional
+                    ? CrashContext.hashPosition(address.node(), survey.getStepIndex())
+                    : 0));
+    long sequence = appendToSequence(point);
+    int[] sequenceCount = sequenceCounts.computeIfAbsent(sequence, key -> new int[1]);
+    sequenceCount[0]++;
+    long writeSize = CrashContext.classifySize(lastWriteBytes[address.node()]);
+    lastWriteBytes[address.node()] = address.call() == CallKind.WRITE ? point.call().length() : 0;
+    if (contexts.size() == MAX_CONTEXT_COUNT) {
+      return false;
+    }
+    long unsynced =
+        Digests.combine(
+            site + history + (writeSize << 8),
+            point.disk().getUnsyncedShape(point.roles().getHashFunction()) + 1);
+    long promises =
+        CrashContext.describeNode(point.validator().getNodeView(address.node()), address.node());
+    long fine =
+        Digests.combine(
+            Digests.combine(unsynced + sequence, promises),
+            early && address.node() == originNode ? originSignature : 0);
+    return seenKeys.add(fine)
+        && !knownBefore.test(fine)
+        && contexts.add(
+            new Context(
+                survey.captureCandidate(point),
+                new long[] {
+                  site + history,
+                  Digests.combine(
+                      point.callHash() << 8 | salt, CrashContext.selectDurabilityBits(promises)),
+                  unsynced,
+                  Digests.combine(~site, promises),
+                  fine
+                },
+                sequenceCount,
+                error));
+  }
+
+  /**
+   * Returns a hash of the file role of {@code point}, and the kinds of its node's last three calls
+   * on that role.
+   */
+  private long appendToSequence(CrashPoint point) {
+    long role = point.address().role().hashCode();
+    long[] kinds =
+        sequencesByNodeRole.computeIfAbsent(
+            role * NodeSet.MAX_NODE_COUNT + point.address().node(), key -> new long[1]);
+    kinds[0] = (kinds[0] << 8 | point.address().call().ordinal()) & 0xffffff;
+    return Digests.combine(role, kinds[0]);
+  }
+
+  /** Returns the captured contexts by rank, with ties in random order. */
+  List<Context> listContexts(RandomStream random) {
+    for (int index = contexts.size() - 1; index > 0; index--) {
+      Collections.swap(contexts, index, random.nextInt(index + 1));
+    }
+    contexts.sort(Comparator.comparingInt(Context::getRank));
+    return contexts;
+  }
+}

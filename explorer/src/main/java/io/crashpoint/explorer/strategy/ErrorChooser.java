@@ -1,0 +1,51 @@
+package io.crashpoint.explorer.strategy;
+
+import io.crashpoint.disk.IoFault;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.explorer.probe.CrashContext;
+import io.crashpoint.explorer.probe.KnownKeys;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.trace.Digests;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fails one call of each site at which the campaign has not, and many at the sites whose error the
+ * library survives.
+ */
+final class ErrorChooser implements FaultChooser {
+  private static final int MAX_ERROR_COUNT = 40;
+
+  private final KnownKeys keys;
+  private final ErrorTracker tracker;
+  private final RandomStream random;
+  private int errorCount;
+
+  ErrorChooser(KnownKeys keys, ErrorTracker tracker, RandomStream random) {
+    this.keys = keys;
+    this.tracker = tracker;
+    this.random = random;
+  }
+
+  @Override
+  public @Nullable FaultEffect chooseFault(CrashPoint point) {
+    CallAddress address = point.address();
+    ErrorTracker.InjectedError last = tracker.getError(address);
+    // A node that is stopping would hide the error.
+    if (errorCount == MAX_ERROR_COUNT
+        || (last != null && !last.isSurvived())
+        || random.nextBoolean()) {
+      return null;
+    }
+    long site = CrashContext.hashCall(address);
+    if (!tracker.isSurvived(site) && !keys.add(Digests.combine(site, point.previousCallHash()))) {
+      return null;
+    }
+    errorCount++;
+    boolean diskFull = random.nextBoolean() && IoFault.ENOSPC.isApplicableTo(address.call());
+    return FaultEffect.create(diskFull ? FaultKind.ENOSPC : FaultKind.EIO, Loss.ALL);
+  }
+}

@@ -1,0 +1,119 @@
+package io.crashpoint.explorer.strategy;
+
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.explorer.CorpusCandidate;
+import io.crashpoint.explorer.CrashPointCounts;
+import io.crashpoint.explorer.RecoveryAnswer;
+import io.crashpoint.explorer.probe.CrashContext;
+import io.crashpoint.model.RecoveryCheck;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.config.ScenarioWriter;
+import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.fault.InjectedFault;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.RecoveredState;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks for a run at every crash point and class of loss: of a whole scenario, or of the nodes and
+ * phase that a sweep names.
+ */
+public final class ExhaustiveStrategy extends SearchStrategy {
+  private final CampaignConfig config;
+  private final List<Fault> faults;
+  private final DiskModel model;
+  private final RandomStream sample;
+  private final List<CorpusCandidate> discoveries = new ArrayList<>();
+  private long lastDiskVersion = -1;
+  private boolean lastFaultInjected;
+  private @Nullable RecoveryAnswer recovery;
+
+  public ExhaustiveStrategy(CampaignConfig config, Schedule schedule, Scenario scenario) {
+    this.config = config;
+    faults = schedule.faults();
+    model = scenario.settings().getDiskModel();
+    sample =
+        new RandomStream(
+            scenario.seed(),
+            "sample",
+            faults.stream().map(ScenarioWriter::formatFault).toList().hashCode());
+  }
+
+  @Override
+  public void surveyPoint(CrashPoint point) {
+    // A recovering node promises nothing, so a second crash on an unchanged disk is an exact
+    // repeat.
+    if (isInScope(point.address())
+        && (faults.isEmpty() || point.disk().getVersion() != lastDiskVersion)) {
+      lastDiskVersion = point.disk().getVersion();
+      for (FaultEffect effect : CrashContext.listCrashes(point.disk().captureState(), model)) {
+        if (isSampled(point.address())) {
+          discoveries.add(
+              new CorpusCandidate(new long[0], new Fault(point.address(), effect), getStepIndex()));
+        }
+      }
+    }
+  }
+
+  /** Repeats of a call are thinned, or the chunks of a large snapshot would fill the sample. */
+  private boolean isSampled(CallAddress address) {
+    long percent = config.getLong(Option.SWEEP_SAMPLE_PERCENT);
+    return percent == 100 || sample.nextLong(100L * address.occurrence()) < percent;
+  }
+
+  private boolean isInScope(CallAddress address) {
+    if (faults.isEmpty()) {
+      long nodes = config.getLong(Option.SWEEP_NODES);
+      boolean selected =
+          !config.isSweep()
+              || (nodes & ValueType.Nodes.ALL) != 0
+              || NodeSet.contains(nodes, address.node())
+              || ((nodes & ValueType.Nodes.LEADER) != 0 && address.phase() == Phase.LEADER);
+      return selected && address.phase().matchesFilter(config.getLong(Option.SWEEP_PHASE));
+    }
+    CallAddress first = faults.get(0).address();
+    return faults.size() == 1
+        && config.isEnabled(Option.SWEEP_RECOVERY)
+        && address.phase() == Phase.RECOVERY
+        && address.node() == first.node()
+        && address.incarnation() == first.incarnation() + 1;
+  }
+
+  @Override
+  public void onFault(InjectedFault fault) {
+    super.onFault(fault);
+    lastFaultInjected |=
+        !faults.isEmpty() && faults.get(faults.size() - 1).address().equals(fault.address());
+  }
+
+  @Override
+  public void onRecovery(int node, RecoveredState state, RecoveryCheck check) {
+    if (config.isSweep()
+        && lastFaultInjected
+        && recovery == null
+        && node == faults.get(0).address().node()) {
+      recovery =
+          new RecoveryAnswer(
+              check.data(),
+              check.voters(),
+              check.installedHistory(),
+              state.configuration().toString());
+    }
+  }
+
+  @Override
+  public Report finishSurvey() {
+    return new Report(CrashPointCounts.ZERO, new long[0], discoveries, null, recovery);
+  }
+}

@@ -1,0 +1,91 @@
+package io.crashpoint.explorer.strategy;
+
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.config.Profile;
+import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Settings;
+import io.crashpoint.target.Capability;
+import io.crashpoint.target.Target;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * What the {@link RecoveredStateStrategy} of one run may do, given its profile and snapshot size.
+ *
+ * @param small whether snapshots are small enough for an audit, or any fault beyond one guided
+ *     crash
+ * @param positional whether contexts and signatures include the node and the step
+ * @param probeCount the unit of the probe budgets
+ * @param maxRecoveryCount the limit that the snapshot size puts on all probes
+ * @param chosenKinds a representative of each kind of fault that a {@link FaultChooser} may inject
+ */
+record SearchBudget(
+    boolean small,
+    boolean positional,
+    long probeCount,
+    long maxRecoveryCount,
+    long secondCrashBudget,
+    boolean proposeErrors,
+    List<FaultKind> chosenKinds) {
+  /** Snapshot bytes that the probes of one run may load. */
+  private static final long PROBE_BYTE_BUDGET = 40_000_000;
+
+  private static final long SMALL_SNAPSHOT_BYTES = 1 << 20;
+  private static final int FIXED_SCENARIO_PROBE_FACTOR = 64;
+
+  static SearchBudget createPlan(
+      Target target, CampaignConfig config, Schedule schedule, Settings settings) {
+    Profile profile = config.profiles().get(schedule.profileIndex());
+    long snapshotBytes = settings.getLong(Setting.SNAPSHOT_BYTES);
+    boolean small = snapshotBytes <= SMALL_SNAPSHOT_BYTES;
+    // A fixed scenario has one run without faults, and what follows a crash depends on its node and
+    // step.
+    boolean positional = profile.scenarioSeed() != null && schedule.faults().isEmpty();
+    long probeCount =
+        config.getLong(Option.PROBES) * (positional ? FIXED_SCENARIO_PROBE_FACTOR : 1);
+    // Repeated damage to synced bytes can legally stop a whole cluster.
+    boolean manyCrashes = small && settings.getDiskModel() != DiskModel.CORRUPT;
+    boolean errors =
+        small
+            && (profile.choices().containsKey(Setting.IO_ERRORS)
+                ? isPermitted(profile, Setting.IO_ERRORS)
+                : target.getCapabilities().contains(Capability.IO_ERROR_HANDLING));
+    boolean moreFaults = schedule.faults().size() < config.getInt(Option.MAX_FAULTS);
+    // A script's own run has only the script's faults, so its guided runs take the chosen ones.
+    boolean generated = profile.steps() == null && profile.scenarioSeed() == null;
+    boolean choosing =
+        config.isEnabled(Option.CHOSEN_FAULTS)
+            && (generated
+                ? schedule.faults().isEmpty()
+                : !schedule.branches().isEmpty() && moreFaults);
+    List<FaultKind> chosenKinds = new ArrayList<>();
+    if (choosing && errors) {
+      chosenKinds.add(FaultKind.EIO);
+    }
+    if (choosing && manyCrashes && isPermitted(profile, Setting.CRASHES)) {
+      chosenKinds.add(FaultKind.POWER_LOSS);
+    }
+    if (choosing && small && isPermitted(profile, Setting.SLOW_CALLS)) {
+      chosenKinds.add(FaultKind.SLOW_CALL);
+    }
+    return new SearchBudget(
+        small,
+        positional,
+        probeCount,
+        Math.max(1, PROBE_BYTE_BUDGET / (snapshotBytes + 1)),
+        manyCrashes && config.isEnabled(Option.SECOND_CRASHES) ? 2 * probeCount : 0,
+        errors && moreFaults,
+        chosenKinds);
+  }
+
+  /** Returns whether {@code profile} permits the faults that {@code faultCount} counts. */
+  private static boolean isPermitted(Profile profile, Setting faultCount) {
+    return !profile.choices().containsKey(faultCount)
+        || Collections.max(profile.getChoices(faultCount)) > 0;
+  }
+}

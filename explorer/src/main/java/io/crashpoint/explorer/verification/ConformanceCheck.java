@@ -1,0 +1,149 @@
+package io.crashpoint.explorer.verification;
+
+import static io.crashpoint.explorer.verification.Evidence.expectEvent;
+import static io.crashpoint.explorer.verification.Evidence.expectMessage;
+import static io.crashpoint.explorer.verification.Evidence.expectRecovery;
+
+import io.crashpoint.target.Capability;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message.Kind;
+import io.crashpoint.trace.NodeSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A scenario that exercises one feature, with the events that must show it, in causal order.
+ *
+ * @param optional whether a library may lack the feature
+ * @param script the body of a scenario file
+ */
+record ConformanceCheck(String name, boolean optional, String script, List<Evidence> evidence) {
+  /** The exercise without which no other can pass. */
+  static final ConformanceCheck REPLICATION =
+      create(
+          "replication",
+          false,
+          "steps: [{write: 5}]",
+          expectEvent(
+              Event.Recovered.class, "call NodeObserver.reportRecovered when recovery ends"),
+          expectEvent(Event.VoteDurable.class, "report it when the term and vote are durable"),
+          expectMessage(Kind.VOTE_REQUEST),
+          expectMessage(Kind.VOTE_RESPONSE),
+          expectEvent(Event.BecameLeader.class, "report it before the leader's first message"),
+          expectEvent(Event.EntryAppended.class, "report each entry that the log gains"),
+          expectEvent(Event.LogDurable.class, "report it when a sync of the log returns"),
+          expectMessage(Kind.APPEND_REQUEST),
+          expectMessage(Kind.APPEND_RESPONSE, Kind.FETCH_REQUEST),
+          expectEvent(Event.Committed.class, "report it before the entries are applied"),
+          expectEvent(
+              Event.Applied.class, "pass each command to KeyValueStateMachine.applyCommand"),
+          expectEvent(
+              Event.WriteAcknowledged.class,
+              "call OperationCallback.onSuccess with the entry's index"),
+          expectEvent(
+              Event.StorageCalled.class,
+              "there is no crash point: keep files in NodeEnvironment.getDataDirectory, or use DeclaredStore"));
+
+  /** Returns the further exercises for a target with {@code capabilities}. */
+  static List<ConformanceCheck> listFeatureExercises(Set<Capability> capabilities) {
+    List<ConformanceCheck> exercises = new ArrayList<>();
+    exercises.add(
+        create(
+            "restart",
+            false,
+            "steps: [{write: 5}, {crash: {nodes: all, kind: process-kill}}, {restart: all}]",
+            expectRecovery(state -> state.term() > 0, "a term"),
+            expectRecovery(state -> !state.entries().isEmpty(), "entries")));
+    exercises.add(
+        create(
+            "log truncation",
+            false,
+            "steps: [{elect: A}, {write: 3}, {isolate: A}, {burst: {count: 3, nodes: A}}, {wait: 100ms}, {elect: [B, C]}, {write: 3}, {heal: all}]",
+            expectEvent(Event.SteppedDown.class, "report it when a leader stops leading"),
+            expectEvent(
+                Event.LogTruncated.class, "report it before conflicting entries are replaced")));
+    exercises.add(
+        create(
+            "snapshot",
+            true,
+            "steps: [{write: 5}, {catch_up: all}, {snapshot: all}, {crash: {nodes: all, kind: process-kill}}, {restart: all}]",
+            expectEvent(
+                Event.SnapshotCaptured.class,
+                "TargetNode.requestSnapshot never led to KeyValueStateMachine.captureSnapshot"),
+            expectEvent(Event.SnapshotSaved.class, "report it when the snapshot is durable"),
+            expectEvent(
+                Event.SnapshotRestored.class,
+                "load the snapshot with KeyValueStateMachine.beginRestore"),
+            expectRecovery(state -> state.snapshot() != null, "a snapshot")));
+    exercises.add(
+        create(
+            "snapshot install",
+            true,
+            "steps: [{elect: A}, {isolate: B}, {write: 200}, {snapshot: all}, {write: 2}, {heal: all}]",
+            expectMessage(Kind.SNAPSHOT_CHUNK),
+            expectEvent(
+                Event.InstallStarted.class,
+                "report it before a recovery could return the peer's snapshot"),
+            expectEvent(
+                Event.InstallFinished.class, "report it when the peer's snapshot is durable")));
+    exercises.add(
+        create(
+            "voter change",
+            true,
+            "steps: [{elect: A}, {write: 3}, {change_voters: [A, B, D]}]",
+            new Evidence(
+                event ->
+                    event instanceof Event.EntryAppended appended
+                        && appended.entry().configuration() != null
+                        && NodeSet.contains(appended.entry().configuration().voters(), 3),
+                "TargetNode.changeVoters never led to an entry whose configuration holds the new voter"),
+            expectEvent(
+                Event.ConfigurationChanged.class,
+                "report it when the membership in force changes")));
+    if (capabilities.contains(Capability.LINEARIZABLE_READS)) {
+      exercises.add(
+          create(
+              "reads",
+              false,
+              "traffic: {read_percent: 50}\nsteps: [{write: 40}]",
+              expectEvent(
+                  Event.ReadAnswered.class,
+                  "complete TargetNode.requestRead, or do not declare LINEARIZABLE_READS")));
+    }
+    if (capabilities.contains(Capability.LEADERSHIP_TRANSFER)) {
+      exercises.add(
+          create(
+              "leadership transfer",
+              false,
+              "steps: [{elect: A}, {write: 3}, {catch_up: all}, {transfer: B}, {wait: 1s}]",
+              expectEvent(
+                  Event.SteppedDown.class,
+                  "implement TargetNode.transferLeadership, or do not declare LEADERSHIP_TRANSFER")));
+    }
+    return exercises;
+  }
+
+  private static ConformanceCheck create(
+      String name, boolean optional, String script, Evidence... evidence) {
+    return new ConformanceCheck(name, optional, script, List.of(evidence));
+  }
+
+  /**
+   * Judges a run of this exercise. A missing claim usually causes a violation, so it comes first.
+   */
+  CheckResult judgeRun(RecordedRun run) {
+    String problem = run.getProblem();
+    for (Evidence expected : evidence) {
+      if (run.events().stream().map(RecordedRun.NodeEvent::event).noneMatch(expected.matcher())) {
+        return optional && problem == null && expected.equals(evidence.get(0))
+            ? new CheckResult(name, CheckResult.Status.UNCOVERED, expected.remedy())
+            : CheckResult.create(
+                name,
+                expected.remedy()
+                    + (problem == null ? "" : " (the run ended with: " + problem + ")"));
+      }
+    }
+    return CheckResult.create(name, problem);
+  }
+}

@@ -1,0 +1,135 @@
+package io.crashpoint.explorer.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crashpoint.disk.CallKind;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.CorpusCandidate;
+import io.crashpoint.explorer.CrashPointCounts;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.RunTask;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Phase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+class PlannerTest {
+  private static Planner createPlanner(String config) {
+    return new Planner(new Campaign("raft", "build", ConfigReader.parse("test", config)));
+  }
+
+  private static RunResult createResult(RunTask task, Verdict verdict, long... signatures) {
+    Fault fault =
+        new Fault(
+            new CallAddress(0, 1, Phase.FOLLOWER, "log", CallKind.SYNC, 1),
+            FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL));
+    List<CorpusCandidate> discoveries =
+        signatures.length == 0 ? List.of() : List.of(new CorpusCandidate(signatures, fault, 0));
+    return new RunResult(
+        task.runId(),
+        "seed",
+        verdict,
+        task.runId(),
+        1,
+        false,
+        null,
+        "",
+        "",
+        -1L, // Every situation.
+        CrashPointCounts.ZERO,
+        new long[0],
+        discoveries,
+        null,
+        0);
+  }
+
+  private static List<RunTask> runCampaign(Planner planner, Function<RunTask, RunResult> executor) {
+    List<RunTask> tasks = new ArrayList<>();
+    while (!planner.isFinished()) {
+      List<RunTask> round = planner.getOpenRounds().get(0).tasks();
+      tasks.addAll(round);
+      planner.closeRound(round.stream().map(executor).toList());
+    }
+    return tasks;
+  }
+
+  @Test
+  void plansDistinctRunsInProportionToTheWeights() {
+    Planner planner =
+        createPlanner(
+            "runs: 1000\nsearch: {guided_percent: 50}\nprofiles: [{name: a, weight: 9}, {name: b}]");
+    List<RunTask> tasks =
+        runCampaign(
+            planner,
+            task -> createResult(task, Verdict.PASS, task.runId() % 7, task.runId() + 100));
+    assertThat(tasks.stream().map(RunTask::schedule)).hasSize(1000).doesNotHaveDuplicates();
+    assertThat(planner.getTotals().getProfileRunCount(1)).isEqualTo(100);
+    assertThat(planner.getTotals().getGuidedCount()).isBetween(300L, 600L);
+    assertThat(planner.getTotals().getVerdict()).isEqualTo(Verdict.PASS);
+  }
+
+  @Test
+  void givesARepeatedSignatureOneRun() {
+    Planner planner = createPlanner("runs: 500");
+    runCampaign(planner, task -> createResult(task, Verdict.PASS, 5, 6));
+    assertThat(planner.getTotals().getGuidedCount()).isEqualTo(1);
+    assertThat(planner.getTotals().getRecoveredStateCount()).isEqualTo(1);
+  }
+
+  @Test
+  void runsARareClassBeforeACommonOne() {
+    List<RunTask> tasks =
+        runCampaign(
+            createPlanner("runs: 400"),
+            task ->
+                createResult(task, Verdict.PASS, task.runId() == 200 ? 77 : 5, task.runId() + 100));
+    int round = tasks.get(200).round() + (int) Option.ROUND_LAG.getDefaultValue();
+    assertThat(
+            tasks.stream()
+                .filter(task -> task.round() >= round && task.originSignature() != 0)
+                .findFirst()
+                .orElseThrow()
+                .originSignature())
+        .isEqualTo(77);
+  }
+
+  @Test
+  void doesNotRepeatAFixedScenario() {
+    Planner planner = createPlanner("scenario_seed: 1\nsteps: [settle]");
+    assertThat(runCampaign(planner, task -> createResult(task, Verdict.PASS))).hasSize(1);
+    assertThat(planner.getTotals().getVerdict()).isEqualTo(Verdict.PASS);
+  }
+
+  @Test
+  void isNoPassWithAnUndecidedRunOrAnOpenRoundOrAnEmptySweep() {
+    Planner undecided = createPlanner("runs: 50");
+    runCampaign(
+        undecided,
+        task -> createResult(task, task.runId() == 7 ? Verdict.INCONCLUSIVE : Verdict.PASS));
+    assertThat(undecided.getTotals().getVerdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(createPlanner("runs: 50").getTotals().getVerdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    Planner sweep = createPlanner("sweep: {nodes: B}\nsteps: [settle]");
+    runCampaign(sweep, task -> createResult(task, Verdict.PASS));
+    assertThat(sweep.getTotals().listGaps()).singleElement().asString().contains("no crash point");
+  }
+
+  @Test
+  void refusesResultsOfAnotherRound() {
+    Planner planner = createPlanner("runs: 50");
+    List<RunResult> results =
+        planner.getOpenRounds().get(1).tasks().stream()
+            .map(task -> createResult(task, Verdict.PASS))
+            .toList();
+    assertThatThrownBy(() -> planner.closeRound(results)).hasMessageContaining("round 0");
+  }
+}
