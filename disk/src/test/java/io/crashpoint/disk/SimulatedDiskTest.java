@@ -17,10 +17,14 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.DosFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -217,7 +221,7 @@ class SimulatedDiskTest {
     calls.put("getFileStore", () -> Files.getFileStore(file));
 
     calls.put("setAttribute", () -> Files.setAttribute(file, "dos:hidden", true));
-    calls.put("PosixFileAttributes", () -> Files.getPosixFilePermissions(file));
+    calls.put("DosFileAttributes", () -> Files.readAttributes(file, DosFileAttributes.class));
     calls.put("unix:mode", () -> Files.getAttribute(file, "unix:mode"));
     calls.put("DELETE_ON_CLOSE", () -> FileChannel.open(file, DELETE_ON_CLOSE));
     calls.put("AsynchronousFileChannel", () -> AsynchronousFileChannel.open(file));
@@ -228,5 +232,27 @@ class SimulatedDiskTest {
             assertThatThrownBy(call)
                 .isInstanceOf(UnsupportedOperationException.class)
                 .hasMessageContaining(name));
+  }
+
+  @Test
+  void keepsPermissionsAndModificationTimeOverACrash() throws IOException {
+    TestDisk disk = TestDisk.createDurable("append f a");
+    Set<PosixFilePermission> ownerOnly = PosixFilePermissions.fromString("rwx------");
+    Files.createDirectory(disk.getPath("d"), PosixFilePermissions.asFileAttribute(ownerOnly));
+    Files.createFile(
+        disk.getPath("d/g"),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-rw-rw-")));
+    Files.setPosixFilePermissions(disk.getPath("f"), Set.of());
+    Files.setLastModifiedTime(disk.getPath("f"), FileTime.fromMillis(7000));
+
+    DiskImage image = disk.disk.captureState().createImage(DiskModel.LINUX, Loss.NONE);
+    Path root = new SimulatedDisk(image, CallInterceptor.NONE).getRoot();
+
+    assertThat(root.getFileSystem().supportedFileAttributeViews()).contains("posix");
+    assertThat(Files.getPosixFilePermissions(root.resolve("d"))).isEqualTo(ownerOnly);
+    assertThat(Files.getPosixFilePermissions(root.resolve("d/g")))
+        .isEqualTo(PosixFilePermissions.fromString("rw-r--r--"));
+    assertThat(Files.getPosixFilePermissions(root.resolve("f"))).isEmpty();
+    assertThat(Files.getLastModifiedTime(root.resolve("f")).toMillis()).isEqualTo(7000);
   }
 }

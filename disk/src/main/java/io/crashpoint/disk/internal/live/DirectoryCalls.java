@@ -3,6 +3,7 @@ package io.crashpoint.disk.internal.live;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.internal.content.Hashes;
+import io.crashpoint.disk.internal.state.Attributes;
 import io.crashpoint.disk.internal.state.Operation;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -11,9 +12,13 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The system calls that take a path. A mutation that is rejected, such as deleting a missing file,
@@ -69,6 +74,12 @@ public final class DirectoryCalls {
     return location.requireInode();
   }
 
+  public void updateAttributes(Location location, UnaryOperator<Attributes> update)
+      throws IOException {
+    Inode inode = statInode(location);
+    volume.updateInode(inode, inode.state.replaceAttributes(update.apply(inode.getAttributes())));
+  }
+
   /** Returns the names in a directory, in an order that depends only on the names. */
   public List<String> listNames(Location location) throws IOException {
     gate.admitCall(CallKind.LIST, location.getPath());
@@ -86,20 +97,24 @@ public final class DirectoryCalls {
     return new OpenFile(volume, location.requireInode());
   }
 
-  public OpenFile createFile(Location location) throws IOException {
-    return new OpenFile(volume, createInode(location, CallKind.CREATE));
+  public OpenFile createFile(Location location, @Nullable Set<PosixFilePermission> permissions)
+      throws IOException {
+    return new OpenFile(volume, createInode(location, CallKind.CREATE, permissions));
   }
 
-  public void createDirectory(Location location) throws IOException {
-    createInode(location, CallKind.CREATE_DIRECTORY);
+  public void createDirectory(Location location, @Nullable Set<PosixFilePermission> permissions)
+      throws IOException {
+    createInode(location, CallKind.CREATE_DIRECTORY, permissions);
   }
 
-  private Inode createInode(Location location, CallKind kind) throws IOException {
+  private Inode createInode(
+      Location location, CallKind kind, @Nullable Set<PosixFilePermission> permissions)
+      throws IOException {
     if (location.inode() != null) {
       throw new FileAlreadyExistsException(location.text());
     }
     StorageCall call = gate.admitCall(kind, location.getPath());
-    Inode inode = volume.createInode(kind == CallKind.CREATE_DIRECTORY);
+    Inode inode = volume.createInode(kind == CallKind.CREATE_DIRECTORY, permissions);
     location.directory().addChild(location.name(), inode);
     long transaction = volume.getNextTransaction();
     volume.addOperation(

@@ -1,6 +1,7 @@
 package io.crashpoint.disk.internal.live;
 
 import io.crashpoint.disk.internal.content.PageWriter;
+import io.crashpoint.disk.internal.state.Attributes;
 import io.crashpoint.disk.internal.state.InodeState;
 import io.crashpoint.disk.internal.state.Namespace;
 import java.nio.channels.FileLock;
@@ -30,9 +31,6 @@ public final class Inode {
 
   int openCount;
 
-  /** Changes only when it is set explicitly, and is not part of a captured state. */
-  private long modifiedMillis;
-
   Inode(InodeState state, PageWriter writer) {
     this.state = state;
     this.writer = writer;
@@ -56,12 +54,8 @@ public final class Inode {
     return state.visible().getSize();
   }
 
-  public long getModifiedMillis() {
-    return modifiedMillis;
-  }
-
-  public void setModifiedMillis(long modifiedMillis) {
-    this.modifiedMillis = modifiedMillis;
+  public Attributes getAttributes() {
+    return state.attributes();
   }
 
   boolean hasName() {

@@ -2,6 +2,7 @@ package io.crashpoint.disk.internal.live;
 
 import io.crashpoint.disk.internal.content.Content;
 import io.crashpoint.disk.internal.content.Range;
+import io.crashpoint.disk.internal.state.Attributes;
 import io.crashpoint.disk.internal.state.InodeState;
 import io.crashpoint.disk.internal.state.Namespace;
 import io.crashpoint.disk.internal.state.Observation;
@@ -18,6 +19,7 @@ import java.util.Set;
 final class ReadRecorder {
   private final String path;
   private final boolean isDirectory;
+  private final Attributes attributes;
   private final long listingHash;
   private final Set<String> missingNames = new HashSet<>();
   private final List<Range> ranges = new ArrayList<>();
@@ -30,6 +32,7 @@ final class ReadRecorder {
     this.path = path;
     this.listingHash = listingHash;
     isDirectory = state.isDirectory();
+    attributes = state.attributes();
     content = state.current();
   }
 
@@ -63,7 +66,7 @@ final class ReadRecorder {
 
   void addObservations(List<Observation> observations, Namespace initialNames) {
     if (isFound) {
-      observations.add(new Observation.Presence(path, isDirectory));
+      observations.add(new Observation.Presence(path, isDirectory, attributes));
     }
     if (isListed) {
       observations.add(new Observation.Listing(path, listingHash));

@@ -4,15 +4,19 @@ import io.crashpoint.disk.CallInterceptor;
 import io.crashpoint.disk.internal.content.Hashes;
 import io.crashpoint.disk.internal.content.PageAllocator;
 import io.crashpoint.disk.internal.content.PageWriter;
+import io.crashpoint.disk.internal.state.Attributes;
 import io.crashpoint.disk.internal.state.InodeState;
 import io.crashpoint.disk.internal.state.Journal;
 import io.crashpoint.disk.internal.state.Namespace;
 import io.crashpoint.disk.internal.state.Observation;
 import io.crashpoint.disk.internal.state.Operation;
 import io.crashpoint.disk.internal.state.VolumeState;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The inode table and the journal of a running disk. */
 public final class Volume {
@@ -74,8 +78,10 @@ public final class Volume {
     return inode;
   }
 
-  Inode createInode(boolean isDirectory) {
-    return addInode(InodeState.createEmpty(nextInodeId++, isDirectory));
+  Inode createInode(boolean isDirectory, @Nullable Set<PosixFilePermission> permissions) {
+    return addInode(
+        InodeState.createEmpty(
+            nextInodeId++, isDirectory, Attributes.createInitial(isDirectory, permissions)));
   }
 
   public CallGate getGate() {

@@ -19,7 +19,9 @@ import java.nio.file.FileSystemException;
 import java.nio.file.LinkOption;
 import java.nio.file.OpenOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The validated options of one open call. */
 record OpenMode(Set<? extends OpenOption> options) {
@@ -56,13 +58,15 @@ record OpenMode(Set<? extends OpenOption> options) {
     return options.contains(SYNC);
   }
 
-  OpenFile openFile(DirectoryCalls calls, Location location) throws IOException {
+  OpenFile openFile(
+      DirectoryCalls calls, Location location, @Nullable Set<PosixFilePermission> permissions)
+      throws IOException {
     if (!isWritable()) {
       return calls.openFile(location);
     }
     Inode inode = location.inode();
     if (options.contains(CREATE_NEW) || (inode == null && options.contains(CREATE))) {
-      return calls.createFile(location);
+      return calls.createFile(location, permissions);
     } else if (inode != null && inode.isDirectory()) {
       throw new FileSystemException(location.text(), null, "Is a directory");
     }

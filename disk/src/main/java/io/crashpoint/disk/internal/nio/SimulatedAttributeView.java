@@ -1,24 +1,31 @@
 package io.crashpoint.disk.internal.nio;
 
+import io.crashpoint.disk.internal.state.Attributes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributeView;
-import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.ProviderMismatchException;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.GroupPrincipal;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.UserPrincipal;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The basic attribute view, in which only the modification time can be set. */
+/** The basic and POSIX attribute views. The modification time and the permissions can be set. */
 record SimulatedAttributeView(SimulatedProvider provider, Path path)
-    implements BasicFileAttributeView {
+    implements PosixFileAttributeView {
   @Override
   public String name() {
-    return "basic";
+    return "posix";
   }
 
   @Override
-  public BasicFileAttributes readAttributes() throws IOException {
-    return Files.readAttributes(path, BasicFileAttributes.class);
+  public PosixFileAttributes readAttributes() throws IOException {
+    return Files.readAttributes(path, PosixFileAttributes.class);
   }
 
   @Override
@@ -28,7 +35,41 @@ record SimulatedAttributeView(SimulatedProvider provider, Path path)
     if (accessed != null || created != null) {
       throw Unsupported.createException("setTimes with an access or creation time");
     } else if (modified != null) {
-      provider.statInode(path).setModifiedMillis(modified.toMillis());
+      provider.updateAttributes(
+          path, old -> new Attributes(old.permissions(), modified.toMillis()));
     }
+  }
+
+  @Override
+  public void setPermissions(Set<PosixFilePermission> permissions) throws IOException {
+    provider.updateAttributes(
+        path, old -> new Attributes(copyPermissions(permissions), old.modifiedMillis()));
+  }
+
+  @Override
+  public UserPrincipal getOwner() throws IOException {
+    return readAttributes().owner();
+  }
+
+  @Override
+  public void setOwner(UserPrincipal owner) throws IOException {
+    checkPrincipal(owner);
+  }
+
+  @Override
+  public void setGroup(GroupPrincipal group) throws IOException {
+    checkPrincipal(group);
+  }
+
+  private void checkPrincipal(UserPrincipal principal) throws IOException {
+    if (!principal.equals(getOwner())) {
+      throw new ProviderMismatchException(principal + " is not the owner of the simulated disk");
+    }
+  }
+
+  static Set<PosixFilePermission> copyPermissions(Object permissions) {
+    Set<PosixFilePermission> copy = EnumSet.noneOf(PosixFilePermission.class);
+    ((Set<?>) permissions).forEach(permission -> copy.add((PosixFilePermission) permission));
+    return copy;
   }
 }

@@ -1,35 +1,48 @@
 package io.crashpoint.disk.internal.nio;
 
 import io.crashpoint.disk.internal.live.Inode;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.GroupPrincipal;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.UserPrincipal;
+import java.util.EnumSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Basic attributes. The disk has no clock, so all times are the epoch, except a modification time
- * that was set explicitly.
+ * Basic and POSIX attributes. The disk has no clock, so all times are the epoch, except a
+ * modification time that was set explicitly.
  *
  * <p>The size enters the read set only when it is asked for, so a test such as {@code
  * Files.isRegularFile} does not make a recovery depend on it.
  */
-final class SimulatedAttributes implements BasicFileAttributes {
+final class SimulatedAttributes implements PosixFileAttributes {
+  private static final GroupPrincipal OWNER = new Principal("root");
   private static final FileTime EPOCH = FileTime.fromMillis(0);
 
   private final Inode inode;
   private final long size;
   private final FileTime modifiedTime;
+  private final Set<PosixFilePermission> permissions;
+
+  private record Principal(String getName) implements GroupPrincipal {}
 
   SimulatedAttributes(Inode inode) {
     this.inode = inode;
     size = inode.peekSize();
-    modifiedTime = FileTime.fromMillis(inode.getModifiedMillis());
+    modifiedTime = FileTime.fromMillis(inode.getAttributes().modifiedMillis());
+    permissions = inode.getAttributes().permissions();
   }
 
   /** Returns the attributes that {@code selection} names, as in {@code Files.readAttributes}. */
   Map<String, Object> selectAttributes(String selection) {
-    String names = selection.startsWith("basic:") ? selection.substring(6) : selection;
+    String names =
+        selection.startsWith("basic:") || selection.startsWith("posix:")
+            ? selection.substring(6)
+            : selection;
     if (names.contains(":")) {
       throw Unsupported.createException("the attributes '" + selection + "'");
     }
@@ -40,13 +53,16 @@ final class SimulatedAttributes implements BasicFileAttributes {
             values.putAll(
                 selectAttributes(
                     "size,creationTime,lastAccessTime,lastModifiedTime,"
-                        + "isDirectory,isRegularFile,isSymbolicLink,isOther"));
+                        + "isDirectory,isRegularFile,isSymbolicLink,isOther"
+                        + (selection.startsWith("posix:") ? ",permissions,owner,group" : "")));
         case "size" -> values.put(name, size());
         case "creationTime", "lastAccessTime" -> values.put(name, EPOCH);
         case "lastModifiedTime" -> values.put(name, modifiedTime);
         case "isDirectory" -> values.put(name, isDirectory());
         case "isRegularFile" -> values.put(name, isRegularFile());
         case "isSymbolicLink", "isOther" -> values.put(name, false);
+        case "permissions" -> values.put(name, permissions());
+        case "owner", "group" -> values.put(name, OWNER);
         case "fileKey" -> {}
         default -> throw new IllegalArgumentException("Unknown attribute '" + name + "'");
       }
@@ -98,5 +114,20 @@ final class SimulatedAttributes implements BasicFileAttributes {
   @Override
   public @Nullable Object fileKey() {
     return null;
+  }
+
+  @Override
+  public UserPrincipal owner() {
+    return OWNER;
+  }
+
+  @Override
+  public GroupPrincipal group() {
+    return OWNER;
+  }
+
+  @Override
+  public Set<PosixFilePermission> permissions() {
+    return EnumSet.copyOf(permissions);
   }
 }

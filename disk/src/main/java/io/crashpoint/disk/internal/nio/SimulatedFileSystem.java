@@ -9,8 +9,10 @@ import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.nio.file.WatchService;
 import java.nio.file.attribute.UserPrincipalLookupService;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** The {@code FileSystem} of one volume. Its root is "/", which is also the working directory. */
 public final class SimulatedFileSystem extends FileSystem {
@@ -62,7 +64,7 @@ public final class SimulatedFileSystem extends FileSystem {
 
   @Override
   public Set<String> supportedFileAttributeViews() {
-    return Set.of("basic");
+    return Collections.unmodifiableSet(new TreeSet<>(List.of("basic", "posix")));
   }
 
   @Override

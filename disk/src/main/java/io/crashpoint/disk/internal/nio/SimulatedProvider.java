@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.crashpoint.disk.internal.live.DirectoryCalls;
 import io.crashpoint.disk.internal.live.Inode;
 import io.crashpoint.disk.internal.live.Location;
+import io.crashpoint.disk.internal.state.Attributes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -27,10 +28,13 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.ProviderMismatchException;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.FileAttributeView;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.spi.FileSystemProvider;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The provider of one volume. */
@@ -70,19 +75,29 @@ public final class SimulatedProvider extends FileSystemProvider {
     }
   }
 
-  private static void refuseAttributes(FileAttribute<?>[] attributes) {
-    if (attributes.length > 0) {
-      throw Unsupported.createException("the initial attribute '" + attributes[0].name() + "'");
+  void updateAttributes(Path path, UnaryOperator<Attributes> update) throws IOException {
+    calls.updateAttributes(resolvePath(path), update);
+  }
+
+  private static @Nullable Set<PosixFilePermission> findPermissions(FileAttribute<?>[] attributes) {
+    Set<PosixFilePermission> permissions = null;
+    for (FileAttribute<?> attribute : attributes) {
+      if (!attribute.name().matches("(posix|unix):permissions")) {
+        throw Unsupported.createException("the initial attribute '" + attribute.name() + "'");
+      }
+      permissions = SimulatedAttributeView.copyPermissions(attribute.value());
     }
+    return permissions;
   }
 
   @Override
   public FileChannel newFileChannel(
       Path path, Set<? extends OpenOption> options, FileAttribute<?>... attributes)
       throws IOException {
-    refuseAttributes(attributes);
+
     OpenMode mode = new OpenMode(options);
-    return new SimulatedChannel(mode.openFile(calls, resolvePath(path)), mode);
+    return new SimulatedChannel(
+        mode.openFile(calls, resolvePath(path), findPermissions(attributes)), mode);
   }
 
   @Override
@@ -115,8 +130,8 @@ public final class SimulatedProvider extends FileSystemProvider {
 
   @Override
   public void createDirectory(Path directory, FileAttribute<?>... attributes) throws IOException {
-    refuseAttributes(attributes);
-    calls.createDirectory(resolvePath(directory));
+
+    calls.createDirectory(resolvePath(directory), findPermissions(attributes));
   }
 
   @Override
@@ -183,7 +198,9 @@ public final class SimulatedProvider extends FileSystemProvider {
   @Override
   public void checkAccess(Path path, AccessMode... modes) throws IOException {
     Inode inode = statInode(path);
-    if (!inode.isDirectory() && Arrays.asList(modes).contains(AccessMode.EXECUTE)) {
+    if (!inode.isDirectory()
+        && Arrays.asList(modes).contains(AccessMode.EXECUTE)
+        && !inode.getAttributes().permissions().contains(PosixFilePermission.OWNER_EXECUTE)) {
       throw new AccessDeniedException(path.toString());
     }
   }
@@ -191,7 +208,7 @@ public final class SimulatedProvider extends FileSystemProvider {
   @Override
   public <V extends FileAttributeView> @Nullable V getFileAttributeView(
       Path path, Class<V> type, LinkOption... options) {
-    return type == BasicFileAttributeView.class
+    return type.isAssignableFrom(PosixFileAttributeView.class)
         ? type.cast(new SimulatedAttributeView(this, path))
         : null;
   }
@@ -199,7 +216,7 @@ public final class SimulatedProvider extends FileSystemProvider {
   @Override
   public <A extends BasicFileAttributes> A readAttributes(
       Path path, Class<A> type, LinkOption... options) throws IOException {
-    if (type != BasicFileAttributes.class) {
+    if (!type.isAssignableFrom(PosixFileAttributes.class)) {
       throw Unsupported.createException(type.getSimpleName());
     }
     return type.cast(new SimulatedAttributes(statInode(path)));
@@ -217,8 +234,16 @@ public final class SimulatedProvider extends FileSystemProvider {
   }
 
   @Override
-  public void setAttribute(Path path, String attribute, Object value, LinkOption... options) {
-    throw Unsupported.createException("Files.setAttribute");
+  public void setAttribute(Path path, String attribute, Object value, LinkOption... options)
+      throws IOException {
+    SimulatedAttributeView view = new SimulatedAttributeView(this, path);
+    switch (attribute) {
+      case "posix:permissions" ->
+          view.setPermissions(SimulatedAttributeView.copyPermissions(value));
+      case "lastModifiedTime", "basic:lastModifiedTime", "posix:lastModifiedTime" ->
+          view.setTimes((FileTime) value, null, null);
+      default -> throw Unsupported.createException("Files.setAttribute with '" + attribute + "'");
+    }
   }
 
   @Override

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record InodeState(
     int id,
     boolean isDirectory,
+    Attributes attributes,
     Content durable,
     Content current,
     Content visible,
@@ -26,8 +27,9 @@ public record InodeState(
     long damageLimit,
     long modifiedTransaction) {
 
-  public static InodeState createEmpty(int id, boolean isDirectory) {
-    return new InodeState(id, isDirectory, Content.EMPTY, Content.EMPTY, Content.EMPTY, null, 0, 0);
+  public static InodeState createEmpty(int id, boolean isDirectory, Attributes attributes) {
+    return new InodeState(
+        id, isDirectory, attributes, Content.EMPTY, Content.EMPTY, Content.EMPTY, null, 0, 0);
   }
 
   /** Returns whether reads see anything that is not durable. */
@@ -68,6 +70,7 @@ public record InodeState(
     return new InodeState(
         id,
         isDirectory,
+        attributes,
         durable,
         change.result,
         newVisible,
@@ -76,13 +79,26 @@ public record InodeState(
         change.transaction);
   }
 
+  public InodeState replaceAttributes(Attributes newAttributes) {
+    return new InodeState(
+        id,
+        isDirectory,
+        newAttributes,
+        durable,
+        current,
+        visible,
+        lastChange,
+        damageLimit,
+        modifiedTransaction);
+  }
+
   public InodeState completeSync() {
     if (lastChange == null) {
       return this;
     }
     long limit = lastChange.lowestOffset < current.getSize() ? lastChange.lowestOffset : -1;
     return new InodeState(
-        id, isDirectory, current, current, visible, null, limit, modifiedTransaction);
+        id, isDirectory, attributes, current, current, visible, null, limit, modifiedTransaction);
   }
 
   /** Returns the state after a failed sync: size changes stay pending, but written bytes do not. */
@@ -99,7 +115,15 @@ public record InodeState(
       }
     }
     return new InodeState(
-        id, isDirectory, durable, content, visible, last, damageLimit, modifiedTransaction);
+        id,
+        isDirectory,
+        attributes,
+        durable,
+        content,
+        visible,
+        last,
+        damageLimit,
+        modifiedTransaction);
   }
 
   /** A file that was synced in one batch and then renamed has no tail that could be torn. */
@@ -109,6 +133,7 @@ public record InodeState(
         : new InodeState(
             id,
             isDirectory,
+            attributes,
             durable,
             current,
             visible,
@@ -124,6 +149,7 @@ public record InodeState(
         : new InodeState(
             id,
             isDirectory,
+            attributes,
             durable,
             current,
             current,
@@ -135,7 +161,7 @@ public record InodeState(
   /** Returns the state of inode {@code newId} after a power loss that left {@code content}. */
   public InodeState recoverContent(int newId, Content content) {
     return new InodeState(
-        newId, isDirectory, content, content, content, null, getDamageableSize(), 0);
+        newId, isDirectory, attributes, content, content, content, null, getDamageableSize(), 0);
   }
 
   /** Returns the size of the prefix in which damage cannot be mistaken for a torn write. */
@@ -147,7 +173,7 @@ public record InodeState(
   }
 
   long getHash() {
-    long contentHash = isDirectory ? 1 : current.getHash();
+    long contentHash = (isDirectory ? 1 : current.getHash()) + attributes.getHash();
     return lastChange == null
         ? contentHash
         : Hashes.combineHashes(contentHash, durable.getHash(), lastChange.getHash());

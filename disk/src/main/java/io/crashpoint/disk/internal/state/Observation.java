@@ -16,11 +16,13 @@ public sealed interface Observation {
   }
 
   /** A file or directory exists at {@code path}. */
-  record Presence(String path, boolean isDirectory) implements Observation {
+  record Presence(String path, boolean isDirectory, Attributes attributes) implements Observation {
     @Override
     public boolean matches(VolumeState state) {
       InodeState inode = state.findInode(path);
-      return inode != null && inode.isDirectory() == isDirectory;
+      return inode != null
+          && inode.isDirectory() == isDirectory
+          && inode.attributes().equals(attributes);
     }
   }
 

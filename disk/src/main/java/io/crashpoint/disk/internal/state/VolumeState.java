@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 public final class VolumeState {
   public static final VolumeState EMPTY =
       new VolumeState(
-          Journal.EMPTY, List.of(InodeState.createEmpty(Namespace.ROOT_INODE, true)), 1, 0);
+          Journal.EMPTY,
+          List.of(InodeState.createEmpty(Namespace.ROOT_INODE, true, Attributes.OF_DIRECTORY)),
+          1,
+          0);
 
   private final Journal journal;
   private final List<InodeState> inodes;
