@@ -29,6 +29,7 @@
     <module>explorer</module>
     <module>ledger</module>
     <module>report</module>
+    <module>campaign</module>
     <module>launcher</module>
     <module>raft-server</module>
     <module>fleet</module>
@@ -100,6 +101,11 @@
       <dependency>
         <groupId>io.crashpoint</groupId>
         <artifactId>crashpoint-report</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.crashpoint</groupId>
+        <artifactId>crashpoint-campaign</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -19,7 +19,7 @@
     </dependency>
     <dependency>
       <groupId>io.crashpoint</groupId>
-      <artifactId>crashpoint-report</artifactId>
+      <artifactId>crashpoint-campaign</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

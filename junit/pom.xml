@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>io.crashpoint</groupId>
-      <artifactId>crashpoint-explorer</artifactId>
+      <artifactId>crashpoint-campaign</artifactId>
     </dependency>
     <dependency>
       <groupId>org.junit.jupiter</groupId>

@@ -1,13 +1,11 @@
 package io.crashpoint.cli;
 
-import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.execution.RunExecutor;
-import io.crashpoint.explorer.plan.CampaignTotals;
-import io.crashpoint.ledger.CampaignRunner;
-import io.crashpoint.ledger.HeapEstimate;
+import io.crashpoint.campaign.Build;
+import io.crashpoint.campaign.CampaignPipeline;
+import io.crashpoint.campaign.CampaignRequest;
+import io.crashpoint.campaign.OutputDirectory;
+import io.crashpoint.explorer.execution.CampaignRunner;
 import io.crashpoint.report.CampaignReport;
-import io.crashpoint.report.ReplayCommands;
-import io.crashpoint.report.Usage;
 import io.crashpoint.report.terminal.Progress;
 import io.crashpoint.report.terminal.TerminalReport;
 import io.crashpoint.scenario.config.CampaignConfig;
@@ -15,7 +13,6 @@ import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.step.ValueType;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -93,46 +90,28 @@ final class CheckCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    long startNanos = System.nanoTime();
-    CampaignConfig config = readConfig();
-    Duration limit = parseTimeLimit();
-    int threadCount = chooseThreadCount(config);
-    try (Build build = targetOptions.loadBuild(config)) {
-      Campaign campaign = build.createCampaign(config);
-      RunExecutor executor = new RunExecutor(campaign, build.target());
-      CheckInputs inputs =
-          CheckInputs.readInputs(build, config.policy(), configFile, locateBaseline());
-      ReplayCommands commands = targetOptions.createReplayCommands(configFile);
-      FindingConfirmer confirmer = new FindingConfirmer(build, commands, outputDirectory);
-      CampaignReview review =
-          new CampaignReview(build, campaign, inputs, confirmer, threadCount, failFast);
+    CampaignRequest request = createRequest();
+    try (Build build = targetOptions.loadBuild(request.config())) {
+      CampaignPipeline pipeline = new CampaignPipeline(build, request);
       try (CampaignRunner runner =
-              runnerOptions.createRunner(build, campaign, executor, threadCount, outputDirectory);
+              runnerOptions.createRunner(
+                  build,
+                  pipeline.getCampaign(),
+                  pipeline.getExecutor(),
+                  request.threadCount(),
+                  outputDirectory);
           OutputDirectory output = new OutputDirectory(outputDirectory, configFile)) {
-        double startCpuSeconds = Main.getCpuSeconds();
-        CampaignTotals totals;
-        try (Progress progress = new Progress(config, Boolean.getBoolean("crashpoint.terminal"))) {
-          totals =
-              runner.runCampaign(
-                  limit,
-                  (current, round, results) -> {
+        CampaignReport report;
+        try (Progress progress =
+            new Progress(request.config(), Boolean.getBoolean("crashpoint.terminal"))) {
+          report =
+              pipeline.runCampaign(
+                  runner,
+                  (totals, results) -> {
                     output.appendRuns(results);
-                    review.addResults(results);
-                    progress.showTotals(current);
-                    return review.shouldContinue(current);
+                    progress.showTotals(totals);
                   });
         }
-        double searchCpuSeconds = Main.getCpuSeconds() - startCpuSeconds;
-        review.reviewTotals(totals, executor);
-        Usage usage =
-            new Usage(
-                (System.nanoTime() - startNanos) / 1e9,
-                Main.getCpuSeconds()
-                    + confirmer.getChildCpuSeconds()
-                    + runner.getRemoteCpuSeconds(),
-                searchCpuSeconds + runner.getRemoteCpuSeconds(),
-                runner.getRetriedRunCount());
-        CampaignReport report = review.createReport(totals, commands, usage);
         output.writeReports(report);
         runner.markReported();
         specification
@@ -147,24 +126,29 @@ final class CheckCommand implements Callable<Integer> {
     }
   }
 
+  private CampaignRequest createRequest() throws IOException {
+    CampaignConfig config = readConfig();
+    return new CampaignRequest(
+        config,
+        targetOptions.createReplayCommands(configFile),
+        Main.getHome(),
+        baselineDirectory == null
+            ? null
+            : OutputDirectory.locateBaseline(baselineDirectory, outputDirectory),
+        OutputDirectory.locateFindings(outputDirectory),
+        threads == null
+            ? CampaignPipeline.chooseThreadCount(config)
+            : (int) Main.parseOption("--threads", threads, ValueType.createInteger(1, 4_096)),
+        parseTimeLimit(),
+        failFast);
+  }
+
   private @Nullable Duration parseTimeLimit() {
     ValueType type =
         ValueType.createDuration(ValueType.MILLISECOND, 1_000 * 3_600 * ValueType.SECOND);
     return timeLimit == null
         ? null
         : Duration.of(Main.parseOption("--time-limit", timeLimit, type), ChronoUnit.MICROS);
-  }
-
-  /** An interrupted campaign whose output is its own baseline has already moved that baseline. */
-  private @Nullable Path locateBaseline() throws IOException {
-    Path previous = outputDirectory.resolve(OutputDirectory.PREVIOUS);
-    boolean moved =
-        baselineDirectory != null
-            && Files.exists(baselineDirectory)
-            && Files.exists(previous.resolve(OutputDirectory.SUMMARY))
-            && !Files.exists(outputDirectory.resolve(OutputDirectory.SUMMARY))
-            && Files.isSameFile(baselineDirectory, outputDirectory);
-    return moved ? previous : baselineDirectory;
   }
 
   private CampaignConfig readConfig() {
@@ -182,14 +166,5 @@ final class CheckCommand implements Callable<Integer> {
         ? config
         : config.withOption(
             option, Main.parseOption("--" + option.getKey(), text, option.getType()));
-  }
-
-  private int chooseThreadCount(CampaignConfig config) {
-    if (threads != null) {
-      return (int) Main.parseOption("--threads", threads, ValueType.createInteger(1, 4_096));
-    }
-    Runtime runtime = Runtime.getRuntime();
-    return HeapEstimate.estimateRun(config)
-        .limitThreadCount(runtime.availableProcessors(), runtime.maxMemory());
   }
 }

@@ -4,7 +4,6 @@ import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.step.ValueType;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import picocli.AutoComplete;
@@ -92,12 +91,6 @@ public final class Main {
         Objects.requireNonNull(
             System.getProperty("crashpoint.home"),
             "the system property crashpoint.home is not set"));
-  }
-
-  /** Returns the CPU time of this process, all threads included. */
-  static double getCpuSeconds() {
-    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis()
-        / 1000.0;
   }
 
   /** Parses the {@code text} of the command-line option {@code name}. */

@@ -2,6 +2,8 @@ package io.crashpoint.cli;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crashpoint.campaign.Build;
+import io.crashpoint.campaign.ProcessClock;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.model.Violation;
@@ -99,7 +101,7 @@ final class ReplayCommand implements Callable<Integer> {
       ScenarioFactory factory = new ScenarioFactory(config, build.target().getTarget(), buildId);
       Scenario scenario =
           token == null
-              ? FreshReplay.createScenario(config, build.target())
+              ? build.createScenario(config)
               : factory.createScenario(factory.getSchedule(token));
       boolean sameBuild =
           token == null
@@ -187,7 +189,7 @@ final class ReplayCommand implements Callable<Integer> {
             .put("event_count", outcome.statistics().getEventCount())
             .put("full_size", outcome.fullSize())
             .put("same_build", sameBuild)
-            .put("cpu_seconds", Main.getCpuSeconds());
+            .put("cpu_seconds", ProcessClock.getCpuSeconds());
     if (violation != null) {
       result
           .put("id", FindingId.compute(outcome))

@@ -1,9 +1,10 @@
 package io.crashpoint.cli;
 
+import io.crashpoint.campaign.Build;
 import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.execution.CampaignRunner;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.fleet.client.RemoteRunner;
-import io.crashpoint.ledger.CampaignRunner;
 import io.crashpoint.ledger.ResumableRunner;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

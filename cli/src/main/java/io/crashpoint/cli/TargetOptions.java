@@ -1,5 +1,6 @@
 package io.crashpoint.cli;
 
+import io.crashpoint.campaign.Build;
 import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
@@ -36,7 +37,7 @@ final class TargetOptions {
   }
 
   Build loadBuild(CampaignConfig config) {
-    return Build.loadBuild(getTargetName(config), libraries);
+    return Build.loadBuild(locateBundle(config));
   }
 
   ReplayCommands createReplayCommands(@Nullable Path configFile) {

@@ -39,7 +39,8 @@ class ArchitectureIT {
           Map.entry("targets.kafka", List.of("target")),
           Map.entry("targets.microraft", List.of("target")),
           Map.entry("server", List.of("targets.raft", "disk", "launcher")),
-          Map.entry("cli", List.of("fleet")));
+          Map.entry("campaign", List.of("report")),
+          Map.entry("cli", List.of("fleet", "campaign")));
 
   @Test
   void modulesDependOnlyOnWhatTheirArrowsAllow() throws IOException {

@@ -3,6 +3,8 @@ package io.crashpoint.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.crashpoint.campaign.Build;
+import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.generation.Schedule;
@@ -29,7 +31,7 @@ class KafkaIT {
 
   @BeforeAll
   static void loadBuild() {
-    build = Build.loadBuild("kafka", List.of());
+    build = Build.loadBuild(TargetBundle.locate(Main.getHome(), "kafka", List.of()));
   }
 
   @AfterAll

@@ -2,12 +2,14 @@ package io.crashpoint.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.campaign.Build;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.execution.LocalRunner;
 import io.crashpoint.explorer.execution.ResultStore;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.plan.CampaignTotals;
+import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
@@ -35,7 +37,7 @@ class MicroRaftIT {
   private static List<String> searchViolations(
       String target, CampaignConfig config, int runCount, String text) throws InterruptedException {
     List<String> messages = new ArrayList<>();
-    try (Build build = Build.loadBuild(target, List.of())) {
+    try (Build build = Build.loadBuild(TargetBundle.locate(Main.getHome(), target, List.of()))) {
       Campaign campaign = build.createCampaign(config.withOption(Option.RUNS, runCount));
       CampaignTotals totals =
           new LocalRunner(campaign, new RunExecutor(campaign, build.target()), ResultStore.NONE)

@@ -1,6 +1,7 @@
 package io.crashpoint.ledger;
 
 import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.execution.CampaignRunner;
 import io.crashpoint.explorer.execution.LocalRunner;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.plan.CampaignTotals;

@@ -35,24 +35,29 @@ public record TargetBundle(
             .filter(TargetBundle::isTargetDirectory)
             .findFirst()
             .orElseThrow(() -> createUnknownTargetError(targetsDirectory, name));
-    List<Path> libraryJars = listJars(directory.resolve("library"));
-    if (!libraryOverrides.isEmpty()) {
-      Set<String> libraryClasses = listClassFiles(libraryJars);
-      Set<String> overrideClasses = listClassFiles(libraryOverrides);
-      if (!libraryJars.isEmpty() && Collections.disjoint(libraryClasses, overrideClasses)) {
-        throw new IllegalArgumentException(
-            "library %s contains no class of target '%s', whose library is %s"
-                .formatted(
-                    libraryOverrides, name, libraryJars.stream().map(Path::getFileName).toList()));
-      }
-      rejectConflictingClasses(libraryOverrides);
-      libraryJars = List.copyOf(libraryOverrides);
+    TargetBundle bundle =
+        new TargetBundle(
+            name,
+            listJars(directory.resolve("adapter")),
+            listJars(directory.resolve("library")),
+            listJars(directory.resolve("dependencies")));
+    return libraryOverrides.isEmpty() ? bundle : bundle.withLibraryJars(libraryOverrides);
+  }
+
+  /**
+   * Returns this bundle with {@code jars} in place of every library jar.
+   *
+   * @throws IllegalArgumentException if {@code jars} are not one build of the same library
+   */
+  public TargetBundle withLibraryJars(List<Path> jars) {
+    Set<String> classFiles = listClassFiles(jars);
+    if (!libraryJars.isEmpty() && Collections.disjoint(listClassFiles(libraryJars), classFiles)) {
+      throw new IllegalArgumentException(
+          "library %s contains no class of target '%s', whose library is %s"
+              .formatted(jars, name, libraryJars.stream().map(Path::getFileName).toList()));
     }
-    return new TargetBundle(
-        name,
-        listJars(directory.resolve("adapter")),
-        libraryJars,
-        listJars(directory.resolve("dependencies")));
+    rejectConflictingClasses(jars);
+    return new TargetBundle(name, adapterJars, List.copyOf(jars), dependencyJars);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.crashpoint.fleet.client;
 
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.execution.CampaignRunner;
 import io.crashpoint.explorer.execution.LocalRunner;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.explorer.plan.Planner;
@@ -9,7 +10,6 @@ import io.crashpoint.explorer.plan.Round;
 import io.crashpoint.fleet.protocol.CampaignSpecification;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.fleet.protocol.Messages;
-import io.crashpoint.ledger.CampaignRunner;
 import io.crashpoint.ledger.CampaignState;
 import io.crashpoint.ledger.Fingerprints;
 import io.crashpoint.ledger.ResultTable;

@@ -1,11 +1,11 @@
 package io.crashpoint.fleet.worker;
 
+import io.crashpoint.explorer.execution.HeapEstimate;
 import io.crashpoint.fleet.protocol.CampaignSpecification;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.fleet.protocol.Messages;
 import io.crashpoint.ledger.ArtifactTable;
 import io.crashpoint.ledger.Batch;
-import io.crashpoint.ledger.HeapEstimate;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

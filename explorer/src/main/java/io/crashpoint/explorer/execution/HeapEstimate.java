@@ -1,4 +1,4 @@
-package io.crashpoint.ledger;
+package io.crashpoint.explorer.execution;
 
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.step.Setting;

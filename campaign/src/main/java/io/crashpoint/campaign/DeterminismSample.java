@@ -1,4 +1,4 @@
-package io.crashpoint.cli;
+package io.crashpoint.campaign;
 
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.execution.RunExecutor;

@@ -1,4 +1,4 @@
-package io.crashpoint.cli;
+package io.crashpoint.campaign;
 
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.RunResult;
@@ -33,7 +33,7 @@ import java.util.stream.Stream;
 final class CampaignReview {
   private final Build build;
   private final Campaign campaign;
-  private final CheckInputs inputs;
+  private final CampaignInputs inputs;
   private final FindingConfirmer confirmer;
   private final int threadCount;
   private final boolean failFast;
@@ -46,7 +46,7 @@ final class CampaignReview {
   CampaignReview(
       Build build,
       Campaign campaign,
-      CheckInputs inputs,
+      CampaignInputs inputs,
       FindingConfirmer confirmer,
       int threadCount,
       boolean failFast) {
@@ -86,7 +86,7 @@ final class CampaignReview {
     if (!isStopped()) {
       sample.repeatRuns(executor, totals.getCompletedCount(), threadCount).ifPresent(checks::add);
       if (inputs.canary() != null) {
-        checks.add(inputs.canary().checkCampaign(campaign, threadCount));
+        checks.add(inputs.canary().checkCampaign(campaign.config(), threadCount));
       }
     }
   }

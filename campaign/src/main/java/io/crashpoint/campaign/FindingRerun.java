@@ -1,4 +1,4 @@
-package io.crashpoint.cli;
+package io.crashpoint.campaign;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.DiskState;
@@ -123,7 +123,7 @@ final class FindingRerun {
     RunOutcome scripted =
         Simulation.runScenario(
             executor.getTarget(),
-            FreshReplay.createScenario(file.config(), executor.getTarget()),
+            Build.createScenario(file.config(), executor.getTarget()),
             RunListener.NONE);
     if (scripted.verdict() != Verdict.PASS) {
       return earlier.withStatus(FindingStatus.NOT_REPRODUCED, scripted.message());

@@ -1,4 +1,4 @@
-package io.crashpoint.cli;
+package io.crashpoint.campaign;
 
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.finding.FindingId;
@@ -6,20 +6,19 @@ import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
-import io.crashpoint.scenario.config.Option;
-import io.crashpoint.scenario.generation.ScenarioFactory;
-import io.crashpoint.scenario.generation.Schedule;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * Replays a finding file in a new JVM. The child skips the command-line parser and the optimizing
@@ -34,32 +33,42 @@ public final class FreshReplay {
   private FreshReplay() {}
 
   /**
-   * The arguments are the finding file, the result file, the target's name and its library jars.
+   * The arguments are the finding file, the result file, the target's name, and its adapter,
+   * library and dependency jars as three lists of URIs.
    */
   public static void main(String[] arguments) throws IOException {
     CampaignConfig config = ConfigReader.read(Path.of(arguments[0]));
     TargetBundle bundle =
-        TargetBundle.locate(
-            Main.getHome(), arguments[2], Arrays.stream(arguments).skip(3).map(Path::of).toList());
+        new TargetBundle(
+            arguments[2],
+            splitJars(arguments[3]),
+            splitJars(arguments[4]),
+            splitJars(arguments[5]));
     LoadedTarget target = LoadedTarget.load(bundle);
-    Scenario scenario = createScenario(config, target);
+    Scenario scenario = Build.createScenario(config, target);
     RunOutcome outcome = Simulation.runScenario(target, scenario, RunListener.NONE);
     Files.write(
         Path.of(arguments[1]),
         List.of(
             FindingId.compute(outcome),
             RunResult.formatDigest(outcome.traceDigest()),
-            String.valueOf(Main.getCpuSeconds())));
-    System.exit(ExitStatus.PASS);
+            String.valueOf(ProcessClock.getCpuSeconds())));
+    System.exit(0);
   }
 
-  /** Returns the one scenario of a finding or scenario file. */
-  static Scenario createScenario(CampaignConfig config, LoadedTarget target) {
-    return new ScenarioFactory(config, target.getTarget(), "")
-        .createScenario(Schedule.createFresh(0, config.getLong(Option.SEED)));
+  private static List<Path> splitJars(String uris) {
+    return Arrays.stream(uris.split(" ", -1))
+        .filter(uri -> !uri.isEmpty())
+        .map(uri -> Path.of(URI.create(uri)))
+        .toList();
   }
 
-  static Result replayFile(Path file, String targetName, List<Path> libraryOverrides)
+  /** A path may contain any separator, but its URI contains no space. */
+  private static String joinJars(List<Path> jars) {
+    return jars.stream().map(jar -> jar.toUri().toString()).collect(Collectors.joining(" "));
+  }
+
+  static Result replayFile(Path file, TargetBundle bundle)
       throws IOException, InterruptedException {
     // A result file, because a library may print to standard output.
     Path resultFile = file.resolveSibling(file.getFileName() + ".result");
@@ -76,12 +85,16 @@ public final class FreshReplay {
     if (classArchive != null) {
       command.add("-XX:SharedArchiveFile=" + classArchive);
     }
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
     command.addAll(
         List.of(
-            "-Dcrashpoint.home=" + Main.getHome(), "-cp", System.getProperty("java.class.path")));
-    command.addAll(
-        List.of(FreshReplay.class.getName(), file.toString(), resultFile.toString(), targetName));
-    libraryOverrides.forEach(jar -> command.add(jar.toString()));
+            FreshReplay.class.getName(),
+            file.toString(),
+            resultFile.toString(),
+            bundle.name(),
+            joinJars(bundle.adapterJars()),
+            joinJars(bundle.libraryJars()),
+            joinJars(bundle.dependencyJars())));
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
@@ -93,8 +106,7 @@ public final class FreshReplay {
         .removeAll(List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"));
     Process process = builder.start();
     try {
-      if (!process.waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES)
-          || process.exitValue() != ExitStatus.PASS) {
+      if (!process.waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES) || process.exitValue() != 0) {
         throw new IllegalStateException(
             "a fresh JVM failed to replay it, or took more than " + TIMEOUT_MINUTES + " minutes");
       }

@@ -1,4 +1,4 @@
-package io.crashpoint.cli;
+package io.crashpoint.campaign;
 
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.RunResult;
@@ -23,6 +23,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.DoubleAdder;
@@ -40,15 +41,15 @@ final class FindingConfirmer {
 
   private final Build build;
   private final ReplayCommands commands;
-  private final Path outputDirectory;
+  private final Path findingsDirectory;
   private final DoubleAdder childCpuSeconds = new DoubleAdder();
   private final List<ReportedFinding> findings = new ArrayList<>();
   private final List<Check> failures = new ArrayList<>();
 
-  FindingConfirmer(Build build, ReplayCommands commands, Path outputDirectory) {
+  FindingConfirmer(Build build, ReplayCommands commands, Path findingsDirectory) {
     this.build = build;
     this.commands = commands;
-    this.outputDirectory = outputDirectory;
+    this.findingsDirectory = findingsDirectory;
   }
 
   /** Confirms {@code pendingGroups}, whose ids must differ, and writes a file for each finding. */
@@ -80,13 +81,14 @@ final class FindingConfirmer {
         Shrinker.shrinkGroup(new RunExecutor(pending.campaign(), build.target()), pending.group());
     double shrinkSeconds =
         (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos) / 1e9;
-    Path file = OutputDirectory.locateFinding(outputDirectory, finding.group().id());
+    Path file = Files.createDirectories(findingsDirectory).resolve(finding.group().id() + ".yaml");
     if (!pending.isMain()) {
       finding = replaceSeed(finding, pending.campaign());
     }
+    // Concurrent JUnit tests share findingsDirectory, and may find the same id.
     Path unconfirmed =
         Files.writeString(
-            file.resolveSibling(finding.group().id() + ".unconfirmed"),
+            file.resolveSibling(UUID.randomUUID() + ".unconfirmed"),
             finding.formatFile(pending.campaign()));
     try {
       Evidence evidence = replayFinding(finding, unconfirmed);
@@ -120,8 +122,7 @@ final class FindingConfirmer {
 
   private Evidence replayFinding(Finding finding, Path file)
       throws IOException, InterruptedException {
-    FreshReplay.Result replay =
-        FreshReplay.replayFile(file, build.bundle().name(), build.libraryOverrides());
+    FreshReplay.Result replay = FreshReplay.replayFile(file, build.bundle());
     childCpuSeconds.add(replay.cpuSeconds());
     Evidence evidence =
         build.collectEvidence(finding.scenario(), (node, incarnation, sequence, event) -> {});

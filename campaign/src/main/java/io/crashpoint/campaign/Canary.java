@@ -1,11 +1,11 @@
-package io.crashpoint.cli;
+package io.crashpoint.campaign;
 
-import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.finding.FindingGroup;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.Check;
 import io.crashpoint.report.Formats;
+import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.Option;
@@ -18,21 +18,32 @@ import java.util.List;
 /**
  * A library with a known bug. If a campaign's own profiles cannot catch it, a pass means nothing.
  *
+ * @param bundle the target whose library it replaces
  * @param source a jar, or a patch in the mutant catalogue of a source checkout
  */
-record Canary(String name, Path source) {
+record Canary(String name, TargetBundle bundle, Path source) {
   private static final long MAX_RUN_COUNT = 1_000;
 
-  /** Finds {@code name}: a jar's path relative to {@code configDirectory}, or a mutant's name. */
-  static Canary locateCanary(String name, Path configDirectory) {
-    List<Path> candidates =
-        name.endsWith(".jar")
-            ? List.of(configDirectory.resolve(name))
-            : List.of(
-                Main.getHome().resolve("mutants/" + name + ".jar"),
-                Main.getHome().resolveSibling("mutants/" + name + ".patch"));
+  /** Finds {@code name}: a jar's path relative to the campaign's file, or a mutant's name. */
+  static Canary locateCanary(String name, TargetBundle bundle, CampaignRequest request) {
+    Path home = request.home();
+    List<Path> candidates;
+    if (name.endsWith(".jar")) {
+      candidates = List.of(request.getConfigDirectory().resolve(name));
+    } else if (home == null) {
+      throw new ConfigException(
+          "require.canary: expected the path of a jar, but found '"
+              + name
+              + "'; only the crashpoint command has the mutant catalogue");
+    } else {
+      candidates =
+          List.of(
+              home.resolve("mutants/" + name + ".jar"),
+              home.resolveSibling("mutants/" + name + ".patch"));
+    }
     return new Canary(
         name,
+        bundle,
         candidates.stream()
             .filter(Files::isRegularFile)
             .findFirst()
@@ -40,14 +51,11 @@ record Canary(String name, Path source) {
                 () -> new ConfigException("require.canary: none of " + candidates + " exists")));
   }
 
-  /** Runs {@code campaign} on the canary, in this process, until its first violation. */
-  Check checkCampaign(Campaign campaign, int threadCount) throws InterruptedException {
+  /** Runs {@code campaignConfig} on the canary, in this process, until its first violation. */
+  Check checkCampaign(CampaignConfig campaignConfig, int threadCount) throws InterruptedException {
     CampaignConfig config =
-        campaign
-            .config()
-            .withOption(Option.MIN_ROUND_SIZE, 1)
-            .withOption(Option.RUNS, MAX_RUN_COUNT);
-    try (Build build = Build.loadBuild(campaign.target(), List.of(buildJar()))) {
+        campaignConfig.withOption(Option.MIN_ROUND_SIZE, 1).withOption(Option.RUNS, MAX_RUN_COUNT);
+    try (Build build = Build.loadBuild(bundle.withLibraryJars(List.of(buildJar())))) {
       CampaignTotals totals =
           build.runLocally(config, threadCount, current -> current.getFindingGroups().isEmpty());
       if (totals.getFindingGroups().isEmpty()) {

@@ -1,6 +1,5 @@
-package io.crashpoint.ledger;
+package io.crashpoint.explorer.execution;
 
-import io.crashpoint.explorer.execution.LocalRunner;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import java.io.Closeable;
 import java.io.IOException;

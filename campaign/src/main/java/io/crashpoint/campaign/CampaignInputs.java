@@ -1,4 +1,4 @@
-package io.crashpoint.cli;
+package io.crashpoint.campaign;
 
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.scenario.config.CampaignConfig;
@@ -20,14 +20,14 @@ import org.jspecify.annotations.Nullable;
  * @param includes further campaigns, by the name that the configuration gives them
  * @param earlierFindings of the baseline, then the saved ones; null if neither is given
  */
-record CheckInputs(
+record CampaignInputs(
     @Nullable Canary canary,
     Map<String, CampaignConfig> includes,
     @Nullable List<FindingFile> earlierFindings) {
-  static CheckInputs readInputs(
-      Build build, Policy policy, @Nullable Path configFile, @Nullable Path baseline)
-      throws IOException {
-    Path directory = configFile == null ? Path.of("") : configFile.resolveSibling("");
+  static CampaignInputs readInputs(Build build, CampaignRequest request) throws IOException {
+    Policy policy = request.config().policy();
+    Path baseline = request.baselineDirectory();
+    Path directory = request.getConfigDirectory();
     Map<String, CampaignConfig> includes = new LinkedHashMap<>();
     for (String name : policy.includes()) {
       CampaignConfig included = ConfigReader.read(directory.resolve(name));
@@ -40,7 +40,7 @@ record CheckInputs(
             name
                 + ": an included file cannot set require.canary, include, saved_findings or muted");
       }
-      checkTarget(build, name, included);
+      checkTarget(build, request, name, included);
       var unused =
           new RunExecutor(
               build.createCampaign(included), build.target()); // Checks its library settings.
@@ -53,18 +53,23 @@ record CheckInputs(
                 : FindingFile.readBaseline(baseline, build.bundle().name()));
     for (String name : policy.savedFindings()) {
       for (FindingFile file : FindingFile.readSaved(directory.resolve(name))) {
-        checkTarget(build, file.path().toString(), file.config());
+        checkTarget(build, request, file.path().toString(), file.config());
         earlier.add(file);
       }
     }
-    return new CheckInputs(
-        policy.canary() == null ? null : Canary.locateCanary(policy.canary(), directory),
+    return new CampaignInputs(
+        policy.canary() == null
+            ? null
+            : Canary.locateCanary(policy.canary(), build.bundle(), request),
         includes,
         baseline == null && policy.savedFindings().isEmpty() ? null : earlier);
   }
 
-  private static void checkTarget(Build build, String fileName, CampaignConfig config) {
-    if (config.target() != null && !config.target().equals(build.bundle().name())) {
+  private static void checkTarget(
+      Build build, CampaignRequest request, String fileName, CampaignConfig config) {
+    if (request.home() != null
+        && config.target() != null
+        && !config.target().equals(build.bundle().name())) {
       throw new ConfigException(
           fileName
               + ": the file is for target '"

@@ -1,4 +1,4 @@
-package io.crashpoint.cli;
+package io.crashpoint.campaign;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -53,7 +53,9 @@ record FindingFile(Path path, String id, CampaignConfig config) {
         .valueStream()
         .map(
             finding ->
-                readFile(OutputDirectory.locateFinding(baseline, finding.path("id").asText())))
+                readFile(
+                    OutputDirectory.locateFindings(baseline)
+                        .resolve(finding.path("id").asText() + ".yaml")))
         .toList();
   }
 

@@ -1,4 +1,4 @@
-package io.crashpoint.cli;
+package io.crashpoint.campaign;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,15 +10,20 @@ import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.Check;
+import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.generation.Schedule;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class DeterminismSampleIT {
   @Test
   void resultThatDoesNotRepeatIsAnError() throws InterruptedException {
-    try (Build build = Build.loadBuild("raft", List.of())) {
+    try (Build build =
+        Build.loadBuild(
+            TargetBundle.locate(
+                Path.of(System.getProperty("crashpoint.home")), "raft", List.of()))) {
       RunExecutor executor =
           new RunExecutor(
               build.createCampaign(

@@ -1,4 +1,4 @@
-package io.crashpoint.cli;
+package io.crashpoint.campaign;
 
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.report.CampaignReport;
@@ -25,11 +25,11 @@ import org.jspecify.annotations.Nullable;
  * The directory of one campaign's reports. Opening it moves an earlier campaign's reports to
  * previous/, so that they cannot be mistaken for this one's; summary.json is written last.
  */
-final class OutputDirectory implements Closeable {
+public final class OutputDirectory implements Closeable {
   static final String SUMMARY = "summary.json";
-  static final String RUNS = "runs.ndjson";
-  static final String HTML = "report.html";
-  static final String JUNIT = "junit.xml";
+  private static final String RUNS = "runs.ndjson";
+  public static final String HTML = "report.html";
+  private static final String JUNIT = "junit.xml";
   static final String PREVIOUS = "previous";
   private static final String FINDINGS = "findings";
 
@@ -41,7 +41,7 @@ final class OutputDirectory implements Closeable {
   private final BufferedWriter runWriter;
 
   /** Opens {@code path}; {@code inputFile}, which may be an earlier finding, is never moved. */
-  OutputDirectory(Path path, @Nullable Path inputFile) throws IOException {
+  public OutputDirectory(Path path, @Nullable Path inputFile) throws IOException {
     this.path = path;
     boolean usedBefore = Files.exists(path.resolve(LOCK));
     try {
@@ -76,11 +76,26 @@ final class OutputDirectory implements Closeable {
     runWriter = Files.newBufferedWriter(path.resolve(RUNS));
   }
 
-  static Path locateFinding(Path directory, String findingId) {
-    return directory.resolve(FINDINGS).resolve(findingId + ".yaml");
+  /** Returns the directory of finding files in the output directory {@code path}. */
+  public static Path locateFindings(Path path) {
+    return path.resolve(FINDINGS);
   }
 
-  void appendRuns(List<RunResult> results) {
+  /**
+   * Returns the directory that holds the reports of {@code baseline}. An interrupted campaign whose
+   * {@code output} is its own baseline has already moved them.
+   */
+  public static Path locateBaseline(Path baseline, Path output) throws IOException {
+    Path previous = output.resolve(PREVIOUS);
+    boolean moved =
+        Files.exists(baseline)
+            && Files.exists(previous.resolve(SUMMARY))
+            && !Files.exists(output.resolve(SUMMARY))
+            && Files.isSameFile(baseline, output);
+    return moved ? previous : baseline;
+  }
+
+  public void appendRuns(List<RunResult> results) {
     try {
       for (RunResult result : results) {
         runWriter.write(SummaryWriter.formatRun(result) + "\n");
@@ -91,7 +106,7 @@ final class OutputDirectory implements Closeable {
     }
   }
 
-  void writeReports(CampaignReport report) throws IOException {
+  public void writeReports(CampaignReport report) throws IOException {
     writeFile(HTML, HtmlReport.renderReport(report));
     writeFile(JUNIT, JUnitWriter.formatReport(report));
     writeFile(SUMMARY, SummaryWriter.formatSummary(report));

@@ -1,0 +1,58 @@
+package io.crashpoint.campaign;
+
+import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.plan.CampaignTotals;
+import io.crashpoint.report.evidence.Evidence;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.trace.EventSink;
+import java.util.function.Predicate;
+
+/**
+ * The build under test, loaded.
+ *
+ * @param id the content hash of the jars of {@code bundle}
+ */
+public record Build(TargetBundle bundle, String id, LoadedTarget target) implements AutoCloseable {
+  public static Build loadBuild(TargetBundle bundle) {
+    return new Build(bundle, bundle.computeBuildId(), LoadedTarget.load(bundle));
+  }
+
+  /** Returns the one scenario of a finding or scenario file. */
+  public Scenario createScenario(CampaignConfig config) {
+    return createScenario(config, target);
+  }
+
+  static Scenario createScenario(CampaignConfig config, LoadedTarget target) {
+    return new ScenarioFactory(config, target.getTarget(), "")
+        .createScenario(Schedule.createFresh(0, config.getLong(Option.SEED)));
+  }
+
+  public Campaign createCampaign(CampaignConfig config) {
+    return new Campaign(bundle.name(), id, config);
+  }
+
+  /** Runs {@code config} in this process, without a ledger, while {@code shouldContinue} holds. */
+  CampaignTotals runLocally(
+      CampaignConfig config, int threadCount, Predicate<CampaignTotals> shouldContinue)
+      throws InterruptedException {
+    Campaign campaign = createCampaign(config);
+    return new InMemoryRunner(campaign, new RunExecutor(campaign, target), threadCount)
+        .runCampaign(null, (totals, round, results) -> shouldContinue.test(totals));
+  }
+
+  public Evidence collectEvidence(Scenario scenario, EventSink sink) {
+    return Evidence.collectEvidence(target, bundle.libraryJars(), scenario, sink);
+  }
+
+  @Override
+  public void close() {
+    target.close();
+  }
+}

@@ -1,0 +1,95 @@
+package io.crashpoint.campaign;
+
+import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.execution.CampaignRunner;
+import io.crashpoint.explorer.execution.HeapEstimate;
+import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.plan.CampaignTotals;
+import io.crashpoint.report.CampaignReport;
+import io.crashpoint.report.Usage;
+import io.crashpoint.scenario.config.CampaignConfig;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** Takes one campaign from its inputs to its report. An instance runs once. */
+public final class CampaignPipeline {
+  private final long startNanos = System.nanoTime();
+  private final CampaignRequest request;
+  private final Campaign campaign;
+  private final RunExecutor executor;
+  private final FindingConfirmer confirmer;
+  private final CampaignReview review;
+
+  /**
+   * Reads every file that {@code request} refers to, and writes none.
+   *
+   * @throws IllegalArgumentException if one of them is missing or invalid
+   */
+  public CampaignPipeline(Build build, CampaignRequest request) throws IOException {
+    this.request = request;
+    campaign = build.createCampaign(request.config());
+    executor = new RunExecutor(campaign, build.target());
+    confirmer = new FindingConfirmer(build, request.commands(), request.findingsDirectory());
+    review =
+        new CampaignReview(
+            build,
+            campaign,
+            CampaignInputs.readInputs(build, request),
+            confirmer,
+            request.threadCount(),
+            request.failFast());
+  }
+
+  /** Returns one thread a core, or fewer if the heap cannot hold as many runs of {@code config}. */
+  public static int chooseThreadCount(CampaignConfig config) {
+    Runtime runtime = Runtime.getRuntime();
+    return HeapEstimate.estimateRun(config)
+        .limitThreadCount(runtime.availableProcessors(), runtime.maxMemory());
+  }
+
+  public Campaign getCampaign() {
+    return campaign;
+  }
+
+  public RunExecutor getExecutor() {
+    return executor;
+  }
+
+  /** Runs the campaign in this process, and stores no result. */
+  public CampaignReport runCampaign() throws IOException, InterruptedException {
+    return runCampaign(
+        new InMemoryRunner(campaign, executor, request.threadCount()), (totals, results) -> {});
+  }
+
+  /**
+   * Runs the search on {@code runner}, and then every check in this process.
+   *
+   * @param roundListener receives the totals so far and the results of each closed round
+   */
+  public CampaignReport runCampaign(
+      CampaignRunner runner, BiConsumer<CampaignTotals, List<RunResult>> roundListener)
+      throws IOException, InterruptedException {
+    double startCpuSeconds = ProcessClock.getCpuSeconds();
+    CampaignTotals totals =
+        runner.runCampaign(
+            request.timeLimit(),
+            (current, round, results) -> {
+              roundListener.accept(current, results);
+              review.addResults(results);
+              return review.shouldContinue(current);
+            });
+    double searchCpuSeconds = ProcessClock.getCpuSeconds() - startCpuSeconds;
+    review.reviewTotals(totals, executor);
+    Usage usage =
+        new Usage(
+            (System.nanoTime() - startNanos) / 1e9,
+            ProcessClock.getCpuSeconds()
+                + confirmer.getChildCpuSeconds()
+                + runner.getRemoteCpuSeconds(),
+            searchCpuSeconds + runner.getRemoteCpuSeconds(),
+            runner.getRetriedRunCount());
+    return review.createReport(totals, request.commands(), usage);
+  }
+}
