@@ -18,6 +18,8 @@ import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.simulator.recording.RunStatistics;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.step.StepRunner;
+import io.crashpoint.simulator.workload.Clients;
+import io.crashpoint.simulator.workload.RestartTraffic;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 
@@ -75,9 +77,12 @@ public final class Simulation {
             true);
     Recorder recorder = new Recorder(context, validator, listener, faultPolicy, keepGoing);
     Cluster cluster = new Cluster(context, recorder);
+    Clients clients = new Clients(context, cluster);
+    cluster.setRestartListener(
+        new RestartTraffic(context, cluster.getNetwork(), clients)::handleRestart);
     try {
       cluster.startNewNodes(scenario.settings().getInitialVoters());
-      StepRunner runner = new StepRunner(context, cluster, recorder);
+      StepRunner runner = new StepRunner(context, cluster, clients, recorder);
       for (int index = 0; index < scenario.steps().size() && !context.queue().isHalted(); index++) {
         listener.onStep(index, context.queue().getNowMicros());
         runner.runStep(scenario.steps().get(index), index);

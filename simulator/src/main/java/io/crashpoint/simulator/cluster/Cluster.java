@@ -3,7 +3,6 @@ package io.crashpoint.simulator.cluster;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.simulator.fault.FaultInjector;
 import io.crashpoint.simulator.fault.InjectedFault;
@@ -12,26 +11,22 @@ import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
-import io.crashpoint.simulator.workload.Clients;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The nodes of one run with their network and clients. A spare starts when a voter change first
- * names it.
- */
+/** The nodes of one run with their network. A spare starts when a voter change first names it. */
 public final class Cluster {
   private final RunContext context;
   private final Recorder recorder;
   private final List<ClusterNode> nodes;
   private final Network network;
-  private final Clients clients;
   private final FaultInjector faultInjector;
   private final RollbackGuard rollbackGuard;
-  private final RandomStream restartRandom;
+  private Consumer<ClusterNode> restartListener = node -> {};
   private @Nullable ClusterNode leader;
   private long highestLeaderTerm;
   private boolean settling;
@@ -47,9 +42,7 @@ public final class Cluster {
             .mapToObj(id -> new ClusterNode(this, context, recorder, id))
             .toList();
     network = new Network(context, packet -> getNode(packet.receiver()).receivePacket(packet));
-    clients = new Clients(context, this);
     faultInjector = new FaultInjector(context.scenario().faults());
-    restartRandom = context.createRandom("restarts", 0);
   }
 
   /** Returns the {@link NodeSet} that {@code selector} denotes now. */
@@ -83,11 +76,12 @@ public final class Cluster {
 
   /** Delays the storage call that {@code incarnation} is making, and pauses the effect's peers. */
   void slowCall(Incarnation incarnation, FaultEffect effect) {
-    incarnation.delayTask(effect.downtimeMicros());
-    slowCallEndMicros = Math.max(slowCallEndMicros, incarnation.getTaskTimeMicros());
+    incarnation.getScheduler().delayTask(effect.downtimeMicros());
+    slowCallEndMicros = Math.max(slowCallEndMicros, incarnation.getScheduler().getTaskTimeMicros());
     long pauseEndMicros = context.queue().getNowMicros() + effect.downtimeMicros() * 2 / 3;
     selectNodes(effect.peers())
-        .forEach(node -> node.withIncarnation(peer -> peer.pauseUntil(pauseEndMicros)));
+        .forEach(
+            node -> node.withIncarnation(peer -> peer.getScheduler().pauseUntil(pauseEndMicros)));
   }
 
   /** Returns the virtual time at which the last slow call returns, or 0. */
@@ -99,22 +93,13 @@ public final class Cluster {
     selectNodes(selector).forEach(node -> node.crash(effect, null, -1));
   }
 
-  /**
-   * Sometimes meets a node that has just restarted with a client call and late messages, which it
-   * must not serve early.
-   */
-  void handleRestart(int node) {
-    if (restartRandom.nextBoolean()) {
-      long count = restartRandom.nextInt(4);
-      context
-          .queue()
-          .scheduleAfter(
-              restartRandom.nextLong(context.getSetting(Setting.DISK_LATENCY)),
-              () -> {
-                clients.callOnce(getNode(node), true);
-                network.redeliverPackets(node, count, false);
-              });
-    }
+  /** Sets what is called after each start of a node but its first. */
+  public void setRestartListener(Consumer<ClusterNode> listener) {
+    restartListener = listener;
+  }
+
+  void reportRestart(int node) {
+    restartListener.accept(getNode(node));
   }
 
   /** Returns a deposed leader if there is one, and otherwise any node. */
@@ -192,10 +177,6 @@ public final class Cluster {
 
   public Network getNetwork() {
     return network;
-  }
-
-  public Clients getClients() {
-    return clients;
   }
 
   public RollbackGuard getRollbackGuard() {

@@ -9,7 +9,6 @@ import io.crashpoint.disk.StorageCall;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
-import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.fault.FileRoles;
@@ -41,20 +40,13 @@ public final class ClusterNode implements IncarnationHost {
   private final StorageInterceptor storage;
   private final RollbackGuard rollbackGuard;
   private final RandomStream stalls;
-  private DiskImage image = DiskImage.EMPTY;
-  private DiskImage currentStartImage = DiskImage.EMPTY;
-  private DiskImage previousStartImage = DiskImage.EMPTY;
-  private Event.DiskOrigin diskOrigin = Event.DiskOrigin.RETAINED;
+  private final NodeDisk disk = new NodeDisk();
+  private PhaseTracker phases = new PhaseTracker();
   private @Nullable Incarnation incarnation;
   private int incarnationNumber;
   private long sequence;
   private boolean corrupted;
-  private boolean diskReplaced;
   private boolean retired;
-  private boolean recovered;
-  private boolean installing;
-  private boolean installEnding;
-  private long leaderTerm;
   private long savedSnapshotCount;
 
   ClusterNode(Cluster cluster, RunContext context, Recorder recorder, int id) {
@@ -74,25 +66,20 @@ public final class ClusterNode implements IncarnationHost {
       return;
     }
     if (incarnationNumber == 0) {
-      image = IsolatedNode.formatDisk(context, id);
+      disk.setFormattedImage(IsolatedNode.formatDisk(context, id));
     }
     releaseResources();
-    previousStartImage = incarnationNumber == 0 ? image : currentStartImage;
-    currentStartImage = image;
     incarnationNumber++;
     sequence = 0;
-    recovered = false;
-    installing = false;
-    installEnding = false;
+    phases = new PhaseTracker();
     storage.resetIncarnationState();
     rollbackGuard.recordStart(id);
-    Incarnation started = new Incarnation(context, this, id, incarnationNumber, image);
+    Incarnation started = new Incarnation(context, this, id, incarnationNumber, disk.getImage());
     incarnation = started;
-    recordEvent(new Event.Started(diskOrigin));
-    diskOrigin = Event.DiskOrigin.RETAINED;
+    recordEvent(new Event.Started(disk.recordStart()));
     started.startNode();
     if (incarnationNumber > 1) {
-      cluster.handleRestart(id);
+      cluster.reportRestart(id);
     }
   }
 
@@ -110,7 +97,7 @@ public final class ClusterNode implements IncarnationHost {
         .getStatistics()
         .noteCrash(
             id,
-            address == null ? getPhase() : address.phase(),
+            address == null ? phases.getPhase() : address.phase(),
             effect.kind(),
             storage.getPreviousFault());
     DiskState state = incarnation.end();
@@ -131,25 +118,22 @@ public final class ClusterNode implements IncarnationHost {
    * incarnation's start.
    */
   public void loseDisk(boolean olderCopy) {
-    replaceDisk(olderCopy ? previousStartImage : DiskImage.EMPTY);
+    replaceDisk(olderCopy ? disk.getPreviousStartImage() : DiskImage.EMPTY);
   }
 
   /** Cuts the power, and restores the disk with which the latest incarnation started. */
   public void rollBackDisk() {
-    replaceDisk(currentStartImage);
+    replaceDisk(disk.getCurrentStartImage());
     rollbackGuard.recordRollback(id, cluster.getNetwork().getNextMessageId());
   }
 
   private void replaceDisk(DiskImage replacement) {
     crash(FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL), null, -1);
-    image = replacement;
-    diskOrigin = Event.DiskOrigin.REPLACED;
-    diskReplaced = true;
+    disk.replaceImage(replacement);
   }
 
   private void scheduleRestart(DiskImage nextImage, long downtimeMicros) {
-    image = nextImage;
-    leaderTerm = 0;
+    disk.setImage(nextImage);
     cluster.updateLeader();
     int endedNumber = incarnationNumber;
     context
@@ -177,13 +161,8 @@ public final class ClusterNode implements IncarnationHost {
 
   @Override
   public @Nullable IoFault interceptCall(StorageCall call) {
-    Phase phase = getPhase();
-    if (installEnding && call.kind().isMutation()) {
-      installing = false;
-      installEnding = false;
-    }
     return storage.interceptCall(
-        Objects.requireNonNull(incarnation), incarnationNumber, phase, call);
+        Objects.requireNonNull(incarnation), incarnationNumber, phases.recordCall(call), call);
   }
 
   @Override
@@ -191,7 +170,6 @@ public final class ClusterNode implements IncarnationHost {
     Network network = cluster.getNetwork();
     long messageId = network.createMessageId();
     recordEvent(new Event.MessageSent(messageId, receiver, message));
-    installEnding |= installing && message.kind() == Message.Kind.VOTE_REQUEST;
     network.sendPacket(new Packet(messageId, id, receiver, payload, message), departureMicros);
   }
 
@@ -201,13 +179,9 @@ public final class ClusterNode implements IncarnationHost {
       Incarnation receiver = incarnation;
       receiver.submitCall(
           node -> {
-            if (packet.message().kind() == Message.Kind.SNAPSHOT_CHUNK) {
-              installing = true;
-              installEnding = false;
-            }
             receiver.recordEvent(
                 new Event.MessageReceived(packet.id(), packet.sender(), packet.message()));
-            if (recovered) {
+            if (phases.isRecovered()) {
               rollbackGuard.recordHandledPacket(packet, cluster.getNetwork().getNextMessageId());
             }
             node.receiveMessage(packet.sender(), packet.payload());
@@ -222,7 +196,7 @@ public final class ClusterNode implements IncarnationHost {
     if (rollbackGuard.hasUnsavedPackets(id)
         && incarnation != null
         && incarnation.isAlive()
-        && incarnation.isIdle()
+        && incarnation.getScheduler().isIdle()
         && !storage.hasIoFault()) {
       rollbackGuard.recordIdleNode(id);
     }
@@ -231,18 +205,11 @@ public final class ClusterNode implements IncarnationHost {
   @Override
   public void recordEvent(Event event) {
     recorder.recordEvent(id, incarnationNumber, sequence++, event);
-    if (event instanceof Event.EntryAppended) {
-      installEnding = installing;
-    } else if (event instanceof Event.BecameLeader elected) {
-      leaderTerm = elected.term();
-      cluster.updateLeader();
-    } else if (event instanceof Event.SteppedDown) {
-      leaderTerm = 0;
+    phases.recordEvent(event);
+    if (event instanceof Event.BecameLeader || event instanceof Event.SteppedDown) {
       cluster.updateLeader();
     } else if (event instanceof Event.SnapshotSaved) {
       savedSnapshotCount++;
-    } else if (event instanceof Event.Recovered) {
-      recovered = true;
     }
   }
 
@@ -252,16 +219,6 @@ public final class ClusterNode implements IncarnationHost {
             && stalls.drawPercent(context.getSetting(Setting.DISK_STALL_PERCENT))
         ? stalls.nextLong(context.getSetting(Setting.DISK_STALL))
         : 0;
-  }
-
-  private Phase getPhase() {
-    if (!recovered) {
-      return Phase.RECOVERY;
-    }
-    if (leaderTerm != 0) {
-      return Phase.LEADER;
-    }
-    return installing ? Phase.INSTALL : Phase.FOLLOWER;
   }
 
   /** Releases the native resources of the last incarnation. No task may be running. */
@@ -289,7 +246,7 @@ public final class ClusterNode implements IncarnationHost {
    * recovering.
    */
   public long getAppliedCommandIndex() {
-    return incarnation != null && incarnation.isAlive() && recovered
+    return incarnation != null && incarnation.isAlive() && phases.isRecovered()
         ? incarnation.getStateMachine().getDigest().lastCommandIndex()
         : -1;
   }
@@ -307,7 +264,7 @@ public final class ClusterNode implements IncarnationHost {
   }
 
   public boolean wasDiskReplaced() {
-    return diskReplaced;
+    return disk.wasReplaced();
   }
 
   /** Returns whether a storage call of the latest incarnation failed. */
@@ -321,7 +278,7 @@ public final class ClusterNode implements IncarnationHost {
 
   /** Returns the term in which the node claims to lead, or 0. */
   public long getLeaderTerm() {
-    return leaderTerm;
+    return isRunning() ? phases.getLeaderTerm() : 0;
   }
 
   public long getSavedSnapshotCount() {

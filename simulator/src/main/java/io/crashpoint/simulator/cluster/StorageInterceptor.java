@@ -72,7 +72,7 @@ final class StorageInterceptor {
                 address,
                 call,
                 callHash,
-                incarnation.getCurrentExecutor().exchangeLastCallHash(callHash),
+                incarnation.getScheduler().exchangeLastCallHash(callHash),
                 previousFault,
                 allFaultsInjected && injection == null,
                 incarnation.getDisk(),

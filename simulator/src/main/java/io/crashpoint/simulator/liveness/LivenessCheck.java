@@ -31,6 +31,7 @@ public final class LivenessCheck {
 
   private final RunContext context;
   private final Cluster cluster;
+  private final Clients clients;
   private final TraceValidator validator;
   private final long startMicros;
   private long previousIndex;
@@ -38,9 +39,11 @@ public final class LivenessCheck {
   private long retryCount;
   private boolean restartRequired;
 
-  public LivenessCheck(RunContext context, Cluster cluster, TraceValidator validator) {
+  public LivenessCheck(
+      RunContext context, Cluster cluster, Clients clients, TraceValidator validator) {
     this.context = context;
     this.cluster = cluster;
+    this.clients = clients;
     this.validator = validator;
     startMicros = context.queue().getNowMicros();
     previousIndex = validator.getSavedIndex();
@@ -55,7 +58,7 @@ public final class LivenessCheck {
   public void checkLiveness() {
     cluster.setSettling(true);
     cluster.getFaultInjector().disarmSteps();
-    cluster.getClients().dropBacklog();
+    clients.dropBacklog();
     cluster.getNetwork().healNodes(cluster.resolveNodes(ValueType.Nodes.ALL));
     long blockedMicros =
         context.scenario().steps().stream()
@@ -83,7 +86,7 @@ public final class LivenessCheck {
     }
     cluster.setSettling(false);
     if (restartRequired) {
-      new LivenessCheck(context, cluster, validator).checkLiveness();
+      new LivenessCheck(context, cluster, clients, validator).checkLiveness();
     }
   }
 
@@ -110,7 +113,6 @@ public final class LivenessCheck {
   }
 
   private void requireRead(long timeoutMicros) {
-    Clients clients = cluster.getClients();
     long previousCount = clients.getAnsweredReadCount();
     if (clients.areReadsSupported()
         && !waitUntil(
@@ -192,12 +194,12 @@ public final class LivenessCheck {
     }
     retryCount++;
     if (Long.bitCount(retryCount) == 1 || retryCount % MAX_RETRY_INTERVAL_HEARTBEATS == 0) {
-      cluster.getClients().callLeader(false);
+      clients.callLeader(false);
     }
   }
 
   private boolean isWriteSaved() {
-    return cluster.getClients().getHighestAcknowledgedIndex() > previousIndex;
+    return clients.getHighestAcknowledgedIndex() > previousIndex;
   }
 
   private @Nullable ClusterNode findLaggingMember() {

@@ -12,7 +12,6 @@ import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.simulator.run.RunContext;
-import io.crashpoint.target.InvalidSettingException;
 import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.NodeObserver;
@@ -25,8 +24,6 @@ import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.RecoveredState;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -36,37 +33,28 @@ import org.jspecify.annotations.Nullable;
  * One life of a node's process: the environment that the adapter sees. Once it has ended, nothing
  * that it does has an effect.
  */
-public final class Incarnation implements NodeEnvironment, NodeObserver {
-  static final Event TIMER_FIRED = new Event.TimerFired();
+public final class Incarnation implements NodeEnvironment, NodeObserver, Scheduler.TaskRunner {
+  private static final Event TIMER_FIRED = new Event.TimerFired();
 
   /**
    * Tasks in a row without any event, after which a library that only reposts tasks counts as hung.
    */
   private static final int MAX_SILENT_TASK_COUNT = 1_000_000;
 
-  private static final long CLOCK_ORIGIN_MILLIS = 1_000_000_000;
-  private static final long MAX_TIMER_MILLIS = 1L << 40;
   private static final int ENTRY_OVERHEAD_BYTES = 100;
-  private static final FailureCause HANG =
-      new FailureCause("a task exceeded its loop budget", "loop budget");
 
   private final RunContext context;
   private final IncarnationHost host;
   private final int nodeId;
-  private final RandomStream timing;
   private final Random libraryRandom;
   private final long extraIterations;
-  private final long clockOffsetMillis;
-  private final long clockRatePercent;
+  private final NodeClock clock;
   private final SimulatedDisk disk;
   private final KeyValueStateMachine stateMachine;
   private final NodeSettings settings;
-  private final SimulatedExecutor protocolExecutor;
-  private final List<SimulatedExecutor> backgroundExecutors = new ArrayList<>();
-  private SimulatedExecutor currentExecutor;
+  private final Scheduler scheduler;
   private @Nullable TargetNode targetNode;
   private @Nullable String storageRole;
-  private long taskElapsedMicros;
   private int silentTaskCount;
   private boolean alive = true;
 
@@ -77,7 +65,6 @@ public final class Incarnation implements NodeEnvironment, NodeObserver {
     this.host = host;
     this.nodeId = nodeId;
     long index = (long) number * NodeSet.MAX_NODE_COUNT + nodeId;
-    timing = context.createRandom("timing", index);
     libraryRandom =
         new Random(RandomStream.deriveSeed(context.scenario().seed(), "library", index));
     // One task may pass twice over a snapshot and the whole log, byte by byte.
@@ -86,13 +73,7 @@ public final class Incarnation implements NodeEnvironment, NodeObserver {
             * (context.getSetting(Setting.SNAPSHOT_BYTES)
                 + context.scenario().countOperations()
                     * (ENTRY_OVERHEAD_BYTES + context.getSetting(Setting.VALUE_BYTES)));
-    RandomStream clock = context.createRandom("clock", nodeId);
-    long skewPercent = context.getSetting(Setting.CLOCK_SKEW_PERCENT);
-    clockOffsetMillis =
-        CLOCK_ORIGIN_MILLIS
-            + clock.drawBetween(
-                0, context.getSetting(Setting.CLOCK_OFFSET) / ValueType.MILLISECOND);
-    clockRatePercent = 100 + clock.drawBetween(-skewPercent, skewPercent);
+    clock = NodeClock.drawClock(context, nodeId);
     disk = new SimulatedDisk(image, this::interceptCall, context.pagePool());
     stateMachine =
         new KeyValueStateMachine(context.getSetting(Setting.SNAPSHOT_BYTES), this::recordEvent);
@@ -104,8 +85,13 @@ public final class Incarnation implements NodeEnvironment, NodeObserver {
             values.getInt(Setting.SNAPSHOT_CHUNK_BYTES),
             values.getInt(Setting.SNAPSHOT_INTERVAL),
             context.scenario().library());
-    protocolExecutor = new SimulatedExecutor(this, context.queue(), () -> 1);
-    currentExecutor = protocolExecutor;
+    scheduler =
+        new Scheduler(
+            context.queue(),
+            clock,
+            context.createRandom("timing", index),
+            context.getSetting(Setting.DISK_LATENCY),
+            this);
   }
 
   /** A call into the adapter that may fail with an I/O error. */
@@ -115,14 +101,16 @@ public final class Incarnation implements NodeEnvironment, NodeObserver {
 
   /** Runs {@code call} now, as a task of the protocol executor. */
   void runAdapterCall(AdapterCall call) {
-    protocolExecutor.submitFromOutside(
-        () -> {
-          try {
-            call.run();
-          } catch (IOException exception) {
-            reportFailure(exception);
-          }
-        });
+    scheduler
+        .getProtocolExecutor()
+        .submitFromOutside(
+            () -> {
+              try {
+                call.run();
+              } catch (IOException exception) {
+                reportFailure(exception);
+              }
+            });
   }
 
   public void startNode() {
@@ -131,16 +119,14 @@ public final class Incarnation implements NodeEnvironment, NodeObserver {
 
   /** Calls the node on its protocol executor, unless the incarnation ends first. */
   public void submitCall(Consumer<TargetNode> call) {
-    protocolExecutor.submitFromOutside(() -> call.accept(Objects.requireNonNull(targetNode)));
+    scheduler
+        .getProtocolExecutor()
+        .submitFromOutside(() -> call.accept(Objects.requireNonNull(targetNode)));
   }
 
-  /** Runs {@code task} and returns the time at which it ends. */
-  long runTask(SimulatedExecutor executor, Runnable task) {
-    if (!alive) {
-      return 0;
-    }
+  @Override
+  public void runTask(Runnable task) {
     Sandbox sandbox = context.sandbox();
-    currentExecutor = executor;
     sandbox.enter(this);
     sandbox.extendBudget(extraIterations);
     try {
@@ -149,16 +135,18 @@ public final class Incarnation implements NodeEnvironment, NodeObserver {
       reportException(Event.FailureKind.THREW, exception);
     } finally {
       if (sandbox.isBudgetExceeded() || ++silentTaskCount > MAX_SILENT_TASK_COUNT) {
-        reportHang();
+        endWithFailure(FailureClassifier.HANG);
       }
       sandbox.exit();
     }
     if (!alive && targetNode != null) {
       releaseResources();
     }
-    long endMicros = getTaskTimeMicros();
-    taskElapsedMicros = 0;
-    return endMicros;
+  }
+
+  @Override
+  public void onTimer() {
+    recordEvent(TIMER_FIRED);
   }
 
   /** Fences the incarnation, and returns its disk at this instant. */
@@ -183,59 +171,17 @@ public final class Incarnation implements NodeEnvironment, NodeObserver {
     }
   }
 
+  @Override
   public boolean isAlive() {
     return alive;
   }
 
-  /** Returns whether no executor has a running or queued task. */
-  public boolean isIdle() {
-    for (SimulatedExecutor executor : backgroundExecutors) {
-      if (!executor.isIdle()) {
-        return false;
-      }
-    }
-    return protocolExecutor.isIdle();
+  public Scheduler getScheduler() {
+    return scheduler;
   }
 
   public SimulatedDisk getDisk() {
     return disk;
-  }
-
-  public SimulatedExecutor getCurrentExecutor() {
-    return currentExecutor;
-  }
-
-  /** Returns virtual time plus the time that the running task has spent in syncs. */
-  public long getTaskTimeMicros() {
-    return context.queue().getNowMicros() + taskElapsedMicros;
-  }
-
-  /** Returns the virtual time in which this node's clock advances by {@code delayMillis}. */
-  long convertDelay(long delayMillis) {
-    return Math.max(0, Math.min(delayMillis, MAX_TIMER_MILLIS))
-            * ValueType.MILLISECOND
-            * 100
-            / clockRatePercent
-        + 1;
-  }
-
-  /** Blocks background executor {@code number}, counted from 1, or all of them for 0. */
-  public void stallExecutors(long number, long untilMicros) {
-    for (int index = 0; index < backgroundExecutors.size(); index++) {
-      if (number == 0 || (number - 1) % backgroundExecutors.size() == index) {
-        backgroundExecutors.get(index).blockUntil(untilMicros);
-      }
-    }
-  }
-
-  /** Makes the running task take {@code delayMicros} longer. */
-  public void delayTask(long delayMicros) {
-    taskElapsedMicros += delayMicros;
-  }
-
-  public void pauseUntil(long untilMicros) {
-    protocolExecutor.blockUntil(untilMicros);
-    stallExecutors(0, untilMicros);
   }
 
   public void recordEvent(Event event) {
@@ -256,34 +202,21 @@ public final class Incarnation implements NodeEnvironment, NodeObserver {
     if (call.kind() == CallKind.SYNC
         || call.kind() == CallKind.DATA_SYNC
         || call.kind() == CallKind.SYNC_DIRECTORY) {
-      taskElapsedMicros += timing.nextLong(context.getSetting(Setting.DISK_LATENCY) + 1);
+      scheduler.addSyncLatency();
     }
     return fault;
   }
 
   private void reportException(Event.FailureKind kind, Throwable exception) {
-    if (exception instanceof OutOfMemoryError error) {
-      throw error;
-    }
-    if (exception instanceof InvalidSettingException badInput) {
-      throw badInput;
-    }
-    if (exception instanceof LinkageError) {
-      throw new IllegalStateException(
-          "the target's jars are incomplete or do not match (--library replaces every library jar): "
-              + exception,
-          exception);
-    }
-    if (exception instanceof StackOverflowError || context.sandbox().isBudgetExceeded()) {
-      reportHang();
-    } else if (alive) {
-      host.handleFailure(kind, FailureCause.describeException(exception, context.target()));
+    FailureClassifier.throwIfRunError(exception);
+    if (alive) {
+      endWithFailure(FailureClassifier.classifyException(kind, exception, context));
     }
   }
 
-  private void reportHang() {
+  private void endWithFailure(FailureClassifier.Failure failure) {
     if (alive) {
-      host.handleFailure(Event.FailureKind.HUNG, HANG);
+      host.handleFailure(failure.kind(), failure.cause());
     }
   }
 
@@ -314,8 +247,7 @@ public final class Incarnation implements NodeEnvironment, NodeObserver {
 
   @Override
   public long getTimeMillis() {
-    return clockOffsetMillis
-        + context.queue().getNowMicros() * clockRatePercent / (100 * ValueType.MILLISECOND);
+    return clock.getTimeMillis(context.queue().getNowMicros());
   }
 
   @Override
@@ -325,18 +257,12 @@ public final class Incarnation implements NodeEnvironment, NodeObserver {
 
   @Override
   public TaskExecutor getProtocolExecutor() {
-    return protocolExecutor;
+    return scheduler.getProtocolExecutor();
   }
 
   @Override
   public TaskExecutor createBackgroundExecutor(String name) {
-    // Executors differ in speed, so that over many seeds each of them falls behind the others.
-    long maximumDelay = context.getSetting(Setting.DISK_LATENCY) >> timing.nextInt(6);
-    SimulatedExecutor executor =
-        new SimulatedExecutor(
-            this, context.queue(), () -> 1 + timing.nextLong(maximumDelay + 1) + host.drawStall());
-    backgroundExecutors.add(executor);
-    return executor;
+    return scheduler.createBackgroundExecutor(host::drawStall);
   }
 
   @Override
@@ -344,7 +270,7 @@ public final class Incarnation implements NodeEnvironment, NodeObserver {
     if (alive) {
       context.sandbox().chargeEvent();
       silentTaskCount = 0;
-      host.sendMessage(receiver, payload, message, getTaskTimeMicros());
+      host.sendMessage(receiver, payload, message, scheduler.getTaskTimeMicros());
     }
   }
 

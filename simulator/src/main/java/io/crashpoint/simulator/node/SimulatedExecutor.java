@@ -11,10 +11,10 @@ import java.util.function.LongSupplier;
  * waits a random time before it starts, which lets other work into the window between a write and
  * its sync.
  */
-public final class SimulatedExecutor implements TaskExecutor {
+final class SimulatedExecutor implements TaskExecutor {
   private record Task(long earliestMicros, Runnable action) {}
 
-  private final Incarnation incarnation;
+  private final Scheduler scheduler;
   private final EventQueue queue;
   private final LongSupplier startDelay;
   private final ArrayDeque<Task> tasks = new ArrayDeque<>();
@@ -23,28 +23,21 @@ public final class SimulatedExecutor implements TaskExecutor {
   private boolean scheduled;
   private long lastCallHash;
 
-  SimulatedExecutor(Incarnation incarnation, EventQueue queue, LongSupplier startDelay) {
-    this.incarnation = incarnation;
+  SimulatedExecutor(Scheduler scheduler, EventQueue queue, LongSupplier startDelay) {
+    this.scheduler = scheduler;
     this.queue = queue;
     this.startDelay = startDelay;
   }
 
   @Override
   public void execute(Runnable task) {
-    tasks.add(new Task(incarnation.getTaskTimeMicros(), task));
+    tasks.add(new Task(scheduler.getTaskTimeMicros(), task));
     scheduleNextTask();
   }
 
   @Override
   public void schedule(Runnable task, long delayMillis) {
-    Runnable timerTask =
-        () -> {
-          incarnation.recordEvent(Incarnation.TIMER_FIRED);
-          task.run();
-        };
-    queue.scheduleAt(
-        incarnation.getTaskTimeMicros() + incarnation.convertDelay(delayMillis),
-        () -> submitFromOutside(timerTask));
+    scheduler.startTimer(this, task, delayMillis);
   }
 
   /**
@@ -70,7 +63,7 @@ public final class SimulatedExecutor implements TaskExecutor {
   }
 
   /** Stores the hash of a storage call of this executor, and returns that of the one before. */
-  public long exchangeLastCallHash(long callHash) {
+  long exchangeLastCallHash(long callHash) {
     long previous = lastCallHash;
     lastCallHash = callHash;
     return previous;
@@ -78,7 +71,7 @@ public final class SimulatedExecutor implements TaskExecutor {
 
   private void scheduleNextTask() {
     Task next = tasks.peek();
-    if (next != null && !scheduled && incarnation.isAlive()) {
+    if (next != null && !scheduled && scheduler.isAlive()) {
       scheduled = true;
       queue.scheduleAt(
           Math.max(next.earliestMicros(), availableMicros) + startDelay.getAsLong(), runNextTask);
@@ -95,7 +88,7 @@ public final class SimulatedExecutor implements TaskExecutor {
 
   private void runTask(Runnable task) {
     scheduled = true;
-    blockUntil(incarnation.runTask(this, task));
+    blockUntil(scheduler.runTask(this, task));
     scheduled = false;
     scheduleNextTask();
   }

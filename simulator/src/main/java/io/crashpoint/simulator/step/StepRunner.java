@@ -17,6 +17,7 @@ import io.crashpoint.simulator.network.Network;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.simulator.workload.Clients;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.NodeSet;
@@ -32,6 +33,7 @@ public final class StepRunner {
   private final RunContext context;
   private final EventQueue queue;
   private final Cluster cluster;
+  private final Clients clients;
   private final Recorder recorder;
   private final TraceValidator validator;
   private final long heartbeatMicros;
@@ -40,9 +42,10 @@ public final class StepRunner {
   /** The started nodes that some voter change has left out. */
   private long removedNodes;
 
-  public StepRunner(RunContext context, Cluster cluster, Recorder recorder) {
+  public StepRunner(RunContext context, Cluster cluster, Clients clients, Recorder recorder) {
     this.context = context;
     this.cluster = cluster;
+    this.clients = clients;
     this.recorder = recorder;
     queue = context.queue();
     validator = recorder.getValidator();
@@ -67,7 +70,7 @@ public final class StepRunner {
           selected.forEach(
               node ->
                   LongStream.range(0, step.getArgument(Parameter.COUNT))
-                      .forEach(index -> cluster.getClients().callOnce(node, false)));
+                      .forEach(index -> clients.callOnce(node, false)));
       case WAIT -> queue.runUntil(() -> false, step.getArgument(Parameter.DURATION));
       case CATCH_UP -> waitForCatchUp(selected);
       case ELECT -> electLeader(nodes, (selector & ALL) != 0);
@@ -90,14 +93,17 @@ public final class StepRunner {
       case PAUSE ->
           selected.forEach(
               node ->
-                  node.withIncarnation(incarnation -> incarnation.pauseUntil(getEndMicros(step))));
+                  node.withIncarnation(
+                      incarnation -> incarnation.getScheduler().pauseUntil(getEndMicros(step))));
       case STALL_DISK ->
           selected.forEach(
               node ->
                   node.withIncarnation(
                       incarnation ->
-                          incarnation.stallExecutors(
-                              step.getArgument(Parameter.EXECUTOR), getEndMicros(step))));
+                          incarnation
+                              .getScheduler()
+                              .stallExecutors(
+                                  step.getArgument(Parameter.EXECUTOR), getEndMicros(step))));
       case CRASH -> injectFault(nodes, step, stepIndex);
       case RESTART -> selected.forEach(ClusterNode::start);
       case LOSE_DISK, ROLL_BACK_DISK -> loseDisk(selected, step, stepIndex);
@@ -105,7 +111,7 @@ public final class StepRunner {
           new FullSizeFiller(
                   context, cluster, recorder.getStatistics(), filler -> runStep(filler, stepIndex))
               .fillRun();
-      case SETTLE -> new LivenessCheck(context, cluster, validator).checkLiveness();
+      case SETTLE -> new LivenessCheck(context, cluster, clients, validator).checkLiveness();
     }
   }
 
@@ -118,9 +124,9 @@ public final class StepRunner {
   }
 
   private void runWrites(long count, boolean wait) {
-    cluster.getClients().addOperations(count);
+    clients.addOperations(count);
     if (wait) {
-      queue.runUntil(cluster.getClients()::isIdle, MAX_WAIT_MICROS);
+      queue.runUntil(clients::isIdle, MAX_WAIT_MICROS);
     }
   }
 

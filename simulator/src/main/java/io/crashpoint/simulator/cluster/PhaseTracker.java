@@ -1,0 +1,62 @@
+package io.crashpoint.simulator.cluster;
+
+import io.crashpoint.disk.StorageCall;
+import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
+
+/** Derives the {@link Phase} of one incarnation from its events and storage calls. */
+final class PhaseTracker {
+  private boolean recovered;
+  private boolean installing;
+  private boolean installEnding;
+  private long leaderTerm;
+
+  void recordEvent(Event event) {
+    if (event instanceof Event.EntryAppended) {
+      installEnding = installing;
+    } else if (event instanceof Event.MessageSent sent) {
+      installEnding |= installing && sent.message().kind() == Message.Kind.VOTE_REQUEST;
+    } else if (event instanceof Event.MessageReceived received) {
+      if (received.message().kind() == Message.Kind.SNAPSHOT_CHUNK) {
+        installing = true;
+        installEnding = false;
+      }
+    } else if (event instanceof Event.BecameLeader elected) {
+      leaderTerm = elected.term();
+    } else if (event instanceof Event.SteppedDown) {
+      leaderTerm = 0;
+    } else if (event instanceof Event.Recovered) {
+      recovered = true;
+    }
+  }
+
+  /** Returns the phase in which {@code call} is made. */
+  Phase recordCall(StorageCall call) {
+    Phase phase = getPhase();
+    if (installEnding && call.kind().isMutation()) {
+      installing = false;
+      installEnding = false;
+    }
+    return phase;
+  }
+
+  Phase getPhase() {
+    if (!recovered) {
+      return Phase.RECOVERY;
+    }
+    if (leaderTerm != 0) {
+      return Phase.LEADER;
+    }
+    return installing ? Phase.INSTALL : Phase.FOLLOWER;
+  }
+
+  boolean isRecovered() {
+    return recovered;
+  }
+
+  /** Returns the term in which the incarnation claims to lead, or 0. */
+  long getLeaderTerm() {
+    return leaderTerm;
+  }
+}

@@ -1,0 +1,92 @@
+package io.crashpoint.simulator.node;
+
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.InvalidSettingException;
+import io.crashpoint.trace.Event;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Tells a library's failures from errors of the checker or its input, and names their causes. */
+final class FailureClassifier {
+  /** How an incarnation failed. */
+  record Failure(Event.FailureKind kind, FailureCause cause) {}
+
+  static final Failure HANG =
+      new Failure(
+          Event.FailureKind.HUNG,
+          new FailureCause("a task exceeded its loop budget", "loop budget"));
+
+  private static final int MAX_REASON_LENGTH = 500;
+  private static final int MAX_CAUSE_DEPTH = 20;
+  private static final int MAX_WORD_COUNT = 4;
+
+  private FailureClassifier() {}
+
+  /** Throws if {@code exception} is no failure of the library, and so must end the run. */
+  static void throwIfRunError(Throwable exception) {
+    if (exception instanceof OutOfMemoryError error) {
+      throw error;
+    }
+    if (exception instanceof InvalidSettingException badInput) {
+      throw badInput;
+    }
+    if (exception instanceof LinkageError) {
+      throw new IllegalStateException(
+          "the target's jars are incomplete or do not match (--library replaces every library jar): "
+              + exception,
+          exception);
+    }
+  }
+
+  /** Classifies an {@code exception} that the library threw or reported, as {@code kind} says. */
+  static Failure classifyException(
+      Event.FailureKind kind, Throwable exception, RunContext context) {
+    return exception instanceof StackOverflowError || context.sandbox().isBudgetExceeded()
+        ? HANG
+        : new Failure(kind, describeException(exception, context.target()));
+  }
+
+  private static FailureCause describeException(Throwable exception, LoadedTarget target) {
+    Throwable root =
+        Stream.iterate(exception, Objects::nonNull, Throwable::getCause)
+            .limit(MAX_CAUSE_DEPTH)
+            .reduce(exception, (outer, cause) -> cause);
+    Optional<StackTraceElement> frame =
+        Arrays.stream(root.getStackTrace())
+            .filter(element -> target.isLibraryClass(element.getClassName()))
+            .findFirst();
+    String reason = root.toString();
+    return new FailureCause(
+        reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH))
+            + frame.map(element -> " at " + FailureCause.formatFrame(element)).orElse(""),
+        root.getClass().getSimpleName()
+            + frame
+                .map(
+                    element ->
+                        " in " + FailureCause.formatMethod(element) + extractWords(root, element))
+                .orElse(""));
+  }
+
+  /**
+   * Returns the first plain words of a message that the library wrote, which tell the checks of one
+   * method apart. The JDK's messages differ between releases.
+   */
+  private static String extractWords(Throwable exception, StackTraceElement libraryFrame) {
+    String message = exception.getMessage();
+    boolean implicit =
+        exception instanceof NullPointerException
+            || exception instanceof IndexOutOfBoundsException
+            || exception instanceof ClassCastException;
+    if (message == null || implicit || !exception.getStackTrace()[0].equals(libraryFrame)) {
+      return "";
+    }
+    return Arrays.stream(message.split(" ", -1))
+        .filter(word -> word.matches("[A-Za-z][a-z]+"))
+        .limit(MAX_WORD_COUNT)
+        .collect(Collectors.joining(" ", ": ", ""));
+  }
+}

@@ -1,0 +1,32 @@
+package io.crashpoint.simulator.node;
+
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.simulator.run.RunContext;
+
+/** A node's clock: virtual time with an offset and a rate that are the same in each incarnation. */
+record NodeClock(long offsetMillis, long ratePercent) {
+  private static final long ORIGIN_MILLIS = 1_000_000_000;
+  private static final long MAX_TIMER_MILLIS = 1L << 40;
+
+  static NodeClock drawClock(RunContext context, int nodeId) {
+    RandomStream random = context.createRandom("clock", nodeId);
+    long skewPercent = context.getSetting(Setting.CLOCK_SKEW_PERCENT);
+    long maxOffsetMillis = context.getSetting(Setting.CLOCK_OFFSET) / ValueType.MILLISECOND;
+    return new NodeClock(
+        ORIGIN_MILLIS + random.drawBetween(0, maxOffsetMillis),
+        100 + random.drawBetween(-skewPercent, skewPercent));
+  }
+
+  /** Returns what the clock shows at the virtual time {@code nowMicros}. */
+  long getTimeMillis(long nowMicros) {
+    return offsetMillis + nowMicros * ratePercent / (100 * ValueType.MILLISECOND);
+  }
+
+  /** Returns the virtual microseconds in which the clock advances by {@code delayMillis}. */
+  long convertDelay(long delayMillis) {
+    long boundedMillis = Math.max(0, Math.min(delayMillis, MAX_TIMER_MILLIS));
+    return boundedMillis * ValueType.MILLISECOND * 100 / ratePercent + 1;
+  }
+}
