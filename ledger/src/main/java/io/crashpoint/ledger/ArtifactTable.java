@@ -1,5 +1,6 @@
 package io.crashpoint.ledger;
 
+import io.crashpoint.ledger.database.Database;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;

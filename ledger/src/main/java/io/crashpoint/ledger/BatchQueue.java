@@ -1,5 +1,7 @@
 package io.crashpoint.ledger;
 
+import io.crashpoint.ledger.database.Database;
+import io.crashpoint.ledger.database.Transaction;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;

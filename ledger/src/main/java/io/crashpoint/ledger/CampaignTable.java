@@ -1,5 +1,6 @@
 package io.crashpoint.ledger;
 
+import io.crashpoint.ledger.database.Database;
 import java.util.List;
 import java.util.Optional;
 

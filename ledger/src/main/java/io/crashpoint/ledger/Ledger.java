@@ -1,5 +1,6 @@
 package io.crashpoint.ledger;
 
+import io.crashpoint.ledger.database.Database;
 import java.nio.file.Path;
 
 /**
@@ -36,7 +37,7 @@ public record Ledger(
 
   /** Returns the URL of the SQLite ledger in {@code directory}. */
   public static String createSqliteUrl(Path directory) {
-    return SqliteDatabase.URL_PREFIX + directory.resolve("ledger.db").toUri();
+    return "jdbc:sqlite:" + directory.resolve("ledger.db").toUri();
   }
 
   @Override

@@ -1,6 +1,8 @@
 package io.crashpoint.ledger;
 
 import io.crashpoint.explorer.RunResult;
+import io.crashpoint.ledger.database.Database;
+import io.crashpoint.ledger.database.Transaction;
 import io.crashpoint.model.Verdict;
 import java.sql.SQLException;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package io.crashpoint.ledger;
 
+import io.crashpoint.ledger.database.Database;
 import java.util.List;
 
 /** The tables, as migrations that each run once. To change the schema, append a migration. */

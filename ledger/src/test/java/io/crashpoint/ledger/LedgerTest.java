@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.explorer.RunResult;
+import io.crashpoint.ledger.database.NotDurableException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,6 +1,6 @@
 package io.crashpoint.fleet.coordinator;
 
-import io.crashpoint.ledger.LedgerException;
+import io.crashpoint.ledger.database.LedgerException;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

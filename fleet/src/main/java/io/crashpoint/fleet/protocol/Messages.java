@@ -77,11 +77,11 @@ public final class Messages {
       return buffer.array();
     }
 
-    public void addTo(CoverageMap knowledge) {
+    public void addTo(CoverageMap coverage) {
       for (int offset = 0; offset < rounds.size(); offset++) {
         long[] keys = new long[rounds.get(offset).length / Long.BYTES];
         ByteBuffer.wrap(rounds.get(offset)).asLongBuffer().get(keys);
-        knowledge.addKeys(firstRoundIndex + offset, keys);
+        coverage.addKeys(firstRoundIndex + offset, keys);
       }
     }
   }

@@ -1,4 +1,4 @@
-package io.crashpoint.ledger;
+package io.crashpoint.ledger.database;
 
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;

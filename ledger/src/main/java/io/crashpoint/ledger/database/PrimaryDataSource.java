@@ -1,4 +1,4 @@
-package io.crashpoint.ledger;
+package io.crashpoint.ledger.database;
 
 import java.sql.Connection;
 import java.sql.DriverManager;

@@ -1,4 +1,4 @@
-package io.crashpoint.ledger;
+package io.crashpoint.ledger.database;
 
 /** The database is configured so that a crash or a failover could lose a commit. */
 public final class NotDurableException extends IllegalArgumentException {

@@ -1,4 +1,4 @@
-package io.crashpoint.ledger;
+package io.crashpoint.ledger.database;
 
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -33,7 +33,7 @@ public final class Transaction {
   /**
    * Runs {@code sql} for each of {@code rows}, in order, and returns each number of changed rows.
    */
-  int[] executeBatch(String sql, List<Object[]> rows) throws SQLException {
+  public int[] executeBatch(String sql, List<Object[]> rows) throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       for (Object[] parameters : rows) {
         bindParameters(statement, parameters);
