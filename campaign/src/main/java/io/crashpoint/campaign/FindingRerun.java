@@ -1,8 +1,8 @@
 package io.crashpoint.campaign;
 
 import io.crashpoint.disk.DiskModel;
-import io.crashpoint.disk.DiskState;
 import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.RunResult;

@@ -4,6 +4,10 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.disk.device.DiskState;
+import io.crashpoint.disk.device.PagePool;
+import io.crashpoint.disk.device.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -77,8 +81,7 @@ final class DiskBenchmark {
   }
 
   /** Five nodes each replace their snapshot six times, as in a full-size run. */
-  private List<SimulatedDisk> replaceSnapshots(PagePool pool, boolean releasesEarly)
-      throws IOException {
+  private List<SimulatedDisk> replaceSnapshots(PagePool pool) throws IOException {
     pool.releaseAll();
     List<SimulatedDisk> disks =
         Stream.generate(() -> new SimulatedDisk(DiskImage.EMPTY, CallInterceptor.NONE, pool))
@@ -91,19 +94,16 @@ final class DiskBenchmark {
       syncPath(root.resolve("tmp"));
       Files.move(root.resolve("tmp"), root.resolve("snapshot"), StandardCopyOption.ATOMIC_MOVE);
       syncPath(root);
-      if (releasesEarly) {
-        pool.releaseAllExcept(disks, List.of());
-      }
     }
     return disks;
   }
 
   private void measureSnapshots() throws IOException {
     measureCopy();
-    measureWrites("no pool", new PagePool(0), false);
-    measureWrites("pool released after the run", new PagePool(256 << 20), false);
-    measureWrites("pool swept after each snapshot", new PagePool(256 << 20), true);
-    List<SimulatedDisk> disks = replaceSnapshots(new PagePool(0), false);
+    measureWrites("no pool", new PagePool(0));
+    measureWrites("pool released after the run", new PagePool(256 << 20));
+
+    List<SimulatedDisk> disks = replaceSnapshots(new PagePool(0));
     measureTask(
         "read 20 MB",
         2,
@@ -134,9 +134,8 @@ final class DiskBenchmark {
         });
   }
 
-  private void measureWrites(String name, PagePool pool, boolean releasesEarly) throws IOException {
-    measureTask(
-        "write 20 MB, " + name, 1, 6 * NODE_COUNT, () -> replaceSnapshots(pool, releasesEarly));
+  private void measureWrites(String name, PagePool pool) throws IOException {
+    measureTask("write 20 MB, " + name, 1, 6 * NODE_COUNT, () -> replaceSnapshots(pool));
   }
 
   private void writeLog(long preallocatedSize) throws IOException {

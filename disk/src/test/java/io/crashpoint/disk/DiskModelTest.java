@@ -3,6 +3,8 @@ package io.crashpoint.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.disk.device.DiskState;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -2,6 +2,8 @@ package io.crashpoint.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.disk.device.ReadSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

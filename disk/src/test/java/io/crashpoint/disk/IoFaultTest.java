@@ -3,6 +3,7 @@ package io.crashpoint.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.disk.device.DiskState;
 import java.io.IOException;
 import java.nio.file.Files;
 import org.junit.jupiter.api.Test;

@@ -3,18 +3,14 @@ package io.crashpoint.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.disk.device.PagePool;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PagePoolTest {
   private final PagePool pool = new PagePool(64 << 20);
-
-  private void reuseFreePages() throws IOException {
-    new TestDisk(DiskImage.EMPTY, pool).runScript("append other z*4000000");
-  }
 
   @Test
   void pagesBeyondTheCapacityShareEqualBytesAndKeepDifferentOnes() throws IOException {
@@ -39,39 +35,12 @@ class PagePoolTest {
   }
 
   @Test
-  void pagesOfADeletedFileAreReleasedOnceNoCrashCanRestoreIt() throws IOException {
-    TestDisk disk = new TestDisk(DiskImage.EMPTY, pool);
-    disk.runScript("append f a*300000; fsync f; fsync .; unlink f");
+  void recycledPagesHoldOnlyTheNewBytes() throws IOException {
+    new TestDisk(DiskImage.EMPTY, pool).runScript("append f a*600000");
+    pool.releaseAll();
 
-    pool.releaseAllExcept(List.of(disk.disk), List.of());
-    DiskImage restored = disk.createImage(DiskModel.LINUX, Loss.ALL);
-    assertThat(TestDisk.describeImage(restored)).isEqualTo("f=a*300000");
+    TestDisk disk = new TestDisk(DiskImage.EMPTY, pool).runScript("write g 100 b*300000");
 
-    disk.runScript("fsync .");
-    pool.releaseAllExcept(List.of(disk.disk), List.of());
-    assertThatThrownBy(() -> TestDisk.readFiles(restored))
-        .isInstanceOf(IllegalStateException.class);
-  }
-
-  @Test
-  void keptDisksAndImagesRetainEveryVersionThatTheyNeed() throws IOException {
-    DiskImage image =
-        new TestDisk(DiskImage.EMPTY, pool)
-            .runScript("append i a*300000")
-            .createImage(DiskModel.LINUX, Loss.NONE);
-    TestDisk disk = new TestDisk(DiskImage.EMPTY, pool).runScript("append open o*300000");
-    InputStream deletedFile = Files.newInputStream(disk.getPath("open"));
-    disk.runScript("unlink open; append f a*600000; fsync f; fsync .");
-    disk.runScript("write f 0 b*600000; write f 0 c*600000");
-
-    pool.releaseAllExcept(List.of(disk.disk), List.of(image));
-    reuseFreePages();
-
-    assertThat(TestDisk.describeImage(image)).isEqualTo("i=a*300000");
-    assertThat(deletedFile.readAllBytes()).isEqualTo(TestDisk.encodeText("o*300000").array());
-    assertThat(
-            disk.collectOutcomes(
-                DiskModel.LINUX, List.of(Loss.ALL, Loss.NONE, Loss.parse("write-prefix"))))
-        .containsOnly("f=a*600000", "f=b*600000", "f=c*600000");
+    assertThat(disk.collectListedOutcomes(DiskModel.PROCESS)).containsOnly("g=0*100+b*300000");
   }
 }

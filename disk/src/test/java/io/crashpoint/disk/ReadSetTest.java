@@ -2,6 +2,8 @@ package io.crashpoint.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.disk.device.ReadSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

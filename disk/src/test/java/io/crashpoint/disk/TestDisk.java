@@ -3,6 +3,9 @@ package io.crashpoint.disk;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.disk.device.PagePool;
+import io.crashpoint.disk.device.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

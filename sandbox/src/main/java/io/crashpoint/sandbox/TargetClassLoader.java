@@ -1,5 +1,8 @@
 package io.crashpoint.sandbox;
 
+import io.crashpoint.sandbox.rewriting.ClassRewriter;
+import io.crashpoint.sandbox.rewriting.InterceptionPolicy;
+import io.crashpoint.sandbox.runtime.TargetLoader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -13,17 +16,12 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
-import org.objectweb.asm.ClassVisitor;
-import org.objectweb.asm.ClassWriter;
-import org.objectweb.asm.Opcodes;
-import org.objectweb.asm.commons.ClassRemapper;
-import org.objectweb.asm.commons.SimpleRemapper;
 
 /**
  * Defines a target's classes after rewriting them. It ignores the versioned classes of
  * multi-release jars and the JVM's assertion flags, so every JVM runs the same code.
  */
-final class TargetClassLoader extends URLClassLoader {
+final class TargetClassLoader extends URLClassLoader implements TargetLoader {
   static {
     registerAsParallelCapable();
   }
@@ -31,8 +29,9 @@ final class TargetClassLoader extends URLClassLoader {
   private final List<ZipFile> jars = new ArrayList<>();
   private final Set<String> libraryClassFiles;
   private final Set<String> adapterClassFiles;
-  private final ClassHierarchy hierarchy = new ClassHierarchy(this::readClass);
+
   private final InterceptionPolicy policy;
+  private final ClassRewriter rewriter;
 
   TargetClassLoader(TargetBundle bundle) throws IOException {
     super(new URL[0], new ApiClassLoader());
@@ -50,6 +49,7 @@ final class TargetClassLoader extends URLClassLoader {
     try (InputStream resource = openEntry(InterceptionPolicy.RESOURCE_NAME)) {
       policy = InterceptionPolicy.read(resource);
     }
+    rewriter = new ClassRewriter(this::readClass, policy);
   }
 
   boolean isLibraryClass(String className) {
@@ -65,7 +65,9 @@ final class TargetClassLoader extends URLClassLoader {
     if (reader == null) {
       throw new ClassNotFoundException(name);
     }
-    byte[] bytes = rewriteClass(name, reader);
+    // Dependencies fill static caches on first use, so their iteration counts differ between runs.
+    boolean countsLoops = isLibraryClass(name) || adapterClassFiles.contains(getEntryName(name));
+    byte[] bytes = rewriter.rewriteClass(name, reader, countsLoops);
     return defineClass(name, bytes, 0, bytes.length);
   }
 
@@ -75,21 +77,6 @@ final class TargetClassLoader extends URLClassLoader {
       jar.close();
     }
     super.close();
-  }
-
-  private byte[] rewriteClass(String name, ClassReader reader) {
-    ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
-    ClassVisitor visitor =
-        new ClassRemapper(writer, new SimpleRemapper(Opcodes.ASM9, Replacements.RENAMED_CLASSES));
-    visitor = new StaticInitializerRewriter(visitor, name);
-    visitor = HashCodeRewriter.wrapIfNeeded(visitor, reader, hierarchy);
-    visitor = new CallRewriter(visitor, hierarchy, policy.allowsThreads(name));
-    // Dependencies fill static caches on first use, so their iteration counts differ between runs.
-    if (isLibraryClass(name) || adapterClassFiles.contains(getEntryName(name))) {
-      visitor = new LoopRewriter(visitor);
-    }
-    reader.accept(visitor, ClassReader.EXPAND_FRAMES);
-    return writer.toByteArray();
   }
 
   private @Nullable ClassReader readClass(String name) {

@@ -1,6 +1,7 @@
 package io.crashpoint.sandbox;
 
 import io.crashpoint.sandbox.fixture.FixtureTarget;
+import io.crashpoint.sandbox.rewriting.InterceptionPolicy;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.NodeObserver;
 import io.crashpoint.target.Target;

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.disk.CallInterceptor;
-import io.crashpoint.disk.DiskImage;
-import io.crashpoint.disk.SimulatedDisk;
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.sandbox.fixture.FileLibrary;
 import io.crashpoint.sandbox.runtime.EscapeError;
+import io.crashpoint.sandbox.runtime.LoopBudgetError;
+import io.crashpoint.sandbox.runtime.Sandbox;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.crashpoint.simulator;
 
-import io.crashpoint.disk.PagePool;
+import io.crashpoint.disk.device.PagePool;
 import io.crashpoint.model.TraceValidator;
 import io.crashpoint.model.ValidationResult;
 import io.crashpoint.model.Verdict;

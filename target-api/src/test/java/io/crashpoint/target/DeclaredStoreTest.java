@@ -3,13 +3,13 @@ package io.crashpoint.target;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crashpoint.disk.DiskImage;
 import io.crashpoint.disk.DiskModel;
-import io.crashpoint.disk.DiskState;
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.disk.Loss;
-import io.crashpoint.disk.SimulatedDisk;
 import io.crashpoint.disk.StorageCall;
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.disk.device.DiskState;
+import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.target.DeclaredStore.Atomicity;
 import java.io.IOException;
 import java.lang.reflect.Proxy;

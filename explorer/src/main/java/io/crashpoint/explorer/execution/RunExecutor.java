@@ -1,6 +1,6 @@
 package io.crashpoint.explorer.execution;
 
-import io.crashpoint.disk.PagePool;
+import io.crashpoint.disk.device.PagePool;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.CrashPointCounts;

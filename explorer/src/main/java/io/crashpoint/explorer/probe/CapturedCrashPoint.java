@@ -1,6 +1,6 @@
 package io.crashpoint.explorer.probe;
 
-import io.crashpoint.disk.DiskState;
+import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.model.RecoveryObligation;
 import io.crashpoint.model.TraceValidator;
 import io.crashpoint.scenario.step.CallAddress;

@@ -1,8 +1,8 @@
 package io.crashpoint.explorer.probe;
 
 import io.crashpoint.disk.DiskModel;
-import io.crashpoint.disk.DiskState;
 import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.model.NodeView;
 import io.crashpoint.model.TraceValidator;
 import io.crashpoint.scenario.step.CallAddress;

@@ -1,9 +1,9 @@
 package io.crashpoint.explorer.probe;
 
-import io.crashpoint.disk.DiskImage;
 import io.crashpoint.disk.DiskModel;
-import io.crashpoint.disk.DiskState;
 import io.crashpoint.disk.FileSummary;
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.sandbox.LoadedTarget;

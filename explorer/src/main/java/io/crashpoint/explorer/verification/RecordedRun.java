@@ -1,8 +1,8 @@
 package io.crashpoint.explorer.verification;
 
-import io.crashpoint.disk.DiskImage;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.LoadedTarget;

@@ -2,10 +2,10 @@ package io.crashpoint.server.realfiles;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.disk.DiskImage;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
-import io.crashpoint.disk.SimulatedDisk;
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.launcher.ProcessSupervisor;
 import io.crashpoint.raft.ProtocolExecutor;
 import io.crashpoint.raft.RaftEnvironment;

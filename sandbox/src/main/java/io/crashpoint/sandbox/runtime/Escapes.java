@@ -1,6 +1,5 @@
 package io.crashpoint.sandbox.runtime;
 
-import io.crashpoint.sandbox.Sandbox;
 import java.util.Collections;
 import java.util.Map;
 import java.util.WeakHashMap;

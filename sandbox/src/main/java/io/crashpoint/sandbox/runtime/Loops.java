@@ -1,7 +1,5 @@
 package io.crashpoint.sandbox.runtime;
 
-import io.crashpoint.sandbox.Sandbox;
-
 /** Counts loop iterations in a local variable, and charges them to the task in batches. */
 public final class Loops {
   private static final int BATCH_ITERATIONS = 256;

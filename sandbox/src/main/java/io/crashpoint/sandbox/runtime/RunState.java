@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.runtime;
 
+import io.crashpoint.trace.Digests;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -9,16 +10,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The counters and mappings of one run, one probe or one static initializer. */
 public final class RunState {
-  final long seed;
+  private final long seed;
 
   /** The random source where no node's task is running. */
-  final Random random;
+  private final Random random;
 
   /** For each class name, the number of its instances that have received a hash code. */
-  final Map<String, Integer> hashedObjectCounts = new HashMap<>();
+  private final Map<String, Integer> hashedObjectCounts = new HashMap<>();
 
-  final IdentityHashMap<ByteBuffer, MappedFiles.Mapping> mappings = new IdentityHashMap<>(2);
-  long temporaryNameCount;
+  public final IdentityHashMap<ByteBuffer, Object> mappings = new IdentityHashMap<>(2);
+  private long temporaryNameCount;
 
   /** In a static initializer, the sandbox state to restore at its end; otherwise null. */
   @Nullable Object suspendedState;
@@ -26,6 +27,21 @@ public final class RunState {
   public RunState(long seed) {
     this.seed = seed;
     random = new Random(seed);
+  }
+
+  public Random getRandom() {
+    return random;
+  }
+
+  /** Returns the number of the next temporary file. */
+  public long nextTemporaryNumber() {
+    return ++temporaryNameCount;
+  }
+
+  /** Returns a non-zero hash code for the next instance of {@code className} that needs one. */
+  public int createHashCode(String className) {
+    int count = hashedObjectCounts.merge(className, 1, Integer::sum);
+    return (int) Digests.combine(Digests.combine(seed, className.hashCode()), count) | 1 << 30;
   }
 
   boolean isStaticInitializer() {

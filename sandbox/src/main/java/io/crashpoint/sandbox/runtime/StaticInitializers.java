@@ -1,6 +1,5 @@
 package io.crashpoint.sandbox.runtime;
 
-import io.crashpoint.sandbox.Sandbox;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -29,7 +28,7 @@ public final class StaticInitializers {
   }
 
   /** Returns whether the calling thread is in a static initializer of a target. */
-  static boolean isRunning() {
+  public static boolean isRunning() {
     // A plain read suffices: a thread always sees its own increment.
     return RUNNING_COUNT.getPlain() != 0
         && Sandbox.getCurrent().getRunState().isStaticInitializer();

@@ -1,6 +1,5 @@
 /**
- * The replacements for JDK methods and classes that rewritten code calls. Outside a simulated task
- * they use the real clock and file system.
+ * The state that rewritten code runs against: the current task, its loop budget and its escapes.
  */
 @NullMarked
 package io.crashpoint.sandbox.runtime;

@@ -1,11 +1,11 @@
 package io.crashpoint.simulator.cluster;
 
-import io.crashpoint.disk.DiskImage;
 import io.crashpoint.disk.DiskModel;
-import io.crashpoint.disk.DiskState;
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.StorageCall;
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;

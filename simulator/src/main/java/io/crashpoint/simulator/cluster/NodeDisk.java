@@ -1,6 +1,6 @@
 package io.crashpoint.simulator.cluster;
 
-import io.crashpoint.disk.DiskImage;
+import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.trace.Event;
 
 /** A node's disk between incarnations: the image of its next start, and older copies. */

@@ -1,7 +1,7 @@
 package io.crashpoint.simulator.fault;
 
-import io.crashpoint.disk.SimulatedDisk;
 import io.crashpoint.disk.StorageCall;
+import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.model.TraceValidator;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultKind;

@@ -1,6 +1,6 @@
 package io.crashpoint.simulator.fault;
 
-import io.crashpoint.disk.DiskState;
+import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
 import org.jspecify.annotations.Nullable;

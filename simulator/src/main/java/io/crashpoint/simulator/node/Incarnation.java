@@ -1,12 +1,12 @@
 package io.crashpoint.simulator.node;
 
 import io.crashpoint.disk.CallKind;
-import io.crashpoint.disk.DiskImage;
-import io.crashpoint.disk.DiskState;
 import io.crashpoint.disk.IoFault;
-import io.crashpoint.disk.SimulatedDisk;
 import io.crashpoint.disk.StorageCall;
-import io.crashpoint.sandbox.Sandbox;
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.disk.device.DiskState;
+import io.crashpoint.disk.device.SimulatedDisk;
+import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;

@@ -1,15 +1,15 @@
 package io.crashpoint.simulator.node;
 
-import io.crashpoint.disk.DiskImage;
 import io.crashpoint.disk.DiskModel;
-import io.crashpoint.disk.DiskState;
 import io.crashpoint.disk.FileSummary;
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.disk.Loss;
-import io.crashpoint.disk.PagePool;
-import io.crashpoint.disk.ReadSet;
-import io.crashpoint.disk.SimulatedDisk;
 import io.crashpoint.disk.StorageCall;
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.disk.device.DiskState;
+import io.crashpoint.disk.device.PagePool;
+import io.crashpoint.disk.device.ReadSet;
+import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.fault.FileRoles;

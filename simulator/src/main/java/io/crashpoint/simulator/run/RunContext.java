@@ -1,8 +1,8 @@
 package io.crashpoint.simulator.run;
 
-import io.crashpoint.disk.PagePool;
+import io.crashpoint.disk.device.PagePool;
 import io.crashpoint.sandbox.LoadedTarget;
-import io.crashpoint.sandbox.Sandbox;
+import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;

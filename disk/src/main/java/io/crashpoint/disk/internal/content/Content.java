@@ -149,9 +149,4 @@ public final class Content {
     }
     return differences;
   }
-
-  /** Protects the pages of the range from the next sweep of their allocator. */
-  public void markPages(long start, long end) {
-    visitRange(start, end, (extent, partStart, partEnd) -> extent.page.setMarked(true));
-  }
 }

@@ -20,7 +20,7 @@ public final class Page {
   private int fillPosition;
   private long[] checkpoints = {0};
   private int checkpointCount = 1;
-  private boolean isMarked;
+
   private boolean isPooled;
 
   Page(byte[] bytes, long identity) {
@@ -88,14 +88,6 @@ public final class Page {
   /** Replaces the array of this full page with {@code equalBytes}, which never changes again. */
   void shareBytes(byte[] equalBytes) {
     bytes = equalBytes;
-  }
-
-  void setMarked(boolean isMarked) {
-    this.isMarked = isMarked;
-  }
-
-  boolean isMarked() {
-    return isMarked;
   }
 
   /** Invalidates this page and returns its array for reuse. */

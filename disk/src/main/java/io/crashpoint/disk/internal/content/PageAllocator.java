@@ -10,9 +10,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Allocates bulk pages, and recycles a bounded number of them by mark and sweep. Beyond that
- * number, full pages with equal bytes share one array, so that copies of a large snapshot take no
- * memory.
+ * Allocates bulk pages, and recycles a bounded number of them. Beyond that number, full pages with
+ * equal bytes share one array, so that copies of a large snapshot take no memory.
  */
 public final class PageAllocator {
   private static final int SAMPLE_SIZE = 64;
@@ -54,19 +53,10 @@ public final class PageAllocator {
     }
   }
 
-  /** Recycles the pages that were not marked since the previous call. */
-  public void releaseUnmarkedPages() {
+  /** Invalidates the pooled pages and recycles their arrays. */
+  public void releasePages() {
     arraysBySample.clear();
-    int keptCount = 0;
-    for (int index = 0; index < usedPages.size(); index++) {
-      Page page = usedPages.get(index);
-      if (page.isMarked()) {
-        page.setMarked(false);
-        usedPages.set(keptCount++, page);
-      } else {
-        freeArrays.addLast(page.releaseBytes());
-      }
-    }
-    usedPages.subList(keptCount, usedPages.size()).clear();
+    usedPages.forEach(page -> freeArrays.addLast(page.releaseBytes()));
+    usedPages.clear();
   }
 }

@@ -46,10 +46,4 @@ public final class PageWriter {
     identity = Hashes.combineHashes(identity, neededBytes);
     return allocator.allocateBulkPage(identity);
   }
-
-  public void markPages() {
-    if (page != null) {
-      page.setMarked(true);
-    }
-  }
 }

@@ -102,12 +102,4 @@ public final class Inode {
     }
     return ids;
   }
-
-  void markPages() {
-    state.markPages();
-    writer.markPages();
-    if (recorder != null) {
-      recorder.markPages();
-    }
-  }
 }

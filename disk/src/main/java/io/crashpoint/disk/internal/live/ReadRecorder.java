@@ -86,8 +86,4 @@ final class ReadRecorder {
       observations.add(new Observation.Bytes(path, range, hash));
     }
   }
-
-  void markPages() {
-    content.markPages(0, Long.MAX_VALUE);
-  }
 }

@@ -163,8 +163,4 @@ public final class Volume {
     }
     return observations;
   }
-
-  public void markPages() {
-    inodes.forEach(Inode::markPages);
-  }
 }

@@ -178,12 +178,4 @@ public record InodeState(
         ? contentHash
         : Hashes.combineHashes(contentHash, durable.getHash(), lastChange.getHash());
   }
-
-  public void markPages() {
-    durable.markPages(0, Long.MAX_VALUE);
-    visible.markPages(0, Long.MAX_VALUE);
-    for (Change change : listChanges()) {
-      change.result.markPages(change.start, change.end);
-    }
-  }
 }

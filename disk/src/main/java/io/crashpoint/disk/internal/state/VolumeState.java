@@ -111,8 +111,4 @@ public final class VolumeState {
     }
     return fingerprint;
   }
-
-  public void markPages() {
-    inodes.forEach(InodeState::markPages);
-  }
 }

@@ -1,0 +1,47 @@
+package io.crashpoint.disk.device;
+
+import io.crashpoint.disk.FileSummary;
+import io.crashpoint.disk.internal.state.Observation;
+import io.crashpoint.disk.internal.state.VolumeState;
+import java.util.List;
+
+/** The immutable contents of a disk after a crash. Any number of disks can start from it. */
+public final class DiskImage {
+  public static final DiskImage EMPTY = new DiskImage(VolumeState.EMPTY);
+
+  private final VolumeState state;
+
+  DiskImage(VolumeState state) {
+    this.state = state;
+  }
+
+  /**
+   * Returns a deterministic hash of names, contents and unsynced state. Bulk data is hashed by the
+   * identity of its write, so compare fingerprints only within one node's history in one run.
+   */
+  public long getFingerprint() {
+    return state.getFingerprint();
+  }
+
+  /**
+   * Returns whether the calls that produced {@code readSet} would get the same results from this
+   * image. It ignores unsynced state, and has the same scope as {@link #getFingerprint()}.
+   */
+  public boolean matches(ReadSet readSet) {
+    for (Observation observation : readSet.getObservations()) {
+      if (!observation.matches(state)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the regular files, sorted by path. */
+  public List<FileSummary> listFiles() {
+    return state.listFiles();
+  }
+
+  VolumeState getVolumeState() {
+    return state;
+  }
+}

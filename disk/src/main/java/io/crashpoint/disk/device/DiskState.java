@@ -1,0 +1,45 @@
+package io.crashpoint.disk.device;
+
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.FileSummary;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.internal.crash.ImageBuilder;
+import io.crashpoint.disk.internal.crash.LossCatalog;
+import io.crashpoint.disk.internal.crash.LossDescriber;
+import io.crashpoint.disk.internal.state.VolumeState;
+import java.util.List;
+
+/** An immutable capture of a running disk: its durable contents and everything unsynced. */
+public final class DiskState {
+  private final VolumeState state;
+
+  DiskState(VolumeState state) {
+    this.state = state;
+  }
+
+  /**
+   * Returns a bounded, non-empty list of the losses worth trying, most revealing first. Two of them
+   * may still give the same image, which then has the same fingerprint.
+   */
+  public List<Loss> listLosses(DiskModel model) {
+    return LossCatalog.listLosses(state, model);
+  }
+
+  /**
+   * Returns what a crash with {@code loss} leaves. Under every model, {@link DiskModel#PROCESS}
+   * included, writes that a failed sync discarded are absent.
+   */
+  public DiskImage createImage(DiskModel model, Loss loss) {
+    return new DiskImage(ImageBuilder.buildImage(state, model, loss));
+  }
+
+  /** Returns one line for each lost operation and each affected file; none if nothing is lost. */
+  public List<String> describeLoss(DiskModel model, Loss loss) {
+    return LossDescriber.describeLoss(state, model, loss);
+  }
+
+  /** Returns the regular files, sorted by path. */
+  public List<FileSummary> listFiles() {
+    return state.listFiles();
+  }
+}

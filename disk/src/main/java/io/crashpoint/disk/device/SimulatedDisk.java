@@ -1,0 +1,70 @@
+package io.crashpoint.disk.device;
+
+import io.crashpoint.disk.CallInterceptor;
+import io.crashpoint.disk.internal.live.UnsyncedShape;
+import io.crashpoint.disk.internal.live.Volume;
+import io.crashpoint.disk.internal.nio.SimulatedFileSystem;
+import java.nio.file.Path;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The file system of one incarnation of one node. */
+public final class SimulatedDisk {
+  private final Volume volume;
+  private final Path root;
+  private final UnsyncedShape unsyncedShape = new UnsyncedShape();
+  private @Nullable DiskState capturedState;
+  private long capturedVersion;
+
+  /** Starts from {@code image}, with pages that the garbage collector manages. */
+  public SimulatedDisk(DiskImage image, CallInterceptor interceptor) {
+    this(image, interceptor, new PagePool(0));
+  }
+
+  /** Starts from {@code image}, and takes the pages for new data from {@code pagePool}. */
+  public SimulatedDisk(DiskImage image, CallInterceptor interceptor, PagePool pagePool) {
+    volume = new Volume(image.getVolumeState(), interceptor, pagePool.getAllocator());
+    root = new SimulatedFileSystem(volume).getPath("/");
+  }
+
+  public Path getRoot() {
+    return root;
+  }
+
+  /** Returns the current state, which later calls do not affect. Also works after a fence. */
+  public DiskState captureState() {
+    if (capturedState == null || capturedVersion != getVersion()) {
+      capturedState = new DiskState(volume.captureState());
+      capturedVersion = getVersion();
+    }
+    return capturedState;
+  }
+
+  /**
+   * Makes every later storage call throw {@code IOException}, without reaching the interceptor or
+   * changing anything. Closing a handle still succeeds.
+   */
+  public void fence() {
+    volume.getGate().fence();
+  }
+
+  /** Returns a counter that increases with each mutation or sync. */
+  public long getVersion() {
+    return volume.getVersion();
+  }
+
+  /**
+   * Returns a hash of which kinds of writes and operations are unsynced on which file roles, with
+   * counts capped at two. It depends on no name, offset or size.
+   *
+   * @param roleOfPath a pure function; passing the same instance each time enables a cache
+   */
+  public long getUnsyncedShape(ToLongFunction<String> roleOfPath) {
+    return unsyncedShape.computeHash(volume, roleOfPath);
+  }
+
+  /** Returns everything that calls on this disk have so far observed of its initial image. */
+  public ReadSet getReadSet() {
+    return new ReadSet(volume.listObservations());
+  }
+}

@@ -1,0 +1,180 @@
+package io.crashpoint.sandbox.files;
+
+import io.crashpoint.sandbox.runtime.Replaces;
+import java.io.File;
+import java.io.FileFilter;
+import java.io.FilenameFilter;
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces the methods of {@link File} that touch the file system. Like them, most report a failed
+ * system call through their result.
+ */
+public final class FileCalls {
+  private FileCalls() {}
+
+  private interface PathFunction<T> {
+    T apply(Path path) throws IOException;
+  }
+
+  @Replaces(File.class)
+  public static Path toPath(File file) {
+    return PathCalls.get(file.getPath());
+  }
+
+  @Replaces(File.class)
+  public static boolean exists(File file) {
+    return Files.exists(PathCalls.resolveFile(file));
+  }
+
+  @Replaces(File.class)
+  public static boolean isFile(File file) {
+    return Files.isRegularFile(PathCalls.resolveFile(file));
+  }
+
+  @Replaces(File.class)
+  public static boolean isDirectory(File file) {
+    return Files.isDirectory(PathCalls.resolveFile(file));
+  }
+
+  @Replaces(File.class)
+  public static boolean canRead(File file) {
+    return Files.isReadable(PathCalls.resolveFile(file));
+  }
+
+  @Replaces(File.class)
+  public static boolean canWrite(File file) {
+    return Files.isWritable(PathCalls.resolveFile(file));
+  }
+
+  @Replaces(File.class)
+  public static long length(File file) {
+    return applyOrDefault(file, Files::size, 0L);
+  }
+
+  @Replaces(File.class)
+  public static long lastModified(File file) {
+    return applyOrDefault(file, path -> Files.getLastModifiedTime(path).toMillis(), 0L);
+  }
+
+  /** The simulated disk has no timestamps. */
+  @Replaces(File.class)
+  public static boolean setLastModified(File file, long timeMillis) {
+    return exists(file);
+  }
+
+  /** The simulated disk has no permissions. */
+  @Replaces(File.class)
+  public static boolean setReadOnly(File file) {
+    return exists(file);
+  }
+
+  @Replaces(File.class)
+  public static boolean createNewFile(File file) throws IOException {
+    try {
+      Files.createFile(PathCalls.resolveFile(file));
+      return true;
+    } catch (FileAlreadyExistsException exception) {
+      return false;
+    }
+  }
+
+  @Replaces(File.class)
+  public static File createTempFile(String prefix, @Nullable String suffix, File directory)
+      throws IOException {
+    return PathCalls.toFile(
+        PathCalls.createTempFile(PathCalls.resolveFile(directory), prefix, suffix));
+  }
+
+  @Replaces(File.class)
+  public static boolean mkdir(File file) {
+    return tryCall(file, Files::createDirectory);
+  }
+
+  @Replaces(File.class)
+  public static boolean mkdirs(File file) {
+    return !exists(file) && tryCall(file, Files::createDirectories);
+  }
+
+  @Replaces(File.class)
+  public static boolean delete(File file) {
+    return applyOrDefault(file, Files::deleteIfExists, false);
+  }
+
+  /** Does nothing: a simulated node never exits normally. */
+  @Replaces(File.class)
+  public static void deleteOnExit(File file) {}
+
+  @Replaces(File.class)
+  public static boolean renameTo(File file, File destination) {
+    return tryCall(
+        file,
+        path ->
+            Files.move(path, PathCalls.resolveFile(destination), StandardCopyOption.ATOMIC_MOVE));
+  }
+
+  @Replaces(File.class)
+  public static String getCanonicalPath(File file) {
+    return toPath(file).toAbsolutePath().normalize().toString();
+  }
+
+  @Replaces(File.class)
+  public static File getCanonicalFile(File file) {
+    return new File(getCanonicalPath(file));
+  }
+
+  @Replaces(File.class)
+  public static File @Nullable [] listFiles(File directory, @Nullable FileFilter filter) {
+    try (Stream<Path> children = Files.list(PathCalls.resolveFile(directory))) {
+      return children
+          .map(PathCalls::toFile)
+          .filter(child -> filter == null || filter.accept(child))
+          .toArray(File[]::new);
+    } catch (IOException exception) {
+      return null;
+    }
+  }
+
+  @Replaces(File.class)
+  public static File @Nullable [] listFiles(File directory, @Nullable FilenameFilter filter) {
+    return listFiles(
+        directory, child -> filter == null || filter.accept(directory, child.getName()));
+  }
+
+  @Replaces(File.class)
+  public static File @Nullable [] listFiles(File directory) {
+    return listFiles(directory, child -> true);
+  }
+
+  @Replaces(File.class)
+  public static String @Nullable [] list(File directory, @Nullable FilenameFilter filter) {
+    File[] children = listFiles(directory, filter);
+    return children == null
+        ? null
+        : Arrays.stream(children).map(File::getName).toArray(String[]::new);
+  }
+
+  @Replaces(File.class)
+  public static String @Nullable [] list(File directory) {
+    return list(directory, null);
+  }
+
+  private static boolean tryCall(File file, PathFunction<Path> call) {
+    return applyOrDefault(file, path -> call.apply(path) != null, false);
+  }
+
+  private static <T> T applyOrDefault(File file, PathFunction<T> call, T failureResult) {
+    try {
+      return call.apply(PathCalls.resolveFile(file));
+    } catch (IOException exception) {
+      return failureResult;
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package io.crashpoint.sandbox.files;
+
+import io.crashpoint.sandbox.runtime.Replaces;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+
+/**
+ * Replaces the bulk methods of {@link InputStream}, whose buffer sizes differ between JDK versions.
+ * A fault is addressed by the occurrence of a read, so every JDK must make the same reads.
+ */
+public final class StreamCalls {
+  private static final int BUFFER_BYTES = 8192;
+
+  private StreamCalls() {}
+
+  @Replaces(InputStream.class)
+  public static byte[] readAllBytes(InputStream input) throws IOException {
+    return readNBytes(input, Integer.MAX_VALUE);
+  }
+
+  @Replaces(InputStream.class)
+  public static byte[] readNBytes(InputStream input, int maxBytes) throws IOException {
+    if (maxBytes < 0) {
+      throw new IllegalArgumentException("maxBytes is negative: " + maxBytes);
+    }
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    copyBytes(input, output, maxBytes);
+    return output.toByteArray();
+  }
+
+  @Replaces(InputStream.class)
+  public static long transferTo(InputStream input, OutputStream output) throws IOException {
+    return copyBytes(input, output, Long.MAX_VALUE);
+  }
+
+  private static long copyBytes(InputStream input, OutputStream output, long maxBytes)
+      throws IOException {
+    byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, maxBytes)];
+    long byteCount = 0;
+    while (byteCount < maxBytes) {
+      int length = input.read(buffer, 0, (int) Math.min(buffer.length, maxBytes - byteCount));
+      if (length < 0) {
+        break;
+      }
+      output.write(buffer, 0, length);
+      byteCount += length;
+    }
+    return byteCount;
+  }
+}

@@ -1,0 +1,291 @@
+package io.crashpoint.sandbox.rewriting;
+
+import io.crashpoint.sandbox.files.MappedFiles;
+import io.crashpoint.sandbox.ordering.HashCodes;
+import io.crashpoint.sandbox.ordering.OrderedCollections;
+import io.crashpoint.sandbox.runtime.Escapes;
+import io.crashpoint.target.NodeEnvironment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.Label;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.commons.GeneratorAdapter;
+
+/**
+ * Applies {@link Replacements} to every call in a class. A reference to an intercepted method
+ * becomes a reference to a new bridge method, whose body is rewritten like any other.
+ */
+final class CallRewriter extends ClassVisitor {
+  private static final String OBJECT = "java/lang/Object";
+  private static final String PACKED_ARGUMENTS = "([Ljava/lang/Object;)";
+
+  private final ClassHierarchy hierarchy;
+  private final boolean allowsThreads;
+  private final List<Bridge> bridges = new ArrayList<>();
+  private String className = "";
+  private boolean isInterface;
+
+  private record Bridge(Handle bridge, Handle target, int lineNumber) {}
+
+  CallRewriter(ClassVisitor next, ClassHierarchy hierarchy, boolean allowsThreads) {
+    super(Opcodes.ASM9, next);
+    this.hierarchy = hierarchy;
+    this.allowsThreads = allowsThreads;
+  }
+
+  @Override
+  public void visit(
+      int version,
+      int access,
+      String name,
+      @Nullable String signature,
+      String superName,
+      String[] interfaces) {
+    className = name;
+    isInterface = (access & Opcodes.ACC_INTERFACE) != 0;
+    super.visit(version, access, name, signature, getSubclass(superName), interfaces);
+  }
+
+  @Override
+  public MethodVisitor visitMethod(
+      int access,
+      String name,
+      String descriptor,
+      @Nullable String signature,
+      String @Nullable [] exceptions) {
+    boolean startsNode =
+        name.equals("startNode")
+            && (access & Opcodes.ACC_STATIC) == 0
+            && descriptor.startsWith("(" + Type.getDescriptor(NodeEnvironment.class) + ")");
+    return new CallVisitor(
+        super.visitMethod(access, name, descriptor, signature, exceptions), startsNode);
+  }
+
+  @Override
+  public void visitEnd() {
+    bridges.forEach(this::emitBridge);
+    super.visitEnd();
+  }
+
+  private static String getSubclass(String type) {
+    return Replacements.SUBCLASSES.getOrDefault(type, type);
+  }
+
+  private static String prependReceiver(String receiver, String descriptor) {
+    return "(" + Type.getObjectType(receiver) + descriptor.substring(1);
+  }
+
+  /** Returns the rewritten form of a call, or null if the call stays as it is. */
+  private @Nullable Consumer<MethodVisitor> planCall(
+      int opcode, String owner, String name, String descriptor, boolean ownerIsInterface) {
+    boolean isConstructor = name.equals("<init>");
+    if (isConstructor && Replacements.SUBCLASSES.containsKey(owner)) {
+      return next -> next.visitMethodInsn(opcode, getSubclass(owner), name, descriptor, false);
+    }
+    if (name.equals("of") && (owner.equals("java/util/Set") || owner.equals("java/util/Map"))) {
+      return planImmutableCollection(owner, descriptor);
+    }
+    String jdkOwner = hierarchy.findDeclaringClass(owner, name, descriptor);
+    if (name.equals("hashCode") && descriptor.equals("()I")) {
+      return planHashCode(opcode, owner, jdkOwner);
+    }
+    if (!isConstructor && jdkOwner.matches("java/io/(Buffered|Data|File|Filter)InputStream")) {
+      jdkOwner = "java/io/InputStream";
+    }
+    String staticDescriptor =
+        opcode == Opcodes.INVOKESTATIC ? descriptor : prependReceiver(jdkOwner, descriptor);
+    String runtimeClass = Replacements.findReplacement(jdkOwner, name, staticDescriptor);
+    if (runtimeClass != null) {
+      return next ->
+          next.visitMethodInsn(Opcodes.INVOKESTATIC, runtimeClass, name, staticDescriptor, false);
+    }
+    if (Replacements.isEscape(jdkOwner, name, descriptor, allowsThreads)) {
+      String action = "call of " + jdkOwner.replace('/', '.') + '.' + name;
+      return next -> {
+        next.visitLdcInsn(action);
+        emitRuntimeCall(next, Escapes.class, "reportEscape", "(Ljava/lang/String;)V");
+        next.visitMethodInsn(opcode, owner, name, descriptor, ownerIsInterface);
+      };
+    }
+    if (owner.equals("java/nio/MappedByteBuffer") && name.startsWith("put")) {
+      return next -> {
+        next.visitMethodInsn(opcode, owner, name, descriptor, false);
+        next.visitInsn(Opcodes.DUP);
+        emitRuntimeCall(next, MappedFiles.class, "writeChanges", "(Ljava/nio/ByteBuffer;)V");
+      };
+    }
+    return null;
+  }
+
+  /** Replaces a call that may return the JVM's identity hash code. */
+  private static @Nullable Consumer<MethodVisitor> planHashCode(
+      int opcode, String owner, String jdkOwner) {
+    if (!owner.equals(OBJECT)
+        && !jdkOwner.equals("java/lang/Enum")
+        && opcode != Opcodes.INVOKEINTERFACE) {
+      return null;
+    }
+    String replacement = opcode == Opcodes.INVOKESPECIAL ? "identityHashCode" : "hashCode";
+    return next -> emitRuntimeCall(next, HashCodes.class, replacement, "(Ljava/lang/Object;)I");
+  }
+
+  /** Packs the arguments of {@code Set.of} or {@code Map.of} into an array. */
+  private static @Nullable Consumer<MethodVisitor> planImmutableCollection(
+      String owner, String descriptor) {
+    boolean isSet = owner.equals("java/util/Set");
+    boolean isPacked = descriptor.startsWith(PACKED_ARGUMENTS);
+    int argumentCount = Type.getArgumentCount(descriptor);
+    if (!isPacked && argumentCount <= (isSet ? 1 : 2)) {
+      return null;
+    }
+    return next -> {
+      if (!isPacked) {
+        next.visitLdcInsn(argumentCount);
+        next.visitTypeInsn(Opcodes.ANEWARRAY, OBJECT);
+        for (int index = argumentCount - 1; index >= 0; index--) {
+          // value, array -> array, array, index, value -> array
+          next.visitInsn(Opcodes.DUP_X1);
+          next.visitInsn(Opcodes.SWAP);
+          next.visitLdcInsn(index);
+          next.visitInsn(Opcodes.SWAP);
+          next.visitInsn(Opcodes.AASTORE);
+        }
+      }
+      emitRuntimeCall(
+          next,
+          OrderedCollections.class,
+          isSet ? "createSet" : "createMap",
+          PACKED_ARGUMENTS + Type.getObjectType(owner));
+    };
+  }
+
+  static void emitRuntimeCall(MethodVisitor next, Class<?> owner, String name, String descriptor) {
+    next.visitMethodInsn(
+        Opcodes.INVOKESTATIC, Type.getInternalName(owner), name, descriptor, false);
+  }
+
+  private static int getCallOpcode(Handle handle) {
+    return switch (handle.getTag()) {
+      case Opcodes.H_INVOKESTATIC -> Opcodes.INVOKESTATIC;
+      case Opcodes.H_INVOKEVIRTUAL -> Opcodes.INVOKEVIRTUAL;
+      case Opcodes.H_INVOKEINTERFACE -> Opcodes.INVOKEINTERFACE;
+      default -> Opcodes.INVOKESPECIAL;
+    };
+  }
+
+  /**
+   * Returns a handle to a bridge if {@code target} is intercepted, and otherwise {@code target}.
+   *
+   * @param capturedTypes starts with the receiver of a bound reference, whose type the bridge must
+   *     declare exactly
+   */
+  private Handle bridgeHandle(Handle target, Type[] capturedTypes, int lineNumber) {
+    String owner = target.getOwner();
+    String descriptor = target.getDesc();
+    if (target.getTag() == Opcodes.H_INVOKESPECIAL
+        || planCall(
+                getCallOpcode(target), owner, target.getName(), descriptor, target.isInterface())
+            == null) {
+      return target;
+    }
+    String bridgeDescriptor =
+        switch (target.getTag()) {
+          case Opcodes.H_INVOKESTATIC -> descriptor;
+          case Opcodes.H_NEWINVOKESPECIAL ->
+              Type.getMethodDescriptor(
+                  Type.getObjectType(owner), Type.getArgumentTypes(descriptor));
+          default ->
+              prependReceiver(
+                  capturedTypes.length == 0 ? owner : capturedTypes[0].getInternalName(),
+                  descriptor);
+        };
+    String bridgeName = "methodReference$" + bridges.size();
+    Handle bridge =
+        new Handle(Opcodes.H_INVOKESTATIC, className, bridgeName, bridgeDescriptor, isInterface);
+    bridges.add(new Bridge(bridge, target, lineNumber));
+    return bridge;
+  }
+
+  private void emitBridge(Bridge plan) {
+    int access = Opcodes.ACC_PRIVATE | Opcodes.ACC_STATIC | Opcodes.ACC_SYNTHETIC;
+    String name = plan.bridge.getName();
+    String descriptor = plan.bridge.getDesc();
+    GeneratorAdapter method =
+        new GeneratorAdapter(
+            visitMethod(access, name, descriptor, null, null), access, name, descriptor);
+    Handle target = plan.target;
+    method.visitCode();
+    method.visitLineNumber(plan.lineNumber, method.mark());
+    if (target.getTag() == Opcodes.H_NEWINVOKESPECIAL) {
+      method.newInstance(Type.getObjectType(target.getOwner()));
+      method.dup();
+    }
+    method.loadArgs();
+    method.visitMethodInsn(
+        getCallOpcode(target),
+        target.getOwner(),
+        target.getName(),
+        target.getDesc(),
+        target.isInterface());
+    method.returnValue();
+    method.endMethod();
+  }
+
+  private final class CallVisitor extends MethodVisitor {
+    private final boolean startsNode;
+    private int lineNumber;
+
+    CallVisitor(MethodVisitor next, boolean startsNode) {
+      super(Opcodes.ASM9, next);
+      this.startsNode = startsNode;
+    }
+
+    @Override
+    public void visitCode() {
+      super.visitCode();
+      if (startsNode) {
+        super.visitVarInsn(Opcodes.ALOAD, 0);
+        emitRuntimeCall(mv, Escapes.class, "checkInitializers", "(Ljava/lang/Object;)V");
+      }
+    }
+
+    @Override
+    public void visitLineNumber(int line, Label start) {
+      lineNumber = line;
+      super.visitLineNumber(line, start);
+    }
+
+    @Override
+    public void visitTypeInsn(int opcode, String type) {
+      super.visitTypeInsn(opcode, opcode == Opcodes.NEW ? getSubclass(type) : type);
+    }
+
+    @Override
+    public void visitMethodInsn(
+        int opcode, String owner, String name, String descriptor, boolean ownerIsInterface) {
+      Consumer<MethodVisitor> plan = planCall(opcode, owner, name, descriptor, ownerIsInterface);
+      if (plan == null) {
+        super.visitMethodInsn(opcode, owner, name, descriptor, ownerIsInterface);
+      } else {
+        plan.accept(mv);
+      }
+    }
+
+    @Override
+    public void visitInvokeDynamicInsn(
+        String name, String descriptor, Handle bootstrap, Object... arguments) {
+      Object[] rewritten = arguments.clone();
+      if (bootstrap.getOwner().equals("java/lang/invoke/LambdaMetafactory")) {
+        rewritten[1] =
+            bridgeHandle((Handle) arguments[1], Type.getArgumentTypes(descriptor), lineNumber);
+      }
+      super.visitInvokeDynamicInsn(name, descriptor, bootstrap, rewritten);
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package io.crashpoint.sandbox.rewriting;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.tree.ClassNode;
+
+/** Finds the class that declares a called method, from class files and without loading them. */
+final class ClassHierarchy {
+  private final Function<String, @Nullable ClassReader> classFiles;
+  private final Map<String, Optional<Declaration>> declarations = new ConcurrentHashMap<>();
+
+  private record Declaration(String superName, Set<String> methods) {}
+
+  /** {@code classFiles} maps an internal name to a class of the target, and any other to null. */
+  ClassHierarchy(Function<String, @Nullable ClassReader> classFiles) {
+    this.classFiles = classFiles;
+  }
+
+  /**
+   * Returns the nearest of {@code owner} and its superclasses that declares the method or does not
+   * belong to the target.
+   */
+  String findDeclaringClass(String owner, String name, String descriptor) {
+    return declarations
+        .computeIfAbsent(owner, this::readDeclaration)
+        .filter(declaration -> !declaration.methods.contains(name + descriptor))
+        .map(declaration -> findDeclaringClass(declaration.superName, name, descriptor))
+        .orElse(owner);
+  }
+
+  private Optional<Declaration> readDeclaration(String internalName) {
+    ClassReader reader = classFiles.apply(internalName);
+    if (reader == null) {
+      return Optional.empty();
+    }
+    ClassNode node = new ClassNode();
+    reader.accept(node, ClassReader.SKIP_CODE);
+    return Optional.of(
+        new Declaration(
+            node.superName,
+            node.methods.stream()
+                .map(method -> method.name + method.desc)
+                .collect(Collectors.toSet())));
+  }
+}

@@ -1,0 +1,98 @@
+package io.crashpoint.sandbox.rewriting;
+
+import io.crashpoint.sandbox.runtime.Loops;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FrameNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.IntInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
+/** Gives each method with a loop a local counter, and calls {@link Loops} at every back edge. */
+final class LoopRewriter extends ClassVisitor {
+  private static final int CALL_COST = 2;
+  private static final int MAX_ITERATION_COST = 32;
+
+  LoopRewriter(ClassVisitor next) {
+    super(Opcodes.ASM9, next);
+  }
+
+  @Override
+  public MethodVisitor visitMethod(
+      int access,
+      String name,
+      String descriptor,
+      @Nullable String signature,
+      String @Nullable [] exceptions) {
+    MethodVisitor next = super.visitMethod(access, name, descriptor, signature, exceptions);
+    return new MethodNode(Opcodes.ASM9, access, name, descriptor, signature, exceptions) {
+      @Override
+      public void visitEnd() {
+        insertCounter(this);
+        accept(next);
+      }
+    };
+  }
+
+  private static void insertCounter(MethodNode method) {
+    InsnList instructions = method.instructions;
+    List<JumpInsnNode> backEdges = new ArrayList<>();
+    for (AbstractInsnNode instruction : instructions) {
+      if (instruction instanceof JumpInsnNode jump
+          && instructions.indexOf(jump.label) < instructions.indexOf(jump)) {
+        backEdges.add(jump);
+      }
+    }
+    if (backEdges.isEmpty()) {
+      return;
+    }
+    int counterSlot = method.maxLocals;
+    for (AbstractInsnNode instruction : instructions) {
+      if (instruction instanceof FrameNode frame) {
+        declareCounter(frame.local, counterSlot);
+      }
+    }
+    for (JumpInsnNode jump : backEdges) {
+      int cost = estimateIterationCost(jump);
+      instructions.insertBefore(jump, new VarInsnNode(Opcodes.ILOAD, counterSlot));
+      instructions.insertBefore(jump, new IntInsnNode(Opcodes.BIPUSH, cost));
+      instructions.insertBefore(
+          jump,
+          new MethodInsnNode(
+              Opcodes.INVOKESTATIC, Type.getInternalName(Loops.class), "countIteration", "(II)I"));
+      instructions.insertBefore(jump, new VarInsnNode(Opcodes.ISTORE, counterSlot));
+    }
+    instructions.insert(new VarInsnNode(Opcodes.ISTORE, counterSlot));
+    instructions.insert(new InsnNode(Opcodes.ICONST_0));
+  }
+
+  /** Calls dominate the time of an iteration, so a hang with many of them must end sooner. */
+  private static int estimateIterationCost(JumpInsnNode backEdge) {
+    int cost = 1;
+    for (AbstractInsnNode node = backEdge.label; node != backEdge; node = node.getNext()) {
+      cost += node instanceof MethodInsnNode ? CALL_COST : 0;
+    }
+    return Math.min(cost, MAX_ITERATION_COST);
+  }
+
+  private static void declareCounter(List<Object> locals, int counterSlot) {
+    int slotCount = 0;
+    for (Object type : locals) {
+      slotCount += Opcodes.LONG.equals(type) || Opcodes.DOUBLE.equals(type) ? 2 : 1;
+    }
+    for (; slotCount < counterSlot; slotCount++) {
+      locals.add(Opcodes.TOP);
+    }
+    locals.add(Opcodes.INTEGER);
+  }
+}

@@ -1,0 +1,155 @@
+package io.crashpoint.sandbox.rewriting;
+
+import io.crashpoint.sandbox.files.FileCalls;
+import io.crashpoint.sandbox.files.MappedFiles;
+import io.crashpoint.sandbox.files.PathCalls;
+import io.crashpoint.sandbox.files.SimulatedFileDescriptor;
+import io.crashpoint.sandbox.files.SimulatedFileInputStream;
+import io.crashpoint.sandbox.files.SimulatedFileOutputStream;
+import io.crashpoint.sandbox.files.SimulatedFileReader;
+import io.crashpoint.sandbox.files.SimulatedFileWriter;
+import io.crashpoint.sandbox.files.SimulatedRandomAccessFile;
+import io.crashpoint.sandbox.files.StreamCalls;
+import io.crashpoint.sandbox.ordering.CheckedConcurrentMap;
+import io.crashpoint.sandbox.ordering.HashCodes;
+import io.crashpoint.sandbox.ordering.OrderedCollections;
+import io.crashpoint.sandbox.ordering.OrderedIdentityMap;
+import io.crashpoint.sandbox.random.SimulatedRandom;
+import io.crashpoint.sandbox.random.SimulatedSecureRandom;
+import io.crashpoint.sandbox.runtime.ProcessCalls;
+import io.crashpoint.sandbox.runtime.Replaces;
+import io.crashpoint.sandbox.time.ClockCalls;
+import java.io.FileDescriptor;
+import java.io.FileInputStream;
+import java.io.FileOutputStream;
+import java.io.FileReader;
+import java.io.FileWriter;
+import java.io.RandomAccessFile;
+import java.lang.reflect.Method;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Type;
+
+/** The tables that say what becomes of each intercepted JDK class and method. */
+final class Replacements {
+  /** Classes that are instantiated, and extended, as a subclass of theirs. */
+  static final Map<String, String> SUBCLASSES =
+      toInternalNames(
+          Map.of(
+              HashMap.class, LinkedHashMap.class,
+              HashSet.class, LinkedHashSet.class,
+              ConcurrentHashMap.class, CheckedConcurrentMap.class,
+              Random.class, SimulatedRandom.class,
+              SecureRandom.class, SimulatedSecureRandom.class));
+
+  /** Classes that cannot be subclassed usefully, and are renamed wherever they occur. */
+  static final Map<String, String> RENAMED_CLASSES =
+      toInternalNames(
+          Map.of(
+              FileInputStream.class, SimulatedFileInputStream.class,
+              FileOutputStream.class, SimulatedFileOutputStream.class,
+              FileReader.class, SimulatedFileReader.class,
+              FileWriter.class, SimulatedFileWriter.class,
+              FileDescriptor.class, SimulatedFileDescriptor.class,
+              RandomAccessFile.class, SimulatedRandomAccessFile.class,
+              ThreadLocalRandom.class, SimulatedRandom.class,
+              IdentityHashMap.class, OrderedIdentityMap.class));
+
+  /** Matches {@code owner.name(descriptor)} of the calls that run or wait for another thread. */
+  private static final Pattern THREAD_CALLS =
+      compileAlternatives(
+          "java/lang/Thread\\.(start(VirtualThread)?|sleep|join|ofVirtual|ofPlatform)\\(",
+          "java/lang/Object\\.wait\\(",
+          "java/lang/ref/Cleaner\\.create",
+          "java/util/Timer\\.<init>",
+          "java/util/concurrent/(Executors\\.new|ForkJoinPool\\.commonPool|TimeUnit\\.sleep)",
+          "java/util/concurrent/(\\w*ThreadPoolExecutor|ForkJoinPool)\\.<init>",
+          "java/util/concurrent/locks/(LockSupport\\.park|Condition\\.await)",
+          "java/util/concurrent/Complet\\w+\\.(\\w+Async(?!.*Executor;)|\\w+Timeout|delayedExec)",
+          "java/util/[\\w/]+\\.parallel(Stream)?\\(");
+
+  /** Matches the calls that reach a real clock, random source, file, socket or process. */
+  private static final Pattern EXTERNAL_CALLS =
+      compileAlternatives(
+          "java/time/\\w+\\.now\\((Ljava/time/ZoneId;)?\\)",
+          "java/time/(Clock\\.tick[A-Z]|InstantSource\\.system)",
+          "java/util/(Date|GregorianCalendar|SplittableRandom)\\.<init>\\(\\)",
+          "java/util/(Calendar\\.getInstance|random/RandomGenerator\\.(of|getDefault))",
+          "java/security/SecureRandom\\.get(Instance|Seed)",
+          "java/io/File\\.(createTempFile|listRoots|get\\w+Space|set\\w+able|canExecute)",
+          "java/nio/file/(Files\\.createTemp|Paths\\.get|Path\\.of)",
+          "java/io/Print(Stream|Writer)\\.<init>\\(Ljava/lang/String;",
+          "java/(io/Print\\w+|util/(Scanner|Formatter))\\.<init>\\(Ljava/io/File;",
+          "java/util/(zip/Zip|jar/Jar)File\\.<init>",
+          "java/net/((Server|Datagram)?Socket\\.<init>|InetAddress\\.get(All)?(ByName|LocalHost))",
+          "java/nio/channels/(\\w*SocketChannel|DatagramChannel|Selector|Asynchronous\\w+)\\.open",
+          "java/lang/(ProcessBuilder\\.start|Runtime\\.exec)");
+
+  /** Maps {@code owner.name(descriptor)} of a replacement to the class that declares it. */
+  private static final Map<String, String> METHODS =
+      indexMethods(
+          ClockCalls.class,
+          FileCalls.class,
+          HashCodes.class,
+          MappedFiles.class,
+          OrderedCollections.class,
+          PathCalls.class,
+          ProcessCalls.class,
+          SimulatedRandom.class,
+          StreamCalls.class);
+
+  private Replacements() {}
+
+  /** Returns the class that declares the replacement with {@code staticDescriptor}, or null. */
+  static @Nullable String findReplacement(String owner, String name, String staticDescriptor) {
+    return METHODS.get(owner + '.' + name + staticDescriptor);
+  }
+
+  /** Returns whether a call that has no replacement leaves the simulation. */
+  static boolean isEscape(String owner, String name, String descriptor, boolean allowsThreads) {
+    String call = owner + '.' + name + descriptor;
+    return EXTERNAL_CALLS.matcher(call).lookingAt()
+        || (!allowsThreads && THREAD_CALLS.matcher(call).lookingAt());
+  }
+
+  private static Pattern compileAlternatives(String... alternatives) {
+    return Pattern.compile(String.join("|", alternatives));
+  }
+
+  private static Map<String, String> toInternalNames(Map<Class<?>, Class<?>> classes) {
+    return classes.entrySet().stream()
+        .collect(
+            Collectors.toUnmodifiableMap(
+                entry -> Type.getInternalName(entry.getKey()),
+                entry -> Type.getInternalName(entry.getValue())));
+  }
+
+  private static Map<String, String> indexMethods(Class<?>... runtimeClasses) {
+    Map<String, String> methods = new HashMap<>();
+    for (Class<?> runtimeClass : runtimeClasses) {
+      for (Method method : runtimeClass.getDeclaredMethods()) {
+        Replaces replaces = method.getAnnotation(Replaces.class);
+        for (Class<?> owner : replaces == null ? new Class<?>[0] : replaces.value()) {
+          methods.put(
+              Type.getInternalName(owner)
+                  + '.'
+                  + method.getName()
+                  + Type.getMethodDescriptor(method),
+              Type.getInternalName(runtimeClass));
+        }
+      }
+    }
+    return methods;
+  }
+}

@@ -1,0 +1,174 @@
+package io.crashpoint.sandbox.runtime;
+
+import io.crashpoint.target.NodeEnvironment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What rewritten code sees on one simulation thread: the node whose task is running, and the task's
+ * loop budget.
+ */
+public final class Sandbox {
+  /**
+   * What a task may spend after its {@link #extendBudget extension}, in units of an iteration that
+   * makes no call.
+   */
+  public static final long BASE_BUDGET = 10_000_000;
+
+  /** The cost of an event, which limits a hang to 100,000 events beyond its extension. */
+  private static final int EVENT_COST = 100;
+
+  private static final int EVENTS_PER_DEPTH_CHECK = 128;
+  private static final int MAX_TARGET_FRAME_COUNT = 500;
+  private static final ThreadLocal<Sandbox> CURRENT = ThreadLocal.withInitial(Sandbox::new);
+  private static final StackWalker STACK_WALKER =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
+  private @Nullable NodeEnvironment environment;
+  private RunState runState = new RunState(0);
+  private long remainingBudget;
+  private long extraIterations;
+  private int eventCount;
+  private boolean budgetExceeded;
+  private @Nullable String escape;
+
+  private record SavedState(
+      @Nullable NodeEnvironment environment,
+      RunState runState,
+      long remainingBudget,
+      long extraIterations,
+      int eventCount,
+      boolean budgetExceeded,
+      @Nullable String escape) {}
+
+  private Sandbox() {}
+
+  /** Returns the calling thread's sandbox. */
+  public static Sandbox getCurrent() {
+    return CURRENT.get();
+  }
+
+  /** Begins a task of the node that {@code environment} belongs to, with a new loop budget. */
+  public void enter(NodeEnvironment environment) {
+    this.environment = environment;
+    remainingBudget = BASE_BUDGET;
+    extraIterations = 0;
+    eventCount = 0;
+    budgetExceeded = false;
+  }
+
+  /** Ends the task. */
+  public void exit() {
+    environment = null;
+  }
+
+  /** Begins a run or a probe: forgets the counters and the escape of the previous one. */
+  public void resetRun() {
+    runState = new RunState(0);
+    escape = null;
+  }
+
+  /** Returns the state of the run and of its task. {@link #resetRun} does not modify it. */
+  public Object saveRunState() {
+    return new SavedState(
+        environment,
+        runState,
+        remainingBudget,
+        extraIterations,
+        eventCount,
+        budgetExceeded,
+        escape);
+  }
+
+  /** Restores what {@link #saveRunState} returned. An escape since then stays recorded. */
+  public void restoreRunState(Object state) {
+    SavedState saved = (SavedState) state;
+    environment = saved.environment;
+    runState = saved.runState;
+    remainingBudget = saved.remainingBudget;
+    extraIterations = saved.extraIterations;
+    eventCount = saved.eventCount;
+    budgetExceeded = saved.budgetExceeded;
+    if (saved.escape != null) {
+      escape = saved.escape;
+    }
+  }
+
+  /** Allows the running task {@code iterations} more iterations, whatever they cost. */
+  public void extendBudget(long iterations) {
+    extraIterations += iterations;
+  }
+
+  /** Returns whether the last task got a {@link LoopBudgetError}, even one that it caught. */
+  public boolean isBudgetExceeded() {
+    return budgetExceeded;
+  }
+
+  /**
+   * Charges the running task for an event that it is about to record. The depth at which the JVM
+   * overflows its stack varies, so a recursion that records events is ended here, by counting
+   * frames. Any other recursion leaves the same trace wherever it overflows.
+   *
+   * @throws LoopBudgetError if the budget is spent or the recursion is too deep
+   */
+  public void chargeEvent() {
+    chargeIterations(EVENT_COST, 1);
+    if (environment != null
+        && ++eventCount % EVENTS_PER_DEPTH_CHECK == 0
+        && countTargetFrames() > MAX_TARGET_FRAME_COUNT) {
+      budgetExceeded = true;
+      throw new LoopBudgetError("recursion is deeper than " + MAX_TARGET_FRAME_COUNT + " frames");
+    }
+  }
+
+  /** Returns the run's first call that left the simulation, with its call site, or null. */
+  public @Nullable String getEscape() {
+    return escape;
+  }
+
+  /** Charges the running task for {@code iterations}; called by {@link Loops}. */
+  public void chargeIterations(int iterations, int iterationCost) {
+    if (environment == null) {
+      return;
+    }
+    if (extraIterations > 0) {
+      extraIterations -= iterations;
+    } else {
+      remainingBudget -= (long) iterations * iterationCost;
+    }
+    if (budgetExceeded || remainingBudget < 0) {
+      budgetExceeded = true;
+      throw new LoopBudgetError("the task exceeded its loop budget");
+    }
+  }
+
+  /** Returns the running task's node; null between tasks and in a static initializer. */
+  public @Nullable NodeEnvironment getEnvironment() {
+    return environment;
+  }
+
+  public RunState getRunState() {
+    return runState;
+  }
+
+  /** Records {@code description} as the run's escape, unless it already has one. */
+  public void recordEscape(String description) {
+    if (escape == null) {
+      escape = description;
+    }
+  }
+
+  /** Suspends the task for a static initializer, which uses {@code initializerState}. */
+  public void suspendTask(RunState initializerState) {
+    environment = null;
+    runState = initializerState;
+  }
+
+  /** Returns whether {@code frame} belongs to a class of a target. */
+  public static boolean isTargetFrame(StackWalker.StackFrame frame) {
+    return frame.getDeclaringClass().getClassLoader() instanceof TargetLoader;
+  }
+
+  private static long countTargetFrames() {
+    return STACK_WALKER.walk(frames -> frames.filter(Sandbox::isTargetFrame).count());
+  }
+}

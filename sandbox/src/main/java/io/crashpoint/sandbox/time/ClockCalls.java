@@ -1,0 +1,59 @@
+package io.crashpoint.sandbox.time;
+
+import io.crashpoint.sandbox.runtime.Replaces;
+import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.runtime.StaticInitializers;
+import io.crashpoint.target.NodeEnvironment;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.concurrent.TimeUnit;
+
+/** Replaces the monotonic clock and the wall clock. */
+public final class ClockCalls {
+  /** The wall-clock time when a node's monotonic clock reads 0: 2020-09-13T12:26:40Z. */
+  private static final long EPOCH_MILLIS = 1_600_000_000_000L;
+
+  private ClockCalls() {}
+
+  @Replaces(System.class)
+  public static long currentTimeMillis() {
+    NodeEnvironment environment = Sandbox.getCurrent().getEnvironment();
+    if (environment != null) {
+      return EPOCH_MILLIS + environment.getTimeMillis();
+    }
+    return StaticInitializers.isRunning() ? EPOCH_MILLIS : System.currentTimeMillis();
+  }
+
+  @Replaces(System.class)
+  public static long nanoTime() {
+    NodeEnvironment environment = Sandbox.getCurrent().getEnvironment();
+    if (environment != null) {
+      return TimeUnit.MILLISECONDS.toNanos(environment.getTimeMillis());
+    }
+    return StaticInitializers.isRunning() ? 0 : System.nanoTime();
+  }
+
+  @Replaces(Instant.class)
+  public static Instant now() {
+    return Instant.ofEpochMilli(currentTimeMillis());
+  }
+
+  @Replaces(Clock.class)
+  public static Clock systemUTC() {
+    return system(ZoneOffset.UTC);
+  }
+
+  @Replaces(Clock.class)
+  public static Clock systemDefaultZone() {
+    return systemUTC();
+  }
+
+  @Replaces(Clock.class)
+  public static Clock system(ZoneId zone) {
+    InstantSource source = ClockCalls::now;
+    return source.withZone(zone);
+  }
+}
