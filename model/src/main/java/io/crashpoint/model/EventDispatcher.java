@@ -1,5 +1,19 @@
 package io.crashpoint.model;
 
+import io.crashpoint.model.partial.GapTracker;
+import io.crashpoint.model.rules.AcknowledgementRules;
+import io.crashpoint.model.rules.ClientRules;
+import io.crashpoint.model.rules.CommitRules;
+import io.crashpoint.model.rules.ElectionRules;
+import io.crashpoint.model.rules.LifecycleRules;
+import io.crashpoint.model.rules.LogRules;
+import io.crashpoint.model.rules.MembershipRules;
+import io.crashpoint.model.rules.SnapshotRules;
+import io.crashpoint.model.rules.StateMachineRules;
+import io.crashpoint.model.rules.VoteRules;
+import io.crashpoint.model.state.Model;
+import io.crashpoint.model.state.NodeState;
+import io.crashpoint.model.state.Vote;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 
@@ -10,12 +24,19 @@ final class EventDispatcher {
   static void dispatchEvent(Model model, NodeState node, Event event) {
     if (event instanceof Event.StorageCalled || event instanceof Event.TimerFired) {
       return;
-    } else if (event instanceof Event.MessageSent sent) {
+    }
+    GapTracker.prepareEvent(model, node, event);
+    checkEvent(model, node, event);
+    GapTracker.recordEvent(model, node, event);
+  }
+
+  private static void checkEvent(Model model, NodeState node, Event event) {
+    if (event instanceof Event.MessageSent sent) {
       dispatchSent(model, node, sent.receiver(), sent.message());
-      LostTailRules.checkSent(model, node, sent);
+
     } else if (event instanceof Event.MessageReceived received) {
       dispatchReceived(model, node, received.sender(), received.message());
-      LostTailRules.recordReceived(model, node, received);
+
     } else if (event instanceof Event.ClientCalled call) {
       ClientRules.recordCall(model, node, call);
     } else if (event instanceof Event.WriteAcknowledged write) {
@@ -25,7 +46,7 @@ final class EventDispatcher {
       LifecycleRules.requireRecovered(model, node, "served");
       ClientRules.checkRead(model, node, read);
     } else if (event instanceof Event.ClientFailed failed) {
-      node.readBounds.remove(failed.callId());
+      node.apply.readBounds.remove(failed.callId());
     } else if (event instanceof Event.BecameLeader leader) {
       LifecycleRules.requireRecovered(model, node, "led");
       ElectionRules.checkElection(model, node, leader.term());
@@ -57,12 +78,12 @@ final class EventDispatcher {
       VoteRules.checkDurable(model, node, new Vote(vote.term(), vote.votedFor()));
     } else if (event instanceof Event.SteppedDown) {
       node.endLeadership();
-      SingleGapRules.recordStepDown(node);
+
     } else if (event instanceof Event.ConfigurationChanged changed) {
       node.configuration = changed.configuration();
-      node.verifiedConfiguration = null;
+
     } else if (event instanceof Event.SnapshotCaptured captured) {
-      node.captures.add(captured.state());
+      node.apply.captures.add(captured.state());
     } else if (event instanceof Event.SnapshotRestored restored) {
       StateMachineRules.checkRestored(model, node, restored.state());
     } else if (event instanceof Event.SnapshotSaved saved) {
@@ -79,14 +100,8 @@ final class EventDispatcher {
     boolean mayPrecedeAdoption =
         node.configurationJustAppended && message.kind() == Message.Kind.APPEND_RESPONSE;
     node.configurationJustAppended = false;
-    if (node.phase == NodeState.Phase.SERVING) {
-      // A missing event that only claimed another configuration would make this message illegal.
-      if (node.configuration == null) {
-        node.configuration = node.verifiedConfiguration;
-      }
-      if (!mayPrecedeAdoption) {
-        MembershipRules.checkConfiguration(model, node);
-      }
+    if (node.phase == NodeState.Phase.SERVING && !mayPrecedeAdoption) {
+      MembershipRules.checkConfiguration(model, node);
     }
     switch (message.kind()) {
       case PRE_VOTE_REQUEST -> LifecycleRules.requireRecovered(model, node, "campaigned");
@@ -124,7 +139,7 @@ final class EventDispatcher {
       VoteRules.recordRequest(model, node, sender, message);
       return;
     }
-    node.leaderMessageTerm = Math.max(node.leaderMessageTerm, message.term());
+    node.vote.leaderMessageTerm = Math.max(node.vote.leaderMessageTerm, message.term());
     if (message.kind() == Message.Kind.VOTE_RESPONSE) {
       if (message.success()) {
         ElectionRules.recordGrant(node, sender, message.term());
@@ -133,7 +148,7 @@ final class EventDispatcher {
       AcknowledgementRules.recordReceived(node, sender, message);
     } else if (message.kind() != Message.Kind.PRE_VOTE_REQUEST
         && message.kind() != Message.Kind.PRE_VOTE_RESPONSE) {
-      node.receivedTerm = Math.max(node.receivedTerm, message.term());
+      node.vote.receivedTerm = Math.max(node.vote.receivedTerm, message.term());
     }
   }
 }

@@ -1,65 +1,71 @@
 package io.crashpoint.model;
 
+import io.crashpoint.model.state.Entry;
+import io.crashpoint.model.state.History;
+import io.crashpoint.model.state.Model;
+import io.crashpoint.model.state.NodeState;
+import io.crashpoint.model.state.Promises;
+import io.crashpoint.model.state.Vote;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The bounds on what a node may recover if it crashes at one instant. Immutable. */
 public final class RecoveryObligation {
-  final int node;
-  final int incarnation;
-  final long sequence;
-  final boolean formatted;
-  final boolean diskReplaced;
-  final boolean joining;
+  public final int node;
+  public final int incarnation;
+  public final long sequence;
+  public final boolean formatted;
+  public final boolean diskReplaced;
+  public final boolean joining;
 
   /** The lower bounds. */
-  final Entry owed;
+  public final Entry owed;
 
-  final Entry acknowledged;
-  final Vote vote;
+  public final Entry acknowledged;
+  public final Vote vote;
 
   /** The upper bounds; null if unknown. */
-  final @Nullable Entry tip;
+  public final @Nullable Entry tip;
 
-  final @Nullable List<Entry> otherHistories;
-  final @Nullable List<Vote> requestedVotes;
+  public final @Nullable List<Entry> otherHistories;
+  public final @Nullable List<Vote> requestedVotes;
 
   /** The highest term in a received message that may name a leader. */
-  final long leaderMessageTerm;
+  public final long leaderMessageTerm;
 
   /** The last saved entry; null if the trace is incomplete. */
-  final @Nullable Entry saved;
+  public final @Nullable Entry saved;
 
   /** Reference points that only the shape uses. */
-  final Entry durable;
+  public final Entry durable;
 
-  final Entry snapshot;
-  final @Nullable Entry lastInstall;
+  public final Entry snapshot;
+  public final @Nullable Entry lastInstall;
 
-  RecoveryObligation(Model model, NodeState state) {
+  public RecoveryObligation(Model model, NodeState state) {
     Promises promises = state.promises;
     History history = model.history;
     node = state.id;
     incarnation = state.incarnation;
     sequence = state.sequence;
-    formatted = state.formatted;
-    diskReplaced = state.diskReplaced;
+    formatted = state.disk.formatted;
+    diskReplaced = state.disk.replaced;
     joining = state.joining;
     owed = promises.owed;
     acknowledged = promises.acknowledged;
     vote = promises.vote;
-    tip = state.tip;
+    tip = state.log.tip;
     otherHistories = promises.otherHistories;
     requestedVotes = promises.requestedVotes;
-    leaderMessageTerm = state.leaderMessageTerm;
+    leaderMessageTerm = state.vote.leaderMessageTerm;
     saved = model.complete ? history.saved : null;
-    durable = state.durable;
-    snapshot = state.snapshot;
-    lastInstall = state.lastInstall;
+    durable = state.log.durable;
+    snapshot = state.log.snapshot;
+    lastInstall = state.log.lastInstall;
   }
 
   /** Returns whether the node may have held {@code entry} in its log or in a snapshot. */
-  boolean mayHaveHeld(Entry entry) {
+  public boolean mayHaveHeld(Entry entry) {
     return formatted
         || tip == null
         || otherHistories == null

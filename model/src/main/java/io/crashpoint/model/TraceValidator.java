@@ -1,5 +1,16 @@
 package io.crashpoint.model;
 
+import io.crashpoint.model.partial.GapTracker;
+import io.crashpoint.model.rules.ElectionRules;
+import io.crashpoint.model.rules.LifecycleRules;
+import io.crashpoint.model.rules.RecoveredHistory;
+import io.crashpoint.model.rules.RecoveryRules;
+import io.crashpoint.model.state.Entry;
+import io.crashpoint.model.state.History;
+import io.crashpoint.model.state.Membership;
+import io.crashpoint.model.state.Model;
+import io.crashpoint.model.state.NodeState;
+import io.crashpoint.model.state.Vote;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.EventSink;
@@ -36,11 +47,11 @@ public final class TraceValidator implements EventSink {
             EnumSet.allOf(Rule.class)));
   }
 
-  TraceValidator(Model model) {
+  public TraceValidator(Model model) {
     this.model = model;
   }
 
-  NodeState getNode(int id) {
+  public NodeState getNode(int id) {
     NodeState node = nodes[id];
     if (node == null) {
       Configuration initial = model.initialConfiguration;
@@ -59,7 +70,7 @@ public final class TraceValidator implements EventSink {
       handleDiscontinuity(state, incarnation, sequence, event);
     }
     state.sequence = sequence;
-    state.eventCount++;
+    state.counters.eventCount++;
     if (state.phase == NodeState.Phase.DOWN) {
       return;
     }
@@ -69,7 +80,7 @@ public final class TraceValidator implements EventSink {
       addViolation(rejection.violation);
       // The rejected event is treated as a gap, so that one defect does not hide the next.
       if (state.phase != NodeState.Phase.DOWN) {
-        skipEvents(state);
+        GapTracker.skipEvents(model, state);
       }
     }
   }
@@ -93,8 +104,8 @@ public final class TraceValidator implements EventSink {
       int skippedCount = incarnation - node.incarnation - 1;
       int lostTailCount = skippedCount + (node.phase == NodeState.Phase.DOWN ? 0 : 1);
       if (lostTailCount > 0) {
-        node.lostTailCount += lostTailCount;
-        skipEvents(node);
+        node.counters.lostTailCount += lostTailCount;
+        GapTracker.skipEvents(model, node);
       }
       node.incarnation = incarnation;
       node.sequence = -1;
@@ -104,29 +115,25 @@ public final class TraceValidator implements EventSink {
           skippedCount == 0 && event instanceof Event.Started started
               ? started.diskOrigin()
               : Event.DiskOrigin.UNKNOWN);
+      GapTracker.startIncarnation(model, node);
     }
     if (sequence != node.sequence + 1) {
-      node.missingEventCount += sequence - node.sequence - 1;
+      node.counters.missingEventCount += sequence - node.sequence - 1;
       if (node.phase == NodeState.Phase.SERVING && sequence == node.sequence + 2) {
         skipOneEvent(node);
       } else if (node.phase != NodeState.Phase.DOWN) {
-        skipEvents(node);
+        GapTracker.skipEvents(model, node);
       }
     }
   }
 
   private void skipOneEvent(NodeState node) {
     try {
-      SingleGapRules.skipEvent(model, node);
+      GapTracker.skipEvent(model, node);
     } catch (Model.Rejection rejection) {
       addViolation(rejection.violation);
-      skipEvents(node);
+      GapTracker.skipEvents(model, node);
     }
-  }
-
-  private void skipEvents(NodeState node) {
-    model.complete = false;
-    node.forgetState(model.history);
   }
 
   void addViolation(Violation violation) {
@@ -164,17 +171,17 @@ public final class TraceValidator implements EventSink {
     long participants = 0;
     for (int id = 0; id < nodes.length; id++) {
       NodeState node = recordedPass.getNode(id);
-      participants |= node.participated ? NodeSet.createSingleton(id) : 0;
-      if (node.eventCount > 0 || NodeSet.contains(members, node.id)) {
+      participants |= node.counters.participated ? NodeSet.createSingleton(id) : 0;
+      if (node.counters.eventCount > 0 || NodeSet.contains(members, node.id)) {
         coverage.add(
             new NodeCoverage(
                 node.id,
-                node.eventCount,
-                node.missingEventCount,
-                node.lostTailCount,
+                node.counters.eventCount,
+                node.counters.missingEventCount,
+                node.counters.lostTailCount,
                 Math.max(0, node.incarnation - 1),
-                node.recoveryCount));
-        surplusCount += node.eventCount - node.missingEventCount;
+                node.counters.recoveryCount));
+        surplusCount += node.counters.eventCount - node.counters.missingEventCount;
       }
     }
     Verdict verdict =
@@ -213,8 +220,8 @@ public final class TraceValidator implements EventSink {
   /** Returns the view of {@code node}; until it has recovered, that of its previous incarnation. */
   public NodeView getNodeView(int node) {
     NodeState state = getNode(node);
-    Entry tip = Objects.requireNonNullElse(state.tip, model.history.root);
-    Vote vote = Objects.requireNonNullElse(state.durableVote, Vote.NONE);
+    Entry tip = Objects.requireNonNullElse(state.log.tip, model.history.root);
+    Vote vote = Objects.requireNonNullElse(state.vote.durable, Vote.NONE);
     Membership membership = tip.membership;
     return new NodeView(
         state.term,
@@ -222,15 +229,15 @@ public final class TraceValidator implements EventSink {
         state.leadership != null && state.phase == NodeState.Phase.SERVING,
         tip.index,
         tip.term.number,
-        state.durable.index,
+        state.log.durable.index,
         state.promises.acknowledged.index,
-        state.commit.index,
-        state.snapshot.index,
+        state.log.commit.index,
+        state.log.snapshot.index,
         Objects.requireNonNullElse(state.configuration, Configuration.EMPTY),
         membership == null ? 0 : membership.entry().index,
         tip.conflictsWith(model.history.saved),
-        state.install != null,
-        state.truncationPending);
+        state.log.install != null,
+        state.log.truncationPending);
   }
 
   public long getSavedIndex() {

@@ -1,5 +1,9 @@
 package io.crashpoint.model;
 
+import io.crashpoint.model.partial.SendRestorer;
+import io.crashpoint.model.partial.VoteOriginCheck;
+import io.crashpoint.model.state.History;
+import io.crashpoint.model.state.Model;
 import io.crashpoint.trace.EventSink;
 import io.crashpoint.trace.codec.TraceManifest;
 import java.io.IOException;
@@ -18,8 +22,8 @@ public final class UnorderedValidator {
     void readEvents(EventSink sink) throws IOException;
   }
 
-  /** Each suspect vote costs another pass, so only the first few are checked. */
-  private static final int MAX_SUSPECT_COUNT = 3;
+  /** Each unverified vote costs another pass, so only the first few are checked. */
+  private static final int MAX_UNVERIFIED_VOTE_COUNT = 3;
 
   private UnorderedValidator() {}
 
@@ -48,11 +52,12 @@ public final class UnorderedValidator {
   private static TraceValidator checkEvents(Model model, TraceSource source) throws IOException {
     TraceValidator validator = new TraceValidator(model);
     source.readEvents(validator);
-    for (var suspect : model.suspectVotes.stream().limit(MAX_SUSPECT_COUNT).toList()) {
-      var check = new VoteOriginCheck(suspect);
+    for (var unverified :
+        model.unverifiedVotes.stream().limit(MAX_UNVERIFIED_VOTE_COUNT).toList()) {
+      var check = new VoteOriginCheck(unverified);
       source.readEvents(check);
       if (!check.hasChain()) {
-        validator.addViolation(suspect.violation());
+        validator.addViolation(unverified.violation());
       }
     }
     return validator;

@@ -1,7 +1,4 @@
-/**
- * The executable protocol model: guarded actions over one shared history tree. {@link
- * io.crashpoint.model.TraceValidator} checks a trace against it in one pass.
- */
+/** The rules that the protocol model checks, and the results of a validation. */
 @NullMarked
 package io.crashpoint.model;
 

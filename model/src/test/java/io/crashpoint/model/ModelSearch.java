@@ -7,6 +7,9 @@ import static io.crashpoint.model.Script.B;
 import static io.crashpoint.model.Script.D;
 import static io.crashpoint.model.Script.JOINT;
 
+import io.crashpoint.model.state.History;
+import io.crashpoint.model.state.Model;
+import io.crashpoint.model.state.NodeState;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.LogEntry;
@@ -328,10 +331,10 @@ final class ModelSearch {
             node.commitIndex,
             node.snapshotIndex,
             node.install == null ? 0 : node.install.size(),
-            model.durable.index,
+            model.log.durable.index,
             model.promises.owed.index,
             model.promises.acknowledged.index,
-            model.receivedTerm,
+            model.vote.receivedTerm,
             node.log.size(),
             model.promises.otherHistories.size()
           }) {

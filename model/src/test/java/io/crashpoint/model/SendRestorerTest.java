@@ -5,6 +5,7 @@ import static io.crashpoint.model.Script.B;
 import static io.crashpoint.model.Script.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.model.partial.SendRestorer;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.EventSink;
 import io.crashpoint.trace.Message;

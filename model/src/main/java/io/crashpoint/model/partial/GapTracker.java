@@ -1,0 +1,149 @@
+package io.crashpoint.model.partial;
+
+import io.crashpoint.model.rules.LifecycleRules;
+import io.crashpoint.model.state.GapState;
+import io.crashpoint.model.state.Model;
+import io.crashpoint.model.state.NodeState;
+import io.crashpoint.model.state.Promises;
+import io.crashpoint.model.state.Restart;
+import io.crashpoint.model.state.Vote;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.RecoveredState;
+import java.util.Objects;
+
+/**
+ * Keeps the {@link GapState} of a node: a gap makes facts unknown, and each observed event may show
+ * some of them again.
+ */
+public final class GapTracker {
+  private GapTracker() {}
+
+  /** Handles any number of missing events. */
+  public static void skipEvents(Model model, NodeState node) {
+    node.gap.captures.recordGap();
+    forgetState(model, node);
+  }
+
+  /** Handles the one missing event of a serving node that follows {@code node.sequence}. */
+  public static void skipEvent(Model model, NodeState node) {
+    SingleGapRules.skipEvent(model, node);
+  }
+
+  /** Makes unknown the log, votes, voters and applied index, which missing events may change. */
+  static void forgetState(Model model, NodeState node) {
+    model.complete = false;
+    if (node.phase == NodeState.Phase.RECOVERING) {
+      node.phase = NodeState.Phase.UNKNOWN;
+      Promises promises = new Promises(node.promises);
+      promises.requestedVotes = null;
+      node.gap.boundsBeforeGap = new GapState.Bounds(promises, node.log.tip);
+    } else if (node.phase == NodeState.Phase.DOWN) {
+      node.phase = NodeState.Phase.UNKNOWN;
+    } else if (node.phase == NodeState.Phase.SERVING) {
+      node.gap.restart = null;
+    }
+    node.forgetLog(model.history);
+    node.configurationJustAppended = true;
+    node.promises.requestedVotes = null;
+    node.vote.receivedTerm = Long.MAX_VALUE;
+    node.log.highestIndexInEarlierTerms = Long.MAX_VALUE;
+    node.gap.hiddenGrantTerm = Long.MAX_VALUE;
+    node.vote.durable = null;
+    node.configuration = null;
+    node.apply.indexKnown = false;
+  }
+
+  /** Runs after the rules have started an incarnation. */
+  public static void startIncarnation(Model model, NodeState node) {
+    node.gap.claimedCommitIndex = 0;
+    node.gap.boundsBeforeGap = null;
+    node.gap.uncommittedTerm = null;
+    node.gap.singleGap = null;
+    node.gap.actionImplyingRecovery = null;
+    node.gap.restart = model.complete || node.disk.everReplaced ? null : new Restart();
+  }
+
+  /** Runs before the rules check {@code event}, and restores the facts that it shows. */
+  public static void prepareEvent(Model model, NodeState node, Event event) {
+    if (event instanceof Event.Recovered recovered) {
+      if (node.gap.boundsBeforeGap != null) {
+        // An incarnation recovers once, so the gap hid no step of a serving node.
+        node.promises = node.gap.boundsBeforeGap.promises();
+        node.log.tip = node.gap.boundsBeforeGap.tip();
+        node.gap.boundsBeforeGap = null;
+      }
+      RecoveredState state = recovered.state();
+      VoteOriginCheck.recordRecovered(model, node, new Vote(state.term(), state.votedFor()));
+    } else if (node.phase != NodeState.Phase.SERVING) {
+      return;
+    } else if (event instanceof Event.MessageSent && node.configuration == null) {
+      // A missing event that only claimed another configuration would make this message illegal.
+      node.configuration = node.gap.verifiedConfiguration;
+    } else if (event instanceof Event.Committed committed) {
+      LeaderGapRules.recordClaim(node, committed.index());
+    }
+  }
+
+  /** Runs after the rules have accepted {@code event}. */
+  public static void recordEvent(Model model, NodeState node, Event event) {
+    if (event instanceof Event.MessageSent sent) {
+      recordSent(model, node, sent);
+    } else if (event instanceof Event.MessageReceived received) {
+      LostTailRules.recordReceived(model, node, received);
+    } else if (event instanceof Event.Recovered recovered) {
+      recordRecovered(model, node, recovered.state());
+    } else if (node.phase == NodeState.Phase.SERVING) {
+      recordStateChange(model, node, event);
+    }
+  }
+
+  private static void recordSent(Model model, NodeState node, Event.MessageSent sent) {
+    if (model.complete && !node.gap.seen) {
+      return;
+    }
+    Message message = sent.message();
+    if (message.kind() == Message.Kind.APPEND_REQUEST) {
+      LeaderGapRules.recordAppendRequest(model, node, message);
+    } else if (message.kind() == Message.Kind.VOTE_RESPONSE
+        && message.success()
+        && !model.complete
+        && model.profile.durableVoteRequests()
+        && sent.receiver() != node.id) {
+      model.history.getTerm(message.term()).nonCandidates |= NodeSet.createSingleton(node.id);
+    }
+    LostTailRules.checkSent(model, node, sent);
+  }
+
+  private static void recordRecovered(Model model, NodeState node, RecoveredState state) {
+    node.gap.seen = false;
+    node.gap.lastAffectedIndex = 0;
+    node.gap.hiddenGrantTerm = 0;
+    node.gap.captures.clear();
+    LostTailRules.recordRecovery(model, node, state, Objects.requireNonNull(node.log.tip));
+    if (node.gap.actionImplyingRecovery != null) {
+      LifecycleRules.rejectEarlyAction(model, node, node.gap.actionImplyingRecovery);
+    }
+  }
+
+  private static void recordStateChange(Model model, NodeState node, Event event) {
+    if (event instanceof Event.EntryAppended appended) {
+      SingleGapRules.recordAppend(model, node, appended);
+    } else if (event instanceof Event.LogDurable durable) {
+      SingleGapRules.recordDurable(model, node, durable);
+    } else if (event instanceof Event.Committed committed) {
+      LeaderGapRules.recordCommit(model, node, committed.index());
+    } else if (event instanceof Event.SteppedDown) {
+      SingleGapRules.recordStepDown(node);
+    } else if (event instanceof Event.ConfigurationChanged) {
+      node.gap.verifiedConfiguration = null;
+    } else if (event instanceof Event.SnapshotRestored) {
+      node.gap.captures.recordRestore();
+    } else if (event instanceof Event.VoteDurable vote
+        && node.gap.hiddenGrantTerm == Long.MAX_VALUE
+        && model.profile.durableVoteRequests()) {
+      node.gap.hiddenGrantTerm = vote.term();
+    }
+  }
+}

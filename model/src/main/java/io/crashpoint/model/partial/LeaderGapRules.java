@@ -1,0 +1,99 @@
+package io.crashpoint.model.partial;
+
+import io.crashpoint.model.rules.CommitRules;
+import io.crashpoint.model.state.Entry;
+import io.crashpoint.model.state.Membership;
+import io.crashpoint.model.state.Model;
+import io.crashpoint.model.state.NodeState;
+import io.crashpoint.model.state.Term;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Message;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Infers a leadership, and the commits that were made in it, when a gap hides them. */
+final class LeaderGapRules {
+  private LeaderGapRules() {}
+
+  /** Records a commit index before the rules check it. */
+  static void recordClaim(NodeState node, long index) {
+    if (index <= node.log.commit.index) {
+      return;
+    }
+    node.gap.claimedCommitIndex = Math.max(node.gap.claimedCommitIndex, index);
+    Term uncommitted = node.gap.uncommittedTerm;
+    if (uncommitted != null && (uncommitted.base == null || index > uncommitted.base.index)) {
+      node.gap.uncommittedTerm = null;
+    }
+  }
+
+  /** Adopts a commit index whose entry the rules did not find in the node's log. */
+  static void recordCommit(Model model, NodeState node, long index) {
+    if (index <= node.log.commit.index) {
+      return;
+    }
+    Term ledTerm = findCurrentLeadership(node);
+    if (ledTerm != null) {
+      recordLeaderCommit(model, node, ledTerm);
+    }
+    node.log.commit = Objects.requireNonNullElse(model.history.findSaved(index), node.log.commit);
+    node.log.commitKnown = node.log.commit.index == index;
+  }
+
+  /** An append request that carries an entry appended after the last gap shows a leadership. */
+  static void recordAppendRequest(Model model, NodeState node, Message message) {
+    Entry tip = node.log.tip;
+    if (node.gap.seen
+        && tip != null
+        && tip.term.number == message.term()
+        && tip.term != node.leadership
+        && message.term() >= node.term
+        && node.gap.lastAffectedIndex > 0
+        && message.index() > node.gap.lastAffectedIndex) {
+      node.leadership = tip.term;
+      recordLeaderCommit(model, node, tip.term);
+    }
+  }
+
+  /**
+   * Returns the term that the node led before the missing event, unless an observed event shows a
+   * later term or the end of the leadership: one event cannot both deliver a later leader's commit
+   * index and depose the node.
+   */
+  private static @Nullable Term findCurrentLeadership(NodeState node) {
+    Term term = node.gap.singleGap == null ? null : node.gap.singleGap.leadership();
+    return term != null && Math.max(node.term, node.vote.leaderMessageTerm) <= term.number
+        ? term
+        : null;
+  }
+
+  /**
+   * Attributes the node's commits to {@code term}, which it leads without having entered a later
+   * one. A gap had hidden whether it made them as that leader.
+   */
+  private static void recordLeaderCommit(Model model, NodeState node, Term term) {
+    if (node.gap.claimedCommitIndex >= term.firstIndex) {
+      Entry entry = term.getEntry(node.gap.claimedCommitIndex);
+      CommitRules.markSaved(model, node, entry);
+      model.history.recordCommit(term, entry);
+    }
+  }
+
+  /** Returns whether the next event of {@code node} may commit an entry of the term it leads. */
+  static boolean mayCommitNow(Model model, NodeState node) {
+    Term term = node.leadership;
+    Membership membership = node.log.tip == null ? null : node.log.tip.membership;
+    Configuration configuration =
+        model.isEffectiveOnAppend() && membership != null
+            ? membership.configuration()
+            : node.configuration;
+    return term == null
+        || term.base == null
+        || node.log.tip == null
+        || configuration == null
+        || node.log.install != null
+        || node.gap.lastAffectedIndex > term.base.index
+        || CommitRules.isQuorum(
+            model, node, configuration, CommitRules.getHolders(node, term.base.index + 1));
+  }
+}

@@ -1,0 +1,109 @@
+package io.crashpoint.model.partial;
+
+import io.crashpoint.model.rules.LogRules;
+import io.crashpoint.model.state.Entry;
+import io.crashpoint.model.state.Model;
+import io.crashpoint.model.state.NodeState;
+import io.crashpoint.model.state.Promises;
+import io.crashpoint.model.state.SingleGap;
+import io.crashpoint.model.state.Term;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Event;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Uses the length of the most common gap: one missing event of a serving node. It cannot do what
+ * takes two events, and the next append may show which event it was.
+ */
+final class SingleGapRules {
+
+  private SingleGapRules() {}
+
+  /** Handles the missing event that follows {@code node.sequence}. */
+  static void skipEvent(Model model, NodeState node) {
+    model.complete = false;
+    node.sequence++;
+    if (replayAppend(model, node)) {
+      return;
+    }
+    // One event cannot both change the history and claim the configuration that results.
+    Configuration verified =
+        node.gap.eventMissingSinceVerified ? null : node.gap.verifiedConfiguration;
+    // Nor both complete a quorum and commit.
+    Term uncommitted = LeaderGapRules.mayCommitNow(model, node) ? null : node.gap.uncommittedTerm;
+    // Nor both depose a leader and remove its entries.
+    Term leadership = node.vote.receivedTerm <= node.term ? node.leadership : null;
+    Entry tip = node.log.install == null ? node.log.tip : null;
+    Promises promises = new Promises(node.promises);
+
+    node.gap.captures.recordSingleGap(node.apply);
+    GapTracker.forgetState(model, node);
+    node.gap.verifiedConfiguration = verified;
+    node.gap.eventMissingSinceVerified = true;
+    node.gap.uncommittedTerm = uncommitted;
+
+    if (tip != null) {
+      node.gap.singleGap = new SingleGap(node.sequence, tip, leadership);
+      if (leadership != null) {
+        node.promises.owed = promises.owed;
+        node.promises.acknowledged = promises.acknowledged;
+      }
+    }
+  }
+
+  /** Records a notice that arrives while a gap leaves the tip unknown. */
+  static void recordDurable(Model model, NodeState node, Event.LogDurable event) {
+    SingleGap gap = node.gap.singleGap;
+    if (gap != null && gap.leadership() != null && node.log.tip == null) {
+      Entry entry = model.findEntry(event.index(), event.term());
+      if (entry != null && entry.isPrefixOf(gap.tip())) {
+        node.promises.raiseOwed(entry);
+      }
+    }
+  }
+
+  /** After an observed step down, the missing event may have delivered a later term. */
+  static void recordStepDown(NodeState node) {
+    SingleGap gap = node.gap.singleGap;
+    if (gap != null) {
+      node.gap.singleGap = new SingleGap(gap.sequence(), gap.tip(), null);
+    }
+  }
+
+  /** If the log grew by the parent of an appended entry unobserved, the missing event added it. */
+  static void recordAppend(Model model, NodeState node, Event.EntryAppended event) {
+    SingleGap gap = node.gap.singleGap;
+    if (gap != null && event.entry().index() == gap.tip().index + 2) {
+      Entry parent = model.findEntry(event.entry().index() - 1, event.previousTerm());
+      model.history.hiddenAppendsByPosition.put(
+          getPosition(node, gap.sequence()), Objects.requireNonNull(parent));
+    }
+    node.gap.singleGap = null;
+  }
+
+  /** Replays the missing event if the first pass found it to be an append of a known command. */
+  private static boolean replayAppend(Model model, NodeState node) {
+    Entry entry = model.history.hiddenAppendsByPosition.get(getPosition(node, node.sequence));
+    Entry tip = node.log.tip;
+    if (entry == null
+        || entry.content == null
+        || entry.content.configuration() != null
+        || tip == null
+        || entry.findAncestor(entry.index - 1) != tip) {
+      return false;
+    }
+    LogRules.checkAppend(model, node, new Event.EntryAppended(entry.content, tip.term.number));
+    if (node.leadership == null) {
+      // A follower may also have installed a snapshot at that entry, which is durable and saved.
+      node.log.durable = entry;
+      node.log.commitKnown = false;
+      node.gap.seen = true;
+    }
+    return true;
+  }
+
+  private static List<Long> getPosition(NodeState node, long sequence) {
+    return List.of((long) node.id, (long) node.incarnation, sequence);
+  }
+}

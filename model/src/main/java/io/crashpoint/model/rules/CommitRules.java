@@ -1,0 +1,148 @@
+package io.crashpoint.model.rules;
+
+import io.crashpoint.model.Rule;
+import io.crashpoint.model.state.Entry;
+import io.crashpoint.model.state.Model;
+import io.crashpoint.model.state.NodeState;
+import io.crashpoint.model.state.Quorums;
+import io.crashpoint.model.state.Term;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.ProtocolProfile;
+
+/**
+ * Invariant: the saved history only grows, and only when a leader commits an entry of its own term
+ * that a quorum of every voter set in force holds durably. Other nodes commit what is saved.
+ */
+public final class CommitRules {
+  private CommitRules() {}
+
+  public static void checkCommit(Model model, NodeState node, long index) {
+    if (index <= node.log.commit.index) {
+      return;
+    }
+    Entry entry = node.log.findEntry(index);
+    if (entry == null) {
+      if (node.log.tip != null && index > node.log.tip.index && !node.gap.seen) {
+        model.reject(
+            node,
+            Rule.UNSAVED_ENTRY_COMMITTED,
+            "commit-beyond-log",
+            "committed index " + index + ", but its log ends at " + node.log.tip);
+      }
+      return;
+    }
+    Term leadership = node.leadership;
+    if (leadership != null
+        && (entry.term == leadership || isUnsaved(model, node, leadership, entry))) {
+      checkQuorum(model, node, leadership, entry);
+      markSaved(model, node, entry);
+      model.history.recordCommit(leadership, entry);
+    } else if (!acceptSaved(model, node, entry)) {
+      model.reject(
+          node,
+          Rule.UNSAVED_ENTRY_COMMITTED,
+          entry.conflictsWith(model.history.saved)
+              ? "conflicts-with-saved"
+              : "not-committed-by-leader",
+          "committed " + entry + ", but the saved history ends at " + model.history.saved);
+    }
+    node.log.commit = entry;
+    node.log.commitKnown = true;
+  }
+
+  /**
+   * Returns whether the leader of {@code term} cannot have learned that {@code entry} is saved. An
+   * earlier leader that committed it has an entry at or after it in this leader's log.
+   */
+  private static boolean isUnsaved(Model model, NodeState node, Term term, Entry entry) {
+    if (model.complete) {
+      return !entry.isSaved();
+    } else if (Math.max(node.vote.receivedTerm, node.vote.leaderMessageTerm) > term.number) {
+      return false;
+    }
+    Entry last = term.base != null && entry.isPrefixOf(term.base) ? term.base : null;
+    while (last != null && last.index >= entry.index) {
+      last = last.term.finalCommitIndex < entry.index ? last.term.base : null;
+    }
+    return last != null;
+  }
+
+  /**
+   * Returns whether {@code entry} may be saved. In an incomplete trace the leader's commit may be
+   * hidden, so the claim is adopted, and it must agree with every other.
+   */
+  public static boolean acceptSaved(Model model, NodeState node, Entry entry) {
+    if (!entry.isSaved() && (!model.complete || entry.index <= model.history.formattedIndex)) {
+      markSaved(model, node, entry);
+    }
+    return entry.isSaved();
+  }
+
+  public static void markSaved(Model model, NodeState node, Entry entry) {
+    if (entry.conflictsWith(model.history.saved)) {
+      model.reject(
+          node,
+          Rule.SAVED_ENTRY_LOST,
+          "two-saved-histories",
+          "treats "
+              + entry
+              + " as saved, which conflicts with the saved history through "
+              + model.history.saved);
+    }
+    model.history.markSaved(entry);
+  }
+
+  private static void checkQuorum(Model model, NodeState node, Term term, Entry entry) {
+    Configuration configuration = MembershipRules.findQuorumConfiguration(model, node);
+    if (configuration == null || entry.index <= node.gap.lastAffectedIndex) {
+      return;
+    }
+    long holders = getHolders(node, Math.max(entry.index, term.firstIndex));
+    if (!isQuorum(model, node, configuration, holders)) {
+      long self = NodeSet.createSingleton(node.id);
+      String cause = "too-few-acknowledgements";
+      if (isQuorum(model, node, configuration, getHolders(node, entry.index))) {
+        cause = "entry-of-earlier-term";
+      } else if (isQuorum(model, node, configuration, holders | self)) {
+        cause = "leader-copy-not-durable";
+      }
+      model.reject(
+          node,
+          Rule.COMMIT_WITHOUT_QUORUM,
+          cause,
+          "committed "
+              + entry
+              + " in term "
+              + term.number
+              + ", but that term's entries are durable only on {"
+              + NodeSet.formatNodes(holders)
+              + "} and its voters are "
+              + configuration);
+    }
+    // After a gap, node.log.durable is only an upper bound; an observed notice also raises what is
+    // owed.
+    if (NodeSet.contains(holders, node.id)
+        && (model.complete || entry.isPrefixOf(node.promises.owed))) {
+      node.promises.raiseAcknowledged(entry, term.number);
+    }
+  }
+
+  public static long getHolders(NodeState node, long index) {
+    long holders = 0;
+    for (int peer = 0; peer < node.matchIndexes.length; peer++) {
+      if ((peer == node.id ? node.log.durable.index : node.matchIndexes[peer]) >= index) {
+        holders |= NodeSet.createSingleton(peer);
+      }
+    }
+    return holders;
+  }
+
+  public static boolean isQuorum(
+      Model model, NodeState node, Configuration configuration, long holders) {
+    return Quorums.isMajority(configuration, holders)
+        || (model.profile.commitQuorum() == ProtocolProfile.CommitQuorum.HALF_OF_EVEN
+            && Quorums.isHalfOfEven(configuration, holders)
+            && MembershipRules.findPendingChange(model, node, node.log.tip) == null);
+  }
+}

@@ -1,0 +1,178 @@
+package io.crashpoint.model.rules;
+
+import io.crashpoint.model.Rule;
+import io.crashpoint.model.Violation;
+import io.crashpoint.model.state.Comparison;
+import io.crashpoint.model.state.Defect;
+import io.crashpoint.model.state.Entry;
+import io.crashpoint.model.state.History;
+import io.crashpoint.model.state.Model;
+import io.crashpoint.model.state.NodeState;
+import io.crashpoint.model.state.Quorums;
+import io.crashpoint.model.state.Term;
+import io.crashpoint.model.state.Vote;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.LogEntry;
+import io.crashpoint.trace.Message;
+import io.crashpoint.trace.NodeSet;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Invariant: a term has one leader, elected by a majority of every voter set in force, whose log
+ * holds every entry saved in an earlier term. Only that leader creates entries of the term.
+ */
+public final class ElectionRules {
+  private ElectionRules() {}
+
+  public static void recordGrant(NodeState node, int voter, long term) {
+    if (term > node.vote.grantTerm) {
+      node.vote.grantTerm = term;
+      node.vote.grants = 0;
+    }
+    if (term == node.vote.grantTerm) {
+      node.vote.grants |= NodeSet.createSingleton(voter);
+    }
+  }
+
+  public static void checkElection(Model model, NodeState node, long termNumber) {
+    Term term = model.history.getTerm(termNumber);
+    if (node.leadership == term) {
+      return;
+    }
+    if (termNumber < node.term) {
+      model.reject(
+          node,
+          Rule.TERM_REGRESSION,
+          "leads-earlier-term",
+          "became leader of term " + termNumber + " after entering term " + node.term);
+    }
+    recordLeader(model, node, term);
+    VoteRules.castVote(model, node, new Vote(termNumber, node.id), "led");
+    Configuration configuration = MembershipRules.findQuorumConfiguration(model, node);
+    long votes =
+        NodeSet.createSingleton(node.id)
+            | (node.vote.grantTerm == termNumber ? node.vote.grants : 0);
+    term.electors |= votes;
+    if (configuration != null
+        && termNumber > node.gap.hiddenGrantTerm
+        && !Quorums.isMajority(configuration, votes)) {
+      model.reject(
+          node,
+          Rule.LEADER_WITHOUT_QUORUM,
+          "too-few-votes",
+          "became leader of term "
+              + termNumber
+              + " with the votes of "
+              + NodeSet.formatNodes(votes)
+              + ", but its voters are "
+              + configuration);
+    }
+    if (term.base == null
+        && node.log.tip != null
+        && node.log.tip.term.number < termNumber
+        && node.log.tip.index < term.firstIndex) {
+      term.base = node.log.tip;
+    }
+    node.raiseTerm(termNumber);
+    node.leadership = term;
+    node.gap.uncommittedTerm = term;
+    Arrays.fill(node.matchIndexes, 0);
+    Defect defect = findMissingEntry(term, model.history.getCommittedThrough(termNumber - 1));
+    if (defect != null) {
+      model.reject(node, defect, Comparison.UNKNOWN, Comparison.UNKNOWN);
+    }
+  }
+
+  /** An adapter may report a leader's first entry before the election that it follows from. */
+  public static void checkEntryCreation(Model model, NodeState node, LogEntry content) {
+    Term term = model.history.getTerm(content.term());
+    if (term.leader == NodeSet.NO_NODE
+        && new Vote(term.number, node.id).equals(node.vote.durable)) {
+      checkElection(model, node, term.number);
+    } else if (node.leadership != term) {
+      model.reject(
+          node,
+          Rule.LOG_MISMATCH,
+          "entry-not-from-leader",
+          "appended "
+              + Entry.formatPosition(content.index(), content.term())
+              + ", which no leader created");
+    }
+  }
+
+  public static void checkLeaderMessage(Model model, NodeState node, Message message) {
+    if (node.leadership != null && node.leadership.number == message.term()) {
+      return;
+    }
+    Term term = model.history.getTerm(message.term());
+    if (model.complete && term.leader == NodeSet.NO_NODE) {
+      model.reject(
+          node,
+          Rule.LEADER_WITHOUT_QUORUM,
+          "replicated-without-election",
+          "replicated in term " + term.number + ", which has no leader");
+    }
+    recordLeader(model, node, term);
+  }
+
+  private static void recordLeader(Model model, NodeState node, Term term) {
+    if (term.leader == NodeSet.NO_NODE) {
+      term.leader = node.id;
+      term.leaderIncarnation = node.incarnation;
+      term.leaderSequence = node.sequence;
+    } else if (term.leader != node.id) {
+      model.reject(
+          node,
+          Rule.TWO_LEADERS,
+          "two-nodes",
+          "leads term "
+              + term.number
+              + ", which "
+              + NodeSet.formatNode(term.leader)
+              + " also leads");
+    } else if (term.leaderIncarnation != node.incarnation) {
+      model.reject(
+          node,
+          Rule.TWO_LEADERS,
+          "two-incarnations",
+          "leads term " + term.number + " again after a restart");
+    }
+  }
+
+  /**
+   * Checks the leaders that were seen before a commit of an earlier term; returns the first
+   * violation.
+   */
+  public static @Nullable Violation checkAllLeaders(History history) {
+    Entry committed = history.root;
+    for (Term term : history.terms.values()) {
+      Defect defect = term.leader == NodeSet.NO_NODE ? null : findMissingEntry(term, committed);
+      if (defect != null) {
+        return defect.createViolation(
+            term.leader,
+            term.leaderIncarnation,
+            term.leaderSequence,
+            Comparison.UNKNOWN,
+            Comparison.UNKNOWN);
+      }
+      committed = Objects.requireNonNullElse(term.committed, committed);
+    }
+    return null;
+  }
+
+  private static @Nullable Defect findMissingEntry(Term term, Entry committed) {
+    return term.base == null || !committed.isMissingFrom(term.base)
+        ? null
+        : new Defect(
+            Rule.SAVED_ENTRY_LOST,
+            "leader-lacks-saved-entry",
+            "leads term "
+                + term.number
+                + " with a log that ends at "
+                + term.base
+                + " and lacks the saved entry at "
+                + committed);
+  }
+}

@@ -1,0 +1,173 @@
+package io.crashpoint.model.rules;
+
+import io.crashpoint.model.Answer;
+import io.crashpoint.model.RecoveryCheck;
+import io.crashpoint.model.RecoveryObligation;
+import io.crashpoint.model.Rule;
+import io.crashpoint.model.Violation;
+import io.crashpoint.model.state.Comparison;
+import io.crashpoint.model.state.Defect;
+import io.crashpoint.model.state.Entry;
+import io.crashpoint.model.state.History;
+import io.crashpoint.model.state.Membership;
+import io.crashpoint.model.state.Model;
+import io.crashpoint.model.state.NodeState;
+import io.crashpoint.model.state.Promises;
+import io.crashpoint.model.state.Vote;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.RecoveredState;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Objects;
+
+/**
+ * Invariant: a node restarts from any crash, takes no part in the protocol until it has recovered,
+ * and fails only on an injected fault.
+ */
+public final class LifecycleRules {
+  private LifecycleRules() {}
+
+  public static void startIncarnation(Model model, NodeState node, Event.DiskOrigin origin) {
+    node.phase = NodeState.Phase.RECOVERING;
+    node.leadership = null;
+    node.apply.readBounds.clear();
+    node.vote.receivedTerm = 0;
+    Arrays.fill(node.vote.requests, null);
+    if (origin == Event.DiskOrigin.RETAINED || node.incarnation == 1) {
+      return;
+    }
+    if (node.promises.acknowledged.index > node.disk.lostAcknowledged.index) {
+      node.disk.lostAcknowledged = node.promises.acknowledged;
+    }
+    if (origin == Event.DiskOrigin.REPLACED && node.log.commit.index > node.disk.lostCommit.index) {
+      node.disk.lostCommit = node.log.commit;
+    }
+    node.promises = new Promises(model.history.root);
+    node.promises.otherHistories = null;
+    node.promises.requestedVotes = null;
+    // A vote for itself died with the incarnation that would have counted it.
+    node.vote.candidatesByTerm.values().removeIf(candidate -> candidate == node.id);
+    node.disk.lostVotes.putAll(node.vote.candidatesByTerm);
+    node.vote.candidatesByTerm.clear();
+    node.disk.definedCountAtLoss = model.history.definedCount;
+    node.disk.heldBeforeLoss =
+        node.disk.everReplaced
+            ? null
+            : Objects.requireNonNullElse(node.log.tip, node.gap.tipBeforeGap);
+    model.history.replacedNodes |= NodeSet.createSingleton(node.id);
+    node.disk.replaced = true;
+    node.joining = true;
+    node.disk.everReplaced = true;
+  }
+
+  /** Checks an action that needs a finished recovery; {@code action} is its past tense. */
+  public static void requireRecovered(Model model, NodeState node, String action) {
+    if (node.phase == NodeState.Phase.RECOVERING) {
+      node.gap.restart = null;
+      rejectEarlyAction(model, node, action);
+    } else if (node.phase == NodeState.Phase.UNKNOWN) {
+      node.assumeRecovered(model.history, action);
+    }
+  }
+
+  public static void rejectEarlyAction(Model model, NodeState node, String action) {
+    model.reject(
+        node, Rule.ACTIVE_BEFORE_RECOVERY, action, action + " before its recovery finished");
+  }
+
+  public static void checkRecovered(Model model, NodeState node, RecoveredState state) {
+    History history = model.history;
+    RecoveredHistory recovered =
+        RecoveredHistory.locate(history, state, node.disk.formatted || !model.complete);
+    Entry tip = recovered.tip();
+    if (node.disk.formatted && node.incarnation == 1) {
+      history.formattedIndex = Math.max(history.formattedIndex, tip.index);
+    }
+    RecoveryCheck check =
+        RecoveryRules.checkRecovery(model, new RecoveryObligation(model, node), state, recovered);
+    node.counters.recoveryCount += node.incarnation > 1 && !node.disk.replaced ? 1 : 0;
+    if (check.violation() != null) {
+      // The node has broken these promises; keeping them would report the same loss at every
+      // restart.
+      node.promises = new Promises(history.root);
+      node.phase = NodeState.Phase.SERVING;
+      model.reject(check.violation());
+    }
+    Entry snapshot = Objects.requireNonNullElse(recovered.snapshot(), history.root);
+    Entry commit =
+        state.commitIndex() > snapshot.index ? tip.findAncestor(state.commitIndex()) : snapshot;
+    node.log.commitKnown = commit != null;
+    node.log.commit = Objects.requireNonNullElse(commit, snapshot);
+    CommitRules.acceptSaved(model, node, node.log.commit);
+    adoptState(node, state, snapshot, tip);
+  }
+
+  /**
+   * What a recovery returns may still be unsynced, so it raises no promise. The node may
+   * acknowledge it without a further notice, and owes it from then on.
+   */
+  private static void adoptState(NodeState node, RecoveredState state, Entry snapshot, Entry tip) {
+    Promises promises = node.promises;
+    if (node.log.tip == null || !node.log.tip.isPrefixOf(tip)) {
+      promises.addHistory(node.log.tip);
+    }
+
+    node.startServing(state.term());
+    node.vote.durable = new Vote(state.term(), state.votedFor());
+    node.vote.grantTerm = 0;
+    node.vote.grants = 0;
+    node.log.reset(snapshot, tip);
+    node.configuration = state.configuration();
+    node.apply.captures.clear();
+    node.apply.indexKnown = true;
+    node.apply.index = state.state().lastCommandIndex();
+  }
+
+  public static void checkFailure(Model model, NodeState node, Event.Failed failure) {
+    boolean recovering = node.phase == NodeState.Phase.RECOVERING;
+    node.endLeadership();
+    node.phase = NodeState.Phase.DOWN;
+    // No fault excuses an endless loop. Refusing to run on a replaced disk is safe.
+    if ((failure.faultInjected() && failure.kind() != Event.FailureKind.HUNG)
+        || (node.disk.replaced && failure.kind() == Event.FailureKind.STOPPED)) {
+      return;
+    }
+    if (recovering) {
+      model.reject(createRecoveryFailure(new RecoveryObligation(model, node), failure));
+      return;
+    }
+    Rule rule =
+        switch (failure.kind()) {
+          case STOPPED, THREW -> Rule.NODE_FAILED;
+          case HUNG -> Rule.NODE_HUNG;
+          case STALLED -> Rule.NO_PROGRESS;
+        };
+    model.reject(node, rule, formatKind(failure), formatKind(failure) + ": " + failure.reason());
+  }
+
+  public static Violation createRecoveryFailure(
+      RecoveryObligation obligation, Event.Failed failure) {
+    Membership owed = obligation.owed.membership;
+    return new Defect(
+            Rule.CANNOT_RESTART,
+            formatKind(failure),
+            formatKind(failure) + " during recovery: " + failure.reason())
+        .createViolation(
+            obligation.node,
+            obligation.incarnation,
+            obligation.sequence,
+            new Comparison(
+                Answer.UNKNOWN,
+                RecoveryRules.formatExpectedData(obligation.owed),
+                "none recovered"),
+            new Comparison(
+                Answer.UNKNOWN,
+                owed == null ? "" : owed.configuration().toString(),
+                "none recovered"));
+  }
+
+  private static String formatKind(Event.Failed failure) {
+    return failure.kind().name().toLowerCase(Locale.ROOT);
+  }
+}

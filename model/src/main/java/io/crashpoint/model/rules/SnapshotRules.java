@@ -1,0 +1,169 @@
+package io.crashpoint.model.rules;
+
+import io.crashpoint.model.Answer;
+import io.crashpoint.model.Rule;
+import io.crashpoint.model.state.Comparison;
+import io.crashpoint.model.state.Defect;
+import io.crashpoint.model.state.Entry;
+import io.crashpoint.model.state.Model;
+import io.crashpoint.model.state.NodeState;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.SnapshotMetadata;
+import io.crashpoint.trace.StateDigest;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Invariant: a snapshot's index, term, configuration and content describe one saved entry, and an
+ * install keeps the log only where it continues that entry.
+ */
+public final class SnapshotRules {
+  private SnapshotRules() {}
+
+  public static void checkSaved(Model model, NodeState node, SnapshotMetadata snapshot) {
+    Entry entry = checkMetadata(model, node, snapshot, "saved");
+    if (entry == null) {
+      return;
+    }
+    Set<StateDigest> captures = node.apply.captures;
+    if (!captures.isEmpty()
+        && entry.state != null
+        && !node.gap.captures.mayInclude(entry.state)
+        && !captures.contains(entry.state)) {
+      StateDigest captured =
+          Collections.max(captures, Comparator.comparingLong(StateDigest::lastCommandIndex));
+      model.reject(
+          node,
+          new Defect(
+              Rule.WRONG_SNAPSHOT_DATA,
+              "index-disagrees-with-content",
+              "saved a snapshot at " + entry + " without capturing the state at that index"),
+          Comparison.createIncorrect(
+              StateMachineRules.formatState(entry.state), StateMachineRules.formatState(captured)),
+          MembershipRules.compareVoters(entry.membership, snapshot.configuration(), node.joining));
+    }
+    if (entry.index > node.log.snapshot.index) {
+      node.log.snapshot = entry;
+    }
+    // The snapshot is a durable copy of a prefix that the log may not have synced yet.
+    if (node.log.tip != null
+        && entry.index > node.log.durable.index
+        && entry.isPrefixOf(node.log.tip)) {
+      node.log.durable = entry;
+    }
+  }
+
+  public static void checkInstallStarted(Model model, NodeState node, SnapshotMetadata snapshot) {
+    Entry entry = checkMetadata(model, node, snapshot, "received");
+    if (entry == null) {
+      return;
+    }
+    node.log.install = entry;
+    node.log.lastInstall = entry;
+    node.log.installMayBeAdopted = true;
+    node.addHistory(entry);
+    if (!entry.isPrefixOf(node.promises.owed)) {
+      node.promises.lowerOwed(model.history, entry);
+    }
+  }
+
+  public static void checkInstallFinished(
+      Model model, NodeState node, Event.InstallFinished event) {
+    Entry entry = checkMetadata(model, node, event.snapshot(), "installed");
+    if (entry == null) {
+      return;
+    }
+    node.gap.verifiedConfiguration = null;
+    Entry tip = node.log.tip;
+    Entry kept = entry;
+    if (event.lastIndex() != entry.index) {
+      if (event.lastIndex() < entry.index
+          || (tip != null && (entry.isMissingFrom(tip) || event.lastIndex() > tip.index))) {
+        model.reject(
+            node,
+            new Defect(
+                Rule.LOG_MISMATCH,
+                "install-keeps-unrelated-log",
+                "installed a snapshot at "
+                    + entry
+                    + " and reports last index "
+                    + event.lastIndex()
+                    + ", but its log does not continue the snapshot"),
+            Comparison.createIncorrect(
+                "history through " + entry, "last index " + event.lastIndex()),
+            MembershipRules.compareVoters(
+                entry.membership, event.snapshot().configuration(), node.joining));
+      }
+      kept = tip == null ? null : tip.findAncestor(event.lastIndex());
+    }
+    if (kept == null) {
+      node.forgetLog(model.history);
+    } else {
+      if (kept.isPrefixOf(node.promises.acknowledged) || kept.index < node.log.commit.index) {
+        LogRules.checkDiscard(model, node, kept, "install");
+      }
+      node.promises.lowerOwed(model.history, kept);
+      if (tip != kept) {
+        if (tip != null) {
+          LogRules.checkLeaderKeepsLog(model, node, kept);
+        }
+        node.addHistory(tip);
+      }
+      node.setTip(kept, kept);
+      Entry durable = model.history.getCommonPrefix(node.log.durable, kept);
+      node.log.durable = durable.index > entry.index ? durable : entry;
+    }
+    // No appended configuration entry remains that could still await its adoption.
+    node.configurationJustAppended &= kept != entry;
+    node.promises.raiseOwed(entry);
+    if (entry.index > node.log.commit.index) {
+      node.log.commit = entry;
+    }
+    node.log.snapshot = entry;
+    node.log.adoptedSnapshot = entry;
+    node.log.lastInstall = entry;
+    node.log.install = null;
+    node.log.truncationPending = false;
+  }
+
+  /** Returns the snapshot's entry; {@code action} says what the node did with the snapshot. */
+  private static @Nullable Entry checkMetadata(
+      Model model, NodeState node, SnapshotMetadata snapshot, String action) {
+    Entry entry = model.findEntry(snapshot.index(), snapshot.term());
+    Entry atIndex = entry == null ? model.history.findSaved(snapshot.index()) : entry;
+    Comparison voters =
+        MembershipRules.compareVoters(
+            atIndex == null ? null : atIndex.membership, snapshot.configuration(), node.joining);
+    if (entry == null || !CommitRules.acceptSaved(model, node, entry)) {
+      String position = Entry.formatPosition(snapshot.index(), snapshot.term());
+      model.reject(
+          node,
+          new Defect(
+              Rule.WRONG_SNAPSHOT_DATA,
+              action + "-snapshot-of-unsaved-entry",
+              action + " a snapshot at " + position + ", which is not a saved entry"),
+          Comparison.createIncorrect(
+              "a prefix of the saved history through " + model.history.saved,
+              "snapshot at " + position),
+          voters);
+    } else if (voters.answer() == Answer.INCORRECT) {
+      model.reject(
+          node,
+          new Defect(
+              Rule.WRONG_SNAPSHOT_VOTERS,
+              action + "-snapshot-configuration",
+              action
+                  + " a snapshot at "
+                  + entry
+                  + " with the voters "
+                  + voters.actual()
+                  + ", but that index has "
+                  + voters.expected()),
+          Comparison.createCorrect("snapshot at " + entry),
+          voters);
+    }
+    return entry;
+  }
+}

@@ -1,0 +1,119 @@
+package io.crashpoint.model.rules;
+
+import io.crashpoint.model.Answer;
+import io.crashpoint.model.Rule;
+import io.crashpoint.model.state.Comparison;
+import io.crashpoint.model.state.Defect;
+import io.crashpoint.model.state.Entry;
+import io.crashpoint.model.state.Model;
+import io.crashpoint.model.state.NodeState;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.StateDigest;
+import org.jspecify.annotations.Nullable;
+
+/** Invariant: a state machine always holds the state after some prefix of the saved history. */
+public final class StateMachineRules {
+  private StateMachineRules() {}
+
+  public static void checkApplied(Model model, NodeState node, Event.Applied event) {
+    Entry entry = findSaved(model, node, event.index());
+    StateDigest actual = new StateDigest(event.index(), event.stateDigest(), true);
+    if (entry == null) {
+      if (model.complete) {
+        rejectApply(
+            model,
+            node,
+            "entry-not-saved",
+            actual,
+            "a prefix of the saved history through " + model.history.saved);
+      }
+    } else if (entry.content != null && entry.content.commandHash() != event.commandHash()) {
+      rejectApply(model, node, "wrong-command", actual, "the command saved at " + entry);
+    } else if (entry.state == null) {
+      entry.state = actual;
+    } else if (!entry.state.equals(actual)) {
+      rejectApply(
+          model,
+          node,
+          event.index() <= node.apply.index ? "command-repeated" : "command-skipped",
+          actual,
+          formatState(entry.state));
+    }
+    node.gap.captures.recordApply(model.history, node.apply.index, event.index());
+    node.apply.index = event.index();
+    node.apply.indexKnown = true;
+  }
+
+  private static void rejectApply(
+      Model model, NodeState node, String cause, StateDigest actual, String expected) {
+    model.reject(
+        node,
+        new Defect(
+            Rule.WRONG_APPLY,
+            cause,
+            "applied a command at index "
+                + actual.lastCommandIndex()
+                + " after index "
+                + node.apply.index
+                + "; expected "
+                + expected),
+        Comparison.createIncorrect(expected, formatState(actual)),
+        compareCurrentVoters(node));
+  }
+
+  public static void checkRestored(Model model, NodeState node, StateDigest state) {
+    if (!mayBeSaved(model, state)) {
+      Entry snapshot = node.log.install == null ? node.log.snapshot : node.log.install;
+      model.reject(
+          node,
+          new Defect(
+              Rule.WRONG_SNAPSHOT_DATA,
+              state.intact() ? "restored-state-not-saved" : "restored-bytes-damaged",
+              "restored " + formatState(state)),
+          Comparison.createIncorrect(
+              snapshot.state == null ? "a saved state" : formatState(snapshot.state),
+              formatState(state)),
+          compareCurrentVoters(node));
+    }
+    node.apply.index = state.lastCommandIndex();
+  }
+
+  /** Returns whether {@code state} may be the state after a prefix of the saved history. */
+  public static boolean mayBeSaved(Model model, StateDigest state) {
+    Entry entry = model.history.findSaved(state.lastCommandIndex());
+    return state.intact()
+        && (entry == null ? !model.complete : entry.state == null || entry.state.equals(state));
+  }
+
+  /**
+   * Returns the entry at {@code index} that the node treats as saved; null if it is unsaved or
+   * unknown.
+   */
+  public static @Nullable Entry findSaved(Model model, NodeState node, long index) {
+    Entry entry = model.history.findSaved(index);
+    if (entry == null && !model.complete) {
+      entry = node.log.findEntry(index);
+      return entry != null && CommitRules.acceptSaved(model, node, entry) ? entry : null;
+    }
+    return entry;
+  }
+
+  private static Comparison compareCurrentVoters(NodeState node) {
+    Comparison voters =
+        MembershipRules.compareVoters(
+            node.log.tip == null ? null : node.log.tip.membership,
+            node.configuration,
+            node.joining);
+    // A mismatch is not yet a fault: the claim may follow, and checkConfiguration judges it then.
+    return voters.answer() == Answer.CORRECT ? voters : Comparison.UNKNOWN;
+  }
+
+  public static String formatState(StateDigest state) {
+    return state.intact()
+        ? "state "
+            + Long.toHexString(state.digest())
+            + " after the command at index "
+            + state.lastCommandIndex()
+        : "a state from damaged snapshot bytes";
+  }
+}

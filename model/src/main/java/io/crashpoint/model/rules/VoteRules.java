@@ -1,0 +1,200 @@
+package io.crashpoint.model.rules;
+
+import io.crashpoint.model.Rule;
+import io.crashpoint.model.state.Entry;
+import io.crashpoint.model.state.Model;
+import io.crashpoint.model.state.NodeState;
+import io.crashpoint.model.state.Promises;
+import io.crashpoint.model.state.Term;
+import io.crashpoint.model.state.Vote;
+import io.crashpoint.model.state.VoteState;
+import io.crashpoint.trace.Message;
+import io.crashpoint.trace.NodeSet;
+
+/**
+ * Invariant: a node casts one durable vote in a term, for a candidate whose log is at least as up
+ * to date as what the node owes.
+ */
+public final class VoteRules {
+  private VoteRules() {}
+
+  public static void checkDurable(Model model, NodeState node, Vote vote) {
+    Vote previous = node.vote.durable == null ? node.promises.vote : node.vote.durable;
+    if (vote.term() < previous.term()) {
+      model.reject(
+          node,
+          Rule.TERM_REGRESSION,
+          "durable-term-lowered",
+          "stored " + vote + " after " + previous);
+    } else if (!vote.covers(previous)) {
+      model.reject(
+          node,
+          Rule.DOUBLE_VOTE,
+          vote.candidate() == NodeSet.NO_NODE ? "vote-cleared" : "vote-replaced",
+          "stored " + vote + " after " + previous);
+    }
+    node.vote.durable = vote;
+    node.raiseTerm(vote.term());
+    node.promises.raiseVote(vote);
+  }
+
+  public static void addRequest(NodeState node, Vote requested) {
+    node.promises.addRequestedVote(requested);
+    int candidate = requested.candidate();
+    node.vote.requestedTerms[candidate] =
+        Math.max(node.vote.requestedTerms[candidate], requested.term());
+  }
+
+  public static void recordRequest(Model model, NodeState node, int candidate, Message message) {
+    Vote requested = new Vote(message.term(), candidate);
+    addRequest(node, requested);
+    VoteState.Request previous = node.vote.requests[candidate];
+    // A candidate whose disk was replaced may campaign in one term twice; a grant may answer either
+    // request.
+    if (previous != null
+        && (previous.message().term() > message.term()
+            || (previous.message().term() == message.term()
+                && !isBehind(
+                    previous.message().logTerm(),
+                    previous.message().index(),
+                    message.logTerm(),
+                    message.index())))) {
+      return;
+    }
+    // A vote that may have been cast earlier is repeated without a comparison of logs. It is then
+    // bound only by what the node acknowledged in earlier terms.
+    Promises promises = node.promises;
+    if (node.vote.durable != null && !node.vote.durable.covers(requested)) {
+      node.vote.requests[candidate] = new VoteState.Request(message, promises.owed);
+    } else if (promises.acknowledgedTerm < message.term()) {
+      node.vote.requests[candidate] = new VoteState.Request(message, promises.acknowledged);
+    }
+  }
+
+  public static void checkGrant(Model model, NodeState node, int candidate, Message message) {
+    Vote vote = new Vote(message.term(), candidate);
+    castVote(model, node, vote, "granted");
+    VoteState.Request request = node.vote.requests[candidate];
+    if (request == null || request.message().term() != vote.term()) {
+      return;
+    }
+    Entry owed = model.history.getCommonPrefix(request.owed(), node.promises.owed);
+    checkCandidateLog(model, node, candidate, request.message(), owed, "candidate-log-behind");
+    checkLostDisk(model, node, candidate, request.message());
+  }
+
+  public static void checkCampaign(Model model, NodeState node, Message message) {
+    if (model.profile.durableVoteRequests()) {
+      castVote(model, node, new Vote(message.term(), node.id), "requested");
+    }
+    checkLostDisk(model, node, node.id, message);
+    Entry tip = node.log.tip;
+    // A request that waited for a sync may describe a log that a leader has truncated since.
+    if (tip != null
+        && node.promises.otherHistories != null
+        && node.promises.otherHistories.isEmpty()
+        && message.logTerm() != 0
+        && node.vote.receivedTerm < message.term()
+        && isBehind(tip.term.number, tip.index, message.logTerm(), message.index())) {
+      model.reject(
+          node,
+          Rule.VOTE_FOR_STALE_LOG,
+          "log-overstated",
+          "requested votes with "
+              + Entry.formatPosition(message.index(), message.logTerm())
+              + ", but its log ends at "
+              + tip);
+    }
+    MembershipRules.checkCampaign(model, node);
+  }
+
+  /**
+   * Checks and records that {@code vote} takes effect outside the node; {@code action} names how.
+   */
+  public static void castVote(Model model, NodeState node, Vote vote, String action) {
+    Integer earlier = node.vote.candidatesByTerm.putIfAbsent(vote.term(), vote.candidate());
+    if (earlier == null
+        && node.disk.lostVotes.containsKey(vote.term())
+        && canLostVoteWin(model, node, vote)) {
+      earlier = node.disk.lostVotes.get(vote.term());
+    }
+    if (earlier != null && earlier != vote.candidate()) {
+      model.reject(
+          node,
+          Rule.DOUBLE_VOTE,
+          "two-candidates",
+          "voted for "
+              + NodeSet.formatNode(earlier)
+              + " and for "
+              + NodeSet.formatNode(vote.candidate())
+              + " in term "
+              + vote.term());
+    }
+    if (node.vote.durable != null && !node.vote.durable.covers(vote)) {
+      model.reject(
+          node,
+          Rule.VOTE_BEFORE_DURABLE,
+          action + "-before-durable",
+          "acted on " + vote + ", but its last durability notice is for " + node.vote.durable);
+    }
+    node.promises.raiseVote(vote);
+  }
+
+  /**
+   * A vote on a lost disk elects nobody once an entry that was created after the loss is saved: its
+   * candidate lacks that entry, or its term has a leader.
+   *
+   * <p>Without an order, no such entry can have been saved before {@code vote} if that vote helped
+   * to elect a leader whose entries the saved history holds, and whose log at the election predates
+   * the loss. Every later saved entry was then created after {@code vote}.
+   */
+  private static boolean canLostVoteWin(Model model, NodeState node, Vote vote) {
+    if (model.complete) {
+      return model.history.saved.definitionOrder <= node.disk.definedCountAtLoss;
+    }
+    Term term = model.history.getTerm(vote.term());
+    return term.leader == vote.candidate()
+        && NodeSet.contains(term.electors, node.id)
+        && term.savedIndex >= term.firstIndex
+        && term.base != null
+        && node.disk.heldBeforeLoss != null
+        && term.base.isPrefixOf(node.disk.heldBeforeLoss);
+  }
+
+  /** A replaced disk does not release a node from the saved entries that it acknowledged. */
+  private static void checkLostDisk(Model model, NodeState node, int candidate, Message request) {
+    if (node.disk.lostAcknowledged.index > 0) {
+      Entry committed = model.history.getCommittedThrough(request.term() - 1);
+      if (!model.complete) {
+        // Without an order, only the node's own commit shows that an entry was saved by now.
+        committed = model.history.getCommonPrefix(committed, node.disk.lostCommit);
+      }
+      Entry owed = model.history.getCommonPrefix(node.disk.lostAcknowledged, committed);
+      checkCandidateLog(model, node, candidate, request, owed, "voted-before-catch-up");
+    }
+  }
+
+  private static void checkCandidateLog(
+      Model model, NodeState node, int candidate, Message request, Entry owed, String cause) {
+    boolean carriesLogTerm = request.logTerm() != 0 || request.index() == 0;
+    if (carriesLogTerm
+        && isBehind(request.logTerm(), request.index(), owed.term.number, owed.index)) {
+      model.reject(
+          node,
+          Rule.VOTE_FOR_STALE_LOG,
+          cause,
+          "voted in term "
+              + request.term()
+              + " for "
+              + NodeSet.formatNode(candidate)
+              + ", whose log ends at "
+              + Entry.formatPosition(request.index(), request.logTerm())
+              + ", but it owes "
+              + owed);
+    }
+  }
+
+  private static boolean isBehind(long term, long index, long otherTerm, long otherIndex) {
+    return term < otherTerm || (term == otherTerm && index < otherIndex);
+  }
+}

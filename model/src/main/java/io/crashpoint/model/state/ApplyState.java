@@ -1,0 +1,24 @@
+package io.crashpoint.model.state;
+
+import io.crashpoint.trace.StateDigest;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** A node's state machine, and what it has shown to clients. */
+public final class ApplyState {
+  /** The index of the last command in the state machine; exact if {@link #indexKnown}. */
+  public long index;
+
+  public boolean indexKnown;
+
+  /** The states that were captured for snapshots. */
+  public final Set<StateDigest> captures = new HashSet<>();
+
+  /** The last command index that a reply of this node has revealed. */
+  public long revealedIndex;
+
+  /** For each pending read, the last command index that it must include. */
+  public final Map<Long, Long> readBounds = new HashMap<>();
+}

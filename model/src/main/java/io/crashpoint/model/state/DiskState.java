@@ -1,0 +1,37 @@
+package io.crashpoint.model.state;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Where a node's disk comes from, and what the node had promised on disks that it lost. */
+public final class DiskState {
+  /** Whether the disk is as formatting left it. */
+  public boolean formatted = true;
+
+  /** Whether the disk was replaced and no recovery has finished since. */
+  public boolean replaced;
+
+  /** Whether any disk of the node may have been replaced. */
+  public boolean everReplaced;
+
+  /** What the node had acknowledged on disks that were replaced. */
+  public Entry lostAcknowledged;
+
+  /** The node's commit point when a disk was last seen to be replaced. */
+  public Entry lostCommit;
+
+  /** The candidate that the node voted for in each term, on disks that were replaced. */
+  public final Map<Long, Integer> lostVotes = new HashMap<>();
+
+  /** The value of {@link History#definedCount} when this node's disk was last replaced. */
+  public long definedCountAtLoss;
+
+  /** An entry that the node held before its only disk loss; null after none or several. */
+  public @Nullable Entry heldBeforeLoss;
+
+  DiskState(Entry root) {
+    lostAcknowledged = root;
+    lostCommit = root;
+  }
+}

@@ -1,0 +1,66 @@
+package io.crashpoint.model.state;
+
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Message;
+import io.crashpoint.trace.NodeSet;
+import org.jspecify.annotations.Nullable;
+
+/** What the gaps in a node's trace may hide, and the facts that are kept only to bound them. */
+public final class GapState {
+  /** What a node's disk may return: its promises and the tip of its log. */
+  public record Bounds(Promises promises, @Nullable Entry tip) {}
+
+  public final HiddenCaptures captures = new HiddenCaptures();
+
+  /** Whether the trace has a gap since recovery, which may hide an install or a truncation. */
+  public boolean seen;
+
+  /** The last index that a gap may have affected; 0 without a gap. */
+  public long lastAffectedIndex;
+
+  /** The value of {@link LogState#tip} before the latest gap. */
+  public Entry tipBeforeGap;
+
+  /** The only missing event since the tip was known, until an observed event changes the log. */
+  public @Nullable SingleGap singleGap;
+
+  /** The bounds before a gap in a recovery; they hold again if that recovery's end is observed. */
+  public @Nullable Bounds boundsBeforeGap;
+
+  /** The action that implied the end of this incarnation's recovery, which a gap may hide. */
+  public @Nullable String actionImplyingRecovery;
+
+  /** Set while the incarnation is known not to have acknowledged or voted. */
+  public @Nullable Restart restart;
+
+  /** For each peer, the last acknowledgement that this node received as its leader. */
+  public final @Nullable Message[] receivedAcknowledgements = new Message[NodeSet.MAX_NODE_COUNT];
+
+  /** For each peer, the highest vote that a message received from it promises. */
+  public final @Nullable Vote[] receivedVotes = new Vote[NodeSet.MAX_NODE_COUNT];
+
+  /** A gap may hide votes for this node in terms up to this one. */
+  public long hiddenGrantTerm;
+
+  /** The term that the node won, while it is known to have committed no entry of that term. */
+  public @Nullable Term uncommittedTerm;
+
+  /** The highest index in a {@code committed} event of this incarnation. */
+  public long claimedCommitIndex;
+
+  /** The claim that last matched the history, until an observed event may change either. */
+  public @Nullable Configuration verifiedConfiguration;
+
+  /** Whether an event is missing since {@link #verifiedConfiguration} was set. */
+  public boolean eventMissingSinceVerified;
+
+  GapState(Entry root) {
+    tipBeforeGap = root;
+  }
+
+  /** Records that {@code configuration} is the newest one of the node's history. */
+  public void recordVerified(Configuration configuration) {
+    verifiedConfiguration = configuration;
+    eventMissingSinceVerified = false;
+  }
+}

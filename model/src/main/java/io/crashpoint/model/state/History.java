@@ -1,0 +1,189 @@
+package io.crashpoint.model.state;
+
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.LogEntry;
+import io.crashpoint.trace.StateDigest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tree of every entry that any leader appended, and its saved path. It is never compacted, so
+ * an old snapshot stays checkable.
+ */
+public final class History {
+  public final NavigableMap<Long, Term> terms = new TreeMap<>();
+  public final Entry root;
+
+  /** The last saved entry. */
+  public Entry saved;
+
+  /** The last index that formatting wrote; no leader created these entries. */
+  public long formattedIndex;
+
+  /** The nodes whose disk may have been replaced. */
+  public long replacedNodes;
+
+  /** The restarts that a message reached before the node promised anything, by message id. */
+  public final Map<Long, Restart> restartsByMessageId = new HashMap<>();
+
+  /** The entries that single missing events appended, by node, incarnation and sequence. */
+  public final Map<List<Long>, Entry> hiddenAppendsByPosition = new HashMap<>();
+
+  private final NavigableMap<Long, Term> savedTermsByFirstIndex = new TreeMap<>();
+  private final NavigableMap<Long, Term> committingTerms = new TreeMap<>();
+  private Term recentTerm = new Term(0);
+
+  /** The number of entries whose content is known. */
+  public long definedCount;
+
+  public History(Configuration initialConfiguration) {
+    terms.put(0L, recentTerm);
+    root = recentTerm.getEntry(0);
+    root.content = new LogEntry(0, 0, 0, null);
+    root.membership = new Membership(initialConfiguration, root, null);
+    root.state = StateDigest.EMPTY;
+    saved = root;
+    markSaved(root);
+  }
+
+  public Term getTerm(long number) {
+    if (recentTerm.number != number) {
+      recentTerm = terms.computeIfAbsent(number, Term::new);
+    }
+    return recentTerm;
+  }
+
+  /** Returns the entry at {@code index} in {@code term} if its content was observed. */
+  public @Nullable Entry findDefined(long index, long term) {
+    if (index == 0) {
+      return root;
+    }
+    Term owner = recentTerm.number == term ? recentTerm : terms.get(term);
+    Entry entry = owner == null ? null : owner.findEntry(index);
+    return entry == null || entry.content == null ? null : entry;
+  }
+
+  /** Returns the entry at {@code index} in {@code term}, or null if no such entry can exist. */
+  public @Nullable Entry assumeEntry(long index, long term) {
+    if (index == 0) {
+      return root;
+    }
+    Term owner = getTerm(term);
+    return index < 0 || term < 0 || (owner.base != null && index <= owner.base.index)
+        ? null
+        : owner.getEntry(index);
+  }
+
+  /**
+   * Records {@code content} after {@code parent}, if known; returns null if that contradicts the
+   * tree.
+   */
+  public @Nullable Entry defineEntry(LogEntry content, @Nullable Entry parent) {
+    Entry entry = content.index() < 1 ? null : assumeEntry(content.index(), content.term());
+    if (entry == null || (parent != null && !linkParent(entry, parent))) {
+      return null;
+    }
+    if (entry.content == null) {
+      entry.content = content;
+      entry.definitionOrder = ++definedCount;
+      entry.deriveFrom(parent);
+    }
+    return content.equals(entry.content) ? entry : null;
+  }
+
+  private static boolean linkParent(Entry entry, Entry parent) {
+    Term term = entry.term;
+    if (parent.term == term) {
+      return true;
+    }
+    if (term.base == null && term.firstIndex == entry.index && parent.term.number < term.number) {
+      term.base = parent;
+    }
+    return term.base == parent;
+  }
+
+  /** Returns the saved entry at {@code index}, or null if none is known. */
+  public @Nullable Entry findSaved(long index) {
+    Term term = saved.term;
+    if (index < term.firstIndex) {
+      Map.Entry<Long, Term> floor = savedTermsByFirstIndex.floorEntry(index);
+      term = floor == null ? root.term : floor.getValue();
+    }
+    return index >= 0 && index <= term.savedIndex ? term.getEntry(index) : null;
+  }
+
+  /** Marks {@code entry} and its known ancestors saved. */
+  public void markSaved(Entry entry) {
+    for (Entry current = entry;
+        current != null && !current.isSaved();
+        current = current.term.base) {
+      if (current.term.savedIndex < 0) {
+        savedTermsByFirstIndex.put(current.term.firstIndex, current.term);
+      }
+      current.term.savedIndex = current.index;
+    }
+    if (entry.index > saved.index) {
+      saved = entry;
+    }
+  }
+
+  /** Returns the last entry known to be committed by a leader of {@code term} or earlier. */
+  public Entry getCommittedThrough(long term) {
+    Map.Entry<Long, Term> earlier = committingTerms.floorEntry(term);
+    return earlier == null ? root : Objects.requireNonNull(earlier.getValue().committed);
+  }
+
+  /** Records that the leader of {@code term} committed {@code entry}. */
+  public void recordCommit(Term term, Entry entry) {
+    if (term.committed == null) {
+      committingTerms.put(term.number, term);
+    }
+    if (term.committed == null || entry.index > term.committed.index) {
+      term.committed = entry;
+    }
+  }
+
+  /** Returns every node that a configuration of the saved history names. */
+  public long getMembers() {
+    long members = 0;
+    for (Membership current = saved.membership; current != null; current = current.previous()) {
+      members |= current.configuration().voters() | current.configuration().learners();
+    }
+    return members;
+  }
+
+  /** Returns whether {@code nodes} are a majority in a known configuration of the saved history. */
+  public boolean hasQuorum(long nodes) {
+    for (Membership current = saved.membership; current != null; current = current.previous()) {
+      if (Quorums.isMajority(current.configuration(), nodes)) {
+        return true;
+      }
+    }
+    return Quorums.isMajority(Objects.requireNonNull(root.membership).configuration(), nodes);
+  }
+
+  /** Returns the longest prefix that the two histories are known to share. */
+  public Entry getCommonPrefix(Entry first, Entry second) {
+    return Objects.requireNonNullElse(first.findCommonPrefix(second), root);
+  }
+
+  /** Propagates facts that arrived before those that they depend on. */
+  public void propagateFacts() {
+    for (Term term : terms.values()) {
+      for (Entry entry : new TreeMap<>(term.entries).tailMap(1L).values()) {
+        entry.deriveFrom(entry.findAncestor(entry.index - 1));
+      }
+      if (term.savedIndex >= 0) {
+        savedTermsByFirstIndex.put(term.firstIndex, term);
+        if (term.base != null) {
+          markSaved(term.base);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.crashpoint.model.state;
+
+import io.crashpoint.model.Rule;
+import io.crashpoint.model.Violation;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.ProtocolProfile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The state that all rules share, and the means by which a rule rejects an event. */
+public final class Model {
+  /** Unwinds from the rule that rejected an event. */
+  public static final class Rejection extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public final transient Violation violation;
+
+    Rejection(Violation violation) {
+      super(violation.message(), null, false, false);
+      this.violation = violation;
+    }
+  }
+
+  public final ProtocolProfile profile;
+  public final Configuration initialConfiguration;
+  public final History history;
+
+  /**
+   * Whether every event so far was seen, in real-time order. Only then does the absence of a fact
+   * on another node prove anything.
+   */
+  public boolean complete;
+
+  /** The last command index that a reply of any node has revealed. */
+  public long revealedIndex;
+
+  /** The recovered votes whose requests no event of the voter has shown. */
+  public final List<UnverifiedVote> unverifiedVotes = new ArrayList<>();
+
+  private final Set<Rule> enabledRules;
+
+  public Model(
+      ProtocolProfile profile,
+      Configuration initialConfiguration,
+      History history,
+      boolean complete,
+      Set<Rule> enabledRules) {
+    this.profile = profile;
+    this.initialConfiguration = initialConfiguration;
+    this.history = history;
+    this.complete = complete;
+    this.enabledRules = enabledRules;
+  }
+
+  public boolean isEffectiveOnAppend() {
+    return profile.configurationEffect() == ProtocolProfile.ConfigurationEffect.ON_APPEND;
+  }
+
+  /** Returns the entry that an event names, or null if it cannot exist. */
+  public @Nullable Entry findEntry(long index, long term) {
+    return complete ? history.findDefined(index, term) : history.assumeEntry(index, term);
+  }
+
+  /** Rejects the current event of {@code node}; {@code message} continues the node's name. */
+  public void reject(NodeState node, Rule rule, String cause, String message) {
+    reject(node, new Defect(rule, cause, message), Comparison.UNKNOWN, Comparison.UNKNOWN);
+  }
+
+  public void reject(NodeState node, Defect defect, Comparison data, Comparison voters) {
+    reject(defect.createViolation(node.id, node.incarnation, node.sequence, data, voters));
+  }
+
+  public void reject(Violation violation) {
+    if (enabledRules.contains(violation.rule())) {
+      throw new Rejection(violation);
+    }
+  }
+}

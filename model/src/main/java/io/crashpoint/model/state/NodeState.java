@@ -1,0 +1,141 @@
+package io.crashpoint.model.state;
+
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.NodeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The model's state of one node. A null field is one that a gap has made unknown. */
+public final class NodeState {
+  /** Where an incarnation is in its life. */
+  public enum Phase {
+    DOWN,
+    RECOVERING,
+    /** Recovering or serving: a gap may hide the end of recovery. */
+    UNKNOWN,
+    SERVING
+  }
+
+  public final int id;
+  public int incarnation;
+  public long sequence = -1;
+  public Phase phase = Phase.DOWN;
+
+  public Promises promises;
+  public final LogState log;
+  public final VoteState vote = new VoteState();
+  public final ApplyState apply = new ApplyState();
+  public final DiskState disk;
+  public final GapState gap;
+  public final NodeCounters counters = new NodeCounters();
+
+  /** Whether the node may be unaware of the initial configuration. */
+  public boolean joining;
+
+  /** The highest term in which the incarnation was seen to act. */
+  public long term;
+
+  /** The term that the node is known to lead now. */
+  public @Nullable Term leadership;
+
+  /** The last index that each peer acknowledged to this leader. */
+  public final long[] matchIndexes = new long[NodeSet.MAX_NODE_COUNT];
+
+  /** Whether the node has appended a configuration entry since its last message. */
+  public boolean configurationJustAppended;
+
+  /** The configuration that the library claims is in force. */
+  public @Nullable Configuration configuration;
+
+  public NodeState(int id, Entry root, boolean joining) {
+    this.id = id;
+    this.joining = joining;
+    promises = new Promises(root);
+    log = new LogState(root);
+    disk = new DiskState(root);
+    gap = new GapState(root);
+  }
+
+  public void raiseTerm(long newTerm) {
+    counters.participated = true;
+    if (newTerm > term) {
+      term = newTerm;
+      endLeadership();
+      log.highestIndexInEarlierTerms = log.tip == null ? Long.MAX_VALUE : log.highestIndex;
+    }
+  }
+
+  /** Records an observed event after which the node commits nothing as a leader. */
+  public void endLeadership() {
+    if (leadership != null && log.commitKnown) {
+      leadership.finalCommitIndex = log.commit.index;
+    }
+    leadership = null;
+  }
+
+  /**
+   * Moves the tip. After a gap, any notice or acknowledgement through {@code hiddenThrough} may be
+   * hidden.
+   */
+  public void setTip(Entry newTip, Entry hiddenThrough) {
+    if (log.tip == null) {
+      log.durable = hiddenThrough;
+      gap.lastAffectedIndex = hiddenThrough.index;
+    }
+    log.tip = newTip;
+    log.highestIndex = Math.max(log.highestIndex, newTip.index);
+  }
+
+  /** Records a history beside the log that a notice may name and a recovery may return. */
+  public void addHistory(@Nullable Entry history) {
+    gap.verifiedConfiguration = null;
+    gap.singleGap = null;
+    promises.addHistory(history);
+    if (history != null) {
+      log.heldHistories.add(history);
+    }
+  }
+
+  /** Returns whether this incarnation may have held {@code entry}. */
+  public boolean mayHaveHeld(Entry entry) {
+    return gap.seen
+        || log.tip == null
+        || !entry.isMissingFrom(log.tip)
+        || log.heldHistories.stream().anyMatch(entry::isPrefixOf);
+  }
+
+  /** Makes the log unknown, also after an observed change whose result is unknown. */
+  public void forgetLog(History history) {
+    gap.verifiedConfiguration = null;
+    gap.uncommittedTerm = null;
+    gap.singleGap = null;
+    promises.weakenForGap(history, phase == Phase.SERVING ? log.commit : history.root);
+    log.highestIndex = Long.MAX_VALUE;
+    leadership = null;
+    gap.tipBeforeGap = log.tip == null ? gap.tipBeforeGap : log.tip;
+    log.tip = null;
+    log.commitKnown = false;
+    log.install = null;
+    gap.seen = true;
+  }
+
+  /**
+   * Ends a recovery whose end a gap hides; only the lower bounds that a restart keeps are known.
+   */
+  public void assumeRecovered(History history, String action) {
+    startServing(promises.vote.term());
+    log.commit = history.root;
+    log.adoptedSnapshot = history.root;
+    apply.index = 0;
+    gap.boundsBeforeGap = null;
+    gap.restart = null;
+    gap.actionImplyingRecovery = action;
+  }
+
+  public void startServing(long recoveredTerm) {
+    phase = Phase.SERVING;
+    term = recoveredTerm;
+    disk.formatted = false;
+    disk.replaced = false;
+    gap.verifiedConfiguration = null;
+  }
+}

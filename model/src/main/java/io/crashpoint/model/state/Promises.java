@@ -1,0 +1,112 @@
+package io.crashpoint.model.state;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The bounds on what a node's disk may return. They outlive its incarnations. */
+public final class Promises {
+  /** The lower bound: what the node acknowledged or reported durable. */
+  public Entry owed;
+
+  /** The part of {@link #owed} that a leader may have counted. */
+  public Entry acknowledged;
+
+  /** A lower bound of the node's term when {@link #acknowledged} was last raised. */
+  public long acknowledgedTerm;
+
+  public Vote vote = Vote.NONE;
+
+  /**
+   * The upper bounds beside the current log: truncated logs and peers' snapshots. Immutable; null
+   * if a gap or a replaced disk leaves the disk's content unbounded.
+   */
+  public @Nullable List<Entry> otherHistories = List.of();
+
+  /** The votes that peers requested, from the promised term on. Immutable; null if unknown. */
+  public @Nullable List<Vote> requestedVotes = List.of();
+
+  public Promises(Entry root) {
+    owed = root;
+    acknowledged = root;
+  }
+
+  public Promises(Promises original) {
+    owed = original.owed;
+    acknowledged = original.acknowledged;
+    acknowledgedTerm = original.acknowledgedTerm;
+    vote = original.vote;
+    otherHistories = original.otherHistories;
+    requestedVotes = original.requestedVotes;
+  }
+
+  public void raiseOwed(Entry entry) {
+    if (entry.index >= owed.index) {
+      owed = entry;
+      // A durable entry rules out every history that lacks it.
+      if (otherHistories != null && !otherHistories.isEmpty()) {
+        otherHistories =
+            otherHistories.stream()
+                .filter(other -> other != entry && !entry.isMissingFrom(other))
+                .toList();
+      }
+    }
+  }
+
+  public void raiseAcknowledged(Entry entry, long term) {
+    raiseOwed(entry);
+    if (entry.index >= acknowledged.index) {
+      acknowledged = entry;
+      acknowledgedTerm = term;
+    }
+  }
+
+  /**
+   * Keeps the promises that hold however a gap is filled. A hidden truncation of an acknowledged
+   * entry needs a leader of the acknowledgement's term or later, and each of those holds what was
+   * committed through that term. No truncation reaches {@code commit}, the node's own commit point.
+   */
+  public void weakenForGap(History history, Entry commit) {
+    Entry committed = history.getCommittedThrough(acknowledgedTerm);
+    acknowledged =
+        getLater(
+            history.getCommonPrefix(acknowledged, committed),
+            history.getCommonPrefix(acknowledged, commit));
+    owed = getLater(acknowledged, history.getCommonPrefix(owed, commit));
+    otherHistories = null;
+  }
+
+  private static Entry getLater(Entry first, Entry second) {
+    return first.index >= second.index ? first : second;
+  }
+
+  /** Releases the node from the entries that are not in {@code kept}. */
+  public void lowerOwed(History history, Entry kept) {
+    owed = history.getCommonPrefix(owed, kept);
+    acknowledged = history.getCommonPrefix(acknowledged, kept);
+  }
+
+  public void raiseVote(Vote promised) {
+    if (!vote.covers(promised)) {
+      vote = promised;
+      if (requestedVotes != null) {
+        requestedVotes =
+            requestedVotes.stream().filter(other -> other.term() >= promised.term()).toList();
+      }
+    }
+  }
+
+  public void addHistory(@Nullable Entry history) {
+    otherHistories = history == null ? null : addElement(otherHistories, history);
+  }
+
+  public void addRequestedVote(Vote requested) {
+    requestedVotes = addElement(requestedVotes, requested);
+  }
+
+  private static <T> @Nullable List<T> addElement(@Nullable List<T> list, T element) {
+    return list == null || list.contains(element)
+        ? list
+        : Stream.concat(list.stream(), Stream.of(element)).toList();
+  }
+}

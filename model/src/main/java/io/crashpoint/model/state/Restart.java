@@ -1,0 +1,16 @@
+package io.crashpoint.model.state;
+
+import io.crashpoint.model.RecoveryObligation;
+import io.crashpoint.trace.RecoveredState;
+import org.jspecify.annotations.Nullable;
+
+/** An incarnation that is known to have sent no acknowledgement and no vote so far. */
+public final class Restart {
+  /** What the incarnation recovered, and what it owed at that time. */
+  public record Recovery(RecoveryObligation obligation, RecoveredState state, Entry tip) {}
+
+  /** The messages that the incarnation has received. */
+  public int messageCount;
+
+  public @Nullable Recovery recovery;
+}

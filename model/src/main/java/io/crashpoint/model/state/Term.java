@@ -1,0 +1,70 @@
+package io.crashpoint.model.state;
+
+import io.crashpoint.trace.NodeSet;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One term: its leader, and the branch of the history tree that the leader appended. */
+public final class Term {
+  public final long number;
+  public final Map<Long, Entry> entries = new HashMap<>();
+
+  /** The last entry of the leader's log at its election; null while unknown. */
+  public @Nullable Entry base;
+
+  /** The lowest index known to hold an entry of this term. */
+  public long firstIndex = Long.MAX_VALUE;
+
+  /** The entries of this term through this index are saved. */
+  public long savedIndex = -1;
+
+  /** The nodes that granted their vote to a peer, and so were no candidates on that disk. */
+  public long nonCandidates;
+
+  /** The nodes whose votes the leader is known to have held at its election, itself included. */
+  public long electors;
+
+  public int leader = NodeSet.NO_NODE;
+  public int leaderIncarnation;
+  public long leaderSequence;
+
+  /** The last entry that this term's leader is known to have committed. */
+  public @Nullable Entry committed;
+
+  /** The leader's commit index when its leadership ended; {@link Long#MAX_VALUE} if unknown. */
+  public long finalCommitIndex = Long.MAX_VALUE;
+
+  /** A direct-mapped cache of {@link #entries}: most events concern the newest few. */
+  private final @Nullable Entry[] recentEntries = new Entry[32];
+
+  public Term(long number) {
+    this.number = number;
+  }
+
+  public @Nullable Entry findEntry(long index) {
+    int slot = (int) index & (recentEntries.length - 1);
+    Entry entry = recentEntries[slot];
+    if (entry == null || entry.index != index) {
+      entry = entries.get(index);
+      recentEntries[slot] = entry;
+    }
+    return entry;
+  }
+
+  /** Returns this term's entry at {@code index}, which the caller knows to exist. */
+  public Entry getEntry(long index) {
+    Entry entry = findEntry(index);
+    if (entry == null) {
+      entry = new Entry(this, index);
+      entries.put(index, entry);
+      firstIndex = Math.min(firstIndex, index);
+    }
+    return entry;
+  }
+
+  /** Returns whether the leader's log is known to include {@code entry}. */
+  public boolean isInLeaderLog(Entry entry) {
+    return entry.term == this || (base != null && entry.isPrefixOf(base));
+  }
+}
