@@ -85,12 +85,12 @@ class SearchIT {
             seed ->
                 executor.executeRun(
                     new RunTask(0, 0, Schedule.createFresh(0, seed), 0), new CoverageMap()))
-        .flatMap(result -> result.discoveries().stream())
+        .flatMap(result -> result.corpusCandidates().stream())
         .filter(
-            discovery ->
-                discovery.fault().effect().kind().isCrash()
-                    && filter.test(discovery.fault().address()))
-        .map(discovery -> discovery.signatures()[1])
+            candidate ->
+                candidate.fault().effect().kind().isCrash()
+                    && filter.test(candidate.fault().address()))
+        .map(candidate -> candidate.signature().stateHash())
         .collect(Collectors.toSet());
   }
 

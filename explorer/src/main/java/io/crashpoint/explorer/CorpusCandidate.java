@@ -1,12 +1,21 @@
 package io.crashpoint.explorer;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.crashpoint.scenario.step.Fault;
 
 /**
- * A fault that may deserve a run of its own, on top of the schedule that found it.
+ * A fault that a later run may add to the schedule in which it was found.
  *
- * @param signatures its class and then its signature. An unknown signature earns a run, and the
- *     classes that had the fewest runs go first. Empty if the fault must be run regardless.
  * @param stepIndex the step during which the fault's storage call is made
  */
-public record CorpusCandidate(long[] signatures, Fault fault, int stepIndex) {}
+public record CorpusCandidate(
+    @JsonProperty("signatures") Signature signature, Fault fault, int stepIndex) {
+  /** Returns a candidate that is run whatever the campaign has seen. */
+  public static CorpusCandidate createRequired(Fault fault, int stepIndex) {
+    return new CorpusCandidate(Signature.NONE, fault, stepIndex);
+  }
+
+  public boolean isRequired() {
+    return signature.equals(Signature.NONE);
+  }
+}

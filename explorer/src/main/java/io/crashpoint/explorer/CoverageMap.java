@@ -1,9 +1,9 @@
 package io.crashpoint.explorer;
 
 /**
- * The crash contexts, signatures and findings that a campaign has seen, as 64-bit keys, each with
- * the first round that may use it. A run sees exactly the keys of its own round and earlier ones,
- * however far the campaign has moved on.
+ * The {@link Feature} keys that a campaign has seen, each with the first round that may use it. A
+ * run sees exactly the keys of its own round and earlier ones, however far the campaign has moved
+ * on.
  *
  * <p>One thread adds keys while others read. A reader must learn of its round after that round's
  * keys were added.

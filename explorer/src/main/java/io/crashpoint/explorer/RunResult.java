@@ -1,5 +1,6 @@
 package io.crashpoint.explorer;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.trace.Digests;
@@ -10,14 +11,14 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The result of one run: a function of its task and its round's knowledge, except for {@code
- * cpuNanos} and {@code message}.
+ * The result of one run: a function of its task and its round's {@link CoverageMap}, except for
+ * {@code cpuNanos} and {@code message}.
  *
  * @param seed replays the trace; if a probe found a new violation, it includes that probe's crash
  * @param findingId the group of {@code violation}; empty without one
  * @param message the cause of an inconclusive or error verdict
  * @param situations the {@link Situation#getBit} of each situation reached
- * @param probedKeys the keys of the crash contexts that it probed
+ * @param probedKeys the {@link Feature#toKey} of each feature that it added
  * @param recovery set only in a sweep
  */
 public record RunResult(
@@ -33,7 +34,7 @@ public record RunResult(
     long situations,
     CrashPointCounts crashPoints,
     long[] probedKeys,
-    List<CorpusCandidate> discoveries,
+    @JsonProperty("discoveries") List<CorpusCandidate> corpusCandidates,
     @Nullable RecoveryAnswer recovery,
     long cpuNanos) {
   /**
@@ -70,10 +71,11 @@ public record RunResult(
       findingId.hashCode(),
       situations,
       crashPoints.probed(),
-      discoveries.size()
+      corpusCandidates.size()
     };
     LongStream signatures =
-        discoveries.stream().flatMapToLong(discovery -> Arrays.stream(discovery.signatures()));
+        corpusCandidates.stream()
+            .flatMapToLong(candidate -> Arrays.stream(candidate.signature().encode()));
     return LongStream.concat(
             LongStream.concat(Arrays.stream(fields), Arrays.stream(probedKeys)), signatures)
         .reduce(0, Digests::combine);

@@ -7,6 +7,7 @@ import io.crashpoint.scenario.generation.Schedule;
  *
  * @param runId counts the campaign's runs, from 0
  * @param round the round that holds it, which fixes the {@link CoverageMap} that it may use
- * @param originSignature the signature that earned this run; 0 for a fresh seed
+ * @param originSignature the {@link Signature#classHash} of the fault that this run adds; 0 for a
+ *     fresh seed
  */
 public record RunTask(long runId, int round, Schedule schedule, long originSignature) {}

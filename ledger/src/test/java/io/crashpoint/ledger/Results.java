@@ -5,6 +5,7 @@ import io.crashpoint.disk.Loss;
 import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.CrashPointCounts;
 import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.Signature;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
@@ -35,7 +36,7 @@ final class Results {
         1,
         CrashPointCounts.ZERO,
         new long[] {Long.MIN_VALUE, runId},
-        List.of(new CorpusCandidate(new long[] {runId, -1}, fault, 5)),
+        List.of(new CorpusCandidate(new Signature(runId, -1), fault, 5)),
         null,
         7);
   }

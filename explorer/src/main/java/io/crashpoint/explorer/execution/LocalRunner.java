@@ -105,7 +105,7 @@ public final class LocalRunner {
       futures.add(
           result != null
               ? CompletableFuture.completedFuture(result)
-              : pool.submit(() -> executor.executeRun(task, planner.getKnowledge())));
+              : pool.submit(() -> executor.executeRun(task, planner.getCoverageMap())));
     }
     return new OpenRound(round, stored, futures);
   }

@@ -3,29 +3,30 @@ package io.crashpoint.explorer.execution;
 import io.crashpoint.disk.device.PagePool;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.CoverageMap;
-import io.crashpoint.explorer.CrashPointCounts;
+import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.explorer.probe.ConfirmationRun;
 import io.crashpoint.explorer.probe.UnconfirmedViolation;
-import io.crashpoint.explorer.strategy.ExhaustiveStrategy;
-import io.crashpoint.explorer.strategy.RecoveredStateStrategy;
+import io.crashpoint.explorer.strategy.SearchReport;
 import io.crashpoint.explorer.strategy.SearchStrategy;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /** Executes the runs of one campaign. Many threads may share it. */
 public final class RunExecutor {
@@ -66,14 +67,15 @@ public final class RunExecutor {
   }
 
   /**
-   * Runs {@code task} and surveys its crash points. A failure of the checker or a lack of memory
-   * gives an error result.
+   * Runs {@code task} with the campaign's search strategy. A failure of the checker or a lack of
+   * memory gives an error result.
    */
-  public RunResult executeRun(RunTask task, CoverageMap knowledge) {
+  public RunResult executeRun(RunTask task, CoverageMap coverage) {
     PagePool pagePool =
         Objects.requireNonNullElseGet(idlePagePools.poll(), () -> new PagePool(PAGE_POOL_BYTES));
     try {
-      return executeAndSurvey(task, key -> knowledge.isKnown(key, task.round()), pagePool);
+      return executeWithStrategy(
+          task, feature -> coverage.isKnown(feature.toKey(), task.round()), pagePool);
     } catch (RuntimeException | OutOfMemoryError exception) {
       return RunResult.createError(
           task.runId(), factory.formatSeed(task.schedule()), exception.toString());
@@ -83,47 +85,39 @@ public final class RunExecutor {
     }
   }
 
-  private RunResult executeAndSurvey(RunTask task, LongPredicate isKnown, PagePool pagePool) {
+  private RunResult executeWithStrategy(
+      RunTask task, Predicate<Feature> isKnown, PagePool pagePool) {
     long startNanos = THREADS.getCurrentThreadCpuTime();
     Schedule schedule = task.schedule();
     Scenario scenario = factory.createScenario(schedule);
-    SearchStrategy survey =
-        switch (config.getStrategy()) {
-          case RECOVERED_STATE ->
-              new RecoveredStateStrategy(target, config, task, scenario, isKnown);
-          case EXHAUSTIVE -> new ExhaustiveStrategy(config, schedule, scenario);
-          case RANDOM -> new SearchStrategy();
-        };
-    RunOutcome outcome = Simulation.runScenario(target, scenario, survey, survey, pagePool);
-    SearchStrategy.Report report = survey.finishSurvey();
-    schedule = schedule.withAddedFaults(survey.getChosenFaults());
+    SearchStrategy strategy = SearchStrategy.create(target, config, task, scenario, isKnown);
+    StrategyDriver driver = new StrategyDriver(strategy);
+    RunOutcome outcome =
+        Simulation.runScenario(target, scenario, driver, driver.getFaultPolicy(), pagePool);
+    SearchReport report = strategy.finishRun();
+    List<Fault> chosenFaults = driver.getFaultPolicy().getFaults();
+    schedule = schedule.withAddedFaults(chosenFaults);
     Verdict verdict = outcome.verdict();
     String message = outcome.message();
 
-    CrashPointCounts counts =
-        report
-            .counts()
-            .add(
-                new CrashPointCounts(
-                    survey.getCrashPointCount(), survey.getInjectedCrashCount(), 0, 0, 0, 0));
     // A violation in a probe becomes an explicit schedule, whose trace replaces this run's unless
     // that shows something new itself.
-    UnconfirmedViolation suspect = report.suspect();
-    if (suspect != null
+    UnconfirmedViolation unconfirmed = report.violation();
+    if (unconfirmed != null
         && (outcome.violation() == null
-            || isKnown.test(FindingId.computeKey(FindingId.compute(outcome))))) {
+            || isKnown.test(FindingId.createFeature(FindingId.compute(outcome))))) {
       ConfirmationRun.Result explicit =
-          ConfirmationRun.confirmSuspect(
+          ConfirmationRun.confirmViolation(
               target,
               factory,
-              suspect,
-              suspect.createSchedule(task.schedule(), survey.getChosenFaults()));
+              unconfirmed,
+              unconfirmed.createSchedule(task.schedule(), chosenFaults));
       outcome = explicit.outcome();
       schedule = explicit.schedule();
-      boolean unconfirmed = outcome.violation() == null;
-      verdict = unconfirmed ? Verdict.INCONCLUSIVE : outcome.verdict();
+      boolean refuted = outcome.violation() == null;
+      verdict = refuted ? Verdict.INCONCLUSIVE : outcome.verdict();
       message =
-          unconfirmed
+          refuted
               ? "a probe found a violation that the same crash in the whole cluster does not show"
               : outcome.message();
     }
@@ -138,9 +132,9 @@ public final class RunExecutor {
         FindingId.compute(outcome),
         message,
         outcome.statistics().getSituations(),
-        counts,
-        report.probedKeys(),
-        report.discoveries(),
+        report.counts().add(driver.getCounts()),
+        report.features().stream().mapToLong(Feature::toKey).toArray(),
+        report.corpusCandidates(),
         report.recovery(),
         THREADS.getCurrentThreadCpuTime() - startNanos);
   }

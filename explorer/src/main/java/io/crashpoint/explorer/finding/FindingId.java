@@ -1,5 +1,6 @@
 package io.crashpoint.explorer.finding;
 
+import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.model.Violation;
 import io.crashpoint.simulator.RunOutcome;
@@ -25,8 +26,8 @@ public final class FindingId {
     return outcome.violation() == null ? "" : compute(outcome.violation(), outcome.failureSite());
   }
 
-  /** Returns the key under which {@link CoverageMap} holds {@code findingId}. */
-  public static long computeKey(String findingId) {
-    return Digests.combine(-1, findingId.hashCode());
+  /** Returns the feature that records {@code findingId} as reported. */
+  public static Feature createFeature(String findingId) {
+    return new Feature(Feature.Kind.FINDING, Digests.combine(-1, findingId.hashCode()));
   }
 }

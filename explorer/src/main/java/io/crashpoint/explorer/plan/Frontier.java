@@ -10,14 +10,14 @@ import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The guided runs of one profile that wait for their turn. Probes find new signatures much faster
- * than runs can follow them up, so runs are grouped in classes, and the class that has had the
- * fewest runs goes next. Within a class the newest run goes first.
+ * The guided runs of one profile that are queued. Probes find new signatures much faster than runs
+ * can follow them up, so runs are grouped in classes, and the class that has had the fewest runs
+ * goes next. Within a class the newest run goes first.
  */
 final class Frontier {
   private static final int MAX_CLASS_SIZE = 4;
 
-  /** A run that waits, and its class. */
+  /** A queued run, and its class. */
   record Entry(Schedule schedule, long classKey) {}
 
   private static final class RunClass {

@@ -27,7 +27,7 @@ public final class Planner {
   private static final int OPEN_FRACTION_DIVISOR = 3;
 
   private final CampaignConfig config;
-  private final CoverageMap knowledge = new CoverageMap();
+  private final CoverageMap coverage = new CoverageMap();
   private final CampaignTotals totals;
   private final ArrayDeque<Round> openRounds = new ArrayDeque<>();
   private final List<ProfileQueue> queues;
@@ -58,9 +58,9 @@ public final class Planner {
     return openRounds.stream().allMatch(round -> round.tasks().isEmpty());
   }
 
-  /** Returns the knowledge of all planned rounds, for runs in this process. */
-  public CoverageMap getKnowledge() {
-    return knowledge;
+  /** Returns the features of all planned rounds, for runs in this process. */
+  public CoverageMap getCoverageMap() {
+    return coverage;
   }
 
   /** Returns the totals of the closed rounds. */
@@ -91,14 +91,14 @@ public final class Planner {
       RunTask task = closed.tasks().get(index);
       RunResult result = results.get(index);
       for (long key : result.probedKeys()) {
-        learnKey(key, newKeys);
+        addKey(key, newKeys);
       }
       if (result.violation() != null) {
-        learnKey(FindingId.computeKey(result.findingId()), newKeys);
+        addKey(FindingId.createFeature(result.findingId()).toKey(), newKeys);
       }
       int newStateCount = 0;
-      for (CorpusCandidate discovery : result.discoveries()) {
-        newStateCount += addDiscovery(task.schedule(), discovery, newKeys) ? 1 : 0;
+      for (CorpusCandidate candidate : result.corpusCandidates()) {
+        newStateCount += addCorpusCandidate(task.schedule(), candidate, newKeys) ? 1 : 0;
       }
       totals.addResult(task, result, newStateCount);
     }
@@ -109,30 +109,29 @@ public final class Planner {
     return planned;
   }
 
-  private boolean learnKey(long key, LongConsumer newKeys) {
-    boolean added = knowledge.addKey(roundCount, key);
+  private boolean addKey(long key, LongConsumer newKeys) {
+    boolean added = coverage.addKey(roundCount, key);
     if (added) {
       newKeys.accept(key);
     }
     return added;
   }
 
-  /**
-   * Queues the run that {@code discovery} earns, and returns whether it is a new recovered state.
-   */
-  private boolean addDiscovery(Schedule parent, CorpusCandidate discovery, LongConsumer newKeys) {
+  /** Queues the run for {@code candidate}, and returns whether it is a new recovered state. */
+  private boolean addCorpusCandidate(
+      Schedule parent, CorpusCandidate candidate, LongConsumer newKeys) {
     ProfileQueue queue = queues.get(parent.profileIndex());
-    if (discovery.signatures().length == 0) {
-      queue.addRequired(parent, discovery);
+    if (candidate.isRequired()) {
+      queue.addRequired(parent, candidate);
       return false;
     }
-    if (!learnKey(discovery.signatures()[1], newKeys)) {
+    if (!addKey(candidate.signature().toFeature().toKey(), newKeys)) {
       return false;
     }
     if (parent.faults().size() < config.getInt(Option.MAX_FAULTS)) {
-      queue.addGuided(parent, discovery);
+      queue.addGuided(parent, candidate);
     }
-    return discovery.fault().effect().kind().isCrash();
+    return candidate.fault().effect().kind().isCrash();
   }
 
   private Round planRound(long[] newKeys) {

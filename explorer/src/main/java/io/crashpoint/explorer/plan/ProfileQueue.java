@@ -11,7 +11,6 @@ import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.trace.Digests;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +27,9 @@ final class ProfileQueue {
    */
   private static final int FIXED_SCENARIO_FOLLOW_UP_COUNT = 4;
 
+  /** Any value but 0, which marks a fresh seed. */
+  private static final long REQUIRED_CLASS_HASH = 1;
+
   private final CampaignConfig config;
   private final int profileIndex;
   private final RandomStream random;
@@ -43,27 +45,28 @@ final class ProfileQueue {
   }
 
   /** Queues a run that precedes all others. */
-  void addRequired(Schedule parent, CorpusCandidate discovery) {
+  void addRequired(Schedule parent, CorpusCandidate candidate) {
     required.add(
         new Frontier.Entry(
-            parent.withFault(discovery.fault(), config.isSweep() ? null : createBranch(discovery)),
-            Arrays.stream(discovery.signatures()).findFirst().orElse(1)));
+            parent.withFault(candidate.fault(), config.isSweep() ? null : createBranch(candidate)),
+            candidate.isRequired() ? REQUIRED_CLASS_HASH : candidate.signature().classHash()));
   }
 
   /**
    * Queues a guided run. It varies how long the node stays down, whether all nodes crash with it,
    * and whether the parent's later steps are kept.
    */
-  void addGuided(Schedule parent, CorpusCandidate discovery) {
+  void addGuided(Schedule parent, CorpusCandidate candidate) {
     if (hasOneScenario()) {
       required.add(
-          new Frontier.Entry(parent.withFault(discovery.fault(), null), discovery.signatures()[0]));
+          new Frontier.Entry(
+              parent.withFault(candidate.fault(), null), candidate.signature().classHash()));
       for (int index = 1; index < FIXED_SCENARIO_FOLLOW_UP_COUNT; index++) {
-        addRequired(parent, discovery);
+        addRequired(parent, candidate);
       }
       return;
     }
-    FaultEffect effect = discovery.fault().effect();
+    FaultEffect effect = candidate.fault().effect();
     boolean crash = effect.kind().isCrash();
     long downtimeMicros =
         random.drawPercent(25)
@@ -72,16 +75,17 @@ final class ProfileQueue {
     long peers = crash && random.drawPercent(10) ? ValueType.Nodes.ALL : 0;
     Fault fault =
         new Fault(
-            discovery.fault().address(),
+            candidate.fault().address(),
             new FaultEffect(effect.kind(), effect.loss(), downtimeMicros, peers));
     Schedule child =
-        parent.withFault(fault, random.drawPercent(15) ? null : createBranch(discovery));
-    (crash ? crashes : ioErrors).addEntry(new Frontier.Entry(child, discovery.signatures()[0]));
+        parent.withFault(fault, random.drawPercent(15) ? null : createBranch(candidate));
+    (crash ? crashes : ioErrors)
+        .addEntry(new Frontier.Entry(child, candidate.signature().classHash()));
   }
 
-  private Branch createBranch(CorpusCandidate discovery) {
+  private Branch createBranch(CorpusCandidate candidate) {
     return new Branch(
-        discovery.stepIndex() + 1, discovery.fault().address().node(), random.nextInt(1 << 14));
+        candidate.stepIndex() + 1, candidate.fault().address().node(), random.nextInt(1 << 14));
   }
 
   /** Returns whether the profile has had a run and no required run is waiting. */

@@ -10,7 +10,7 @@ import io.crashpoint.simulator.fault.FileRoles;
 /**
  * A crash point, captured so that it can be probed after the run.
  *
- * @param chosenFaultCount the faults that the survey injected before it
+ * @param chosenFaultCount the faults that the run's fault policy injected before it
  * @param peers see {@link CrashContext#describePeers}
  */
 public record CapturedCrashPoint(
@@ -22,12 +22,12 @@ public record CapturedCrashPoint(
     TraceValidator validator,
     RecoveryObligation obligation,
     long peers) {
-  public static CapturedCrashPoint capture(CrashPoint point, int stepIndex, int chosenFaultCount) {
+  public static CapturedCrashPoint capture(CrashPoint point, RunPosition position) {
     int node = point.address().node();
     return new CapturedCrashPoint(
         point.address(),
-        stepIndex,
-        chosenFaultCount,
+        position.stepIndex(),
+        position.chosenFaultCount(),
         point.disk().captureState(),
         point.roles(),
         point.validator(),

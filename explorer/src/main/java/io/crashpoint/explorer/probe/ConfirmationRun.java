@@ -11,7 +11,6 @@ import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fault.CrashPoint;
-import io.crashpoint.simulator.fault.FaultPolicy;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.recording.RunListener;
 import java.util.ArrayList;
@@ -19,24 +18,23 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Repeats the crashes of a {@link UnconfirmedViolation} in the whole cluster, which gives a
+ * Repeats the crashes of an {@link UnconfirmedViolation} in the whole cluster, which gives a
  * replayable seed.
  */
-public final class ConfirmationRun implements RunListener, FaultPolicy {
-  /** {@code schedule} replays to {@code outcome} without an observer. */
+public final class ConfirmationRun implements RunListener {
+  /** {@code schedule} replays to {@code outcome} without a fault policy. */
   public record Result(Schedule schedule, RunOutcome outcome) {}
 
-  private final UnconfirmedViolation suspect;
+  private final UnconfirmedViolation violation;
 
   /** The faults that steps with at_call injected before the first crash. */
   private final List<Fault> earlierArmedFaults = new ArrayList<>();
 
-  private final List<Fault> chosenFaults = new ArrayList<>();
   private boolean firstCrashInjected;
   private int callIndex;
 
-  private ConfirmationRun(UnconfirmedViolation suspect) {
-    this.suspect = suspect;
+  private ConfirmationRun(UnconfirmedViolation violation) {
+    this.violation = violation;
   }
 
   /**
@@ -44,12 +42,12 @@ public final class ConfirmationRun implements RunListener, FaultPolicy {
    * an earlier step armed can interrupt the recovery that the probe ran undisturbed, so a run
    * without a violation is repeated with no armed fault after the first crash.
    */
-  public static Result confirmSuspect(
+  public static Result confirmViolation(
       LoadedTarget target,
       ScenarioFactory factory,
-      UnconfirmedViolation suspect,
+      UnconfirmedViolation violation,
       Schedule schedule) {
-    ConfirmationRun first = new ConfirmationRun(suspect);
+    ConfirmationRun first = new ConfirmationRun(violation);
     Result result = first.runSchedule(target, factory, schedule);
     if (result.outcome().violation() != null) {
       return result;
@@ -65,28 +63,28 @@ public final class ConfirmationRun implements RunListener, FaultPolicy {
             .withFaults(first.earlierArmedFaults)
             .withAddedFaults(schedule.faults())
             .withReduction(identity.withKeptSteps(steps));
-    return new ConfirmationRun(suspect).runSchedule(target, factory, disarmed);
+    return new ConfirmationRun(violation).runSchedule(target, factory, disarmed);
   }
 
   private Result runSchedule(LoadedTarget target, ScenarioFactory factory, Schedule schedule) {
+    RecordingFaultPolicy policy = new RecordingFaultPolicy(this::chooseSecondCrash);
     RunOutcome outcome =
-        Simulation.runScenario(target, factory.createScenario(schedule), this, this);
-    return new Result(schedule.withAddedFaults(chosenFaults), outcome);
+        Simulation.runScenario(target, factory.createScenario(schedule), this, policy);
+    return new Result(schedule.withAddedFaults(policy.getFaults()), outcome);
   }
 
   @Override
   public void onFault(InjectedFault fault) {
     CallAddress address = fault.address();
-    firstCrashInjected |= suspect.candidate().address().equals(address);
+    firstCrashInjected |= violation.crashPoint().address().equals(address);
     if (!firstCrashInjected && address != null && fault.armingStep() >= 0) {
       earlierArmedFaults.add(new Fault(address, fault.effect()));
     }
   }
 
-  @Override
-  public @Nullable FaultEffect chooseFault(CrashPoint point) {
-    UnconfirmedViolation.SecondCrash secondCrash = suspect.secondCrash();
-    CallAddress first = suspect.candidate().address();
+  private @Nullable FaultEffect chooseSecondCrash(CrashPoint point) {
+    UnconfirmedViolation.SecondCrash secondCrash = violation.secondCrash();
+    CallAddress first = violation.crashPoint().address();
     CallAddress address = point.address();
     if (secondCrash == null
         || address.node() != first.node()
@@ -95,7 +93,7 @@ public final class ConfirmationRun implements RunListener, FaultPolicy {
         || callIndex++ != secondCrash.callIndex()) {
       return null;
     }
-    chosenFaults.add(new Fault(address, secondCrash.effect()));
+
     return secondCrash.effect();
   }
 }

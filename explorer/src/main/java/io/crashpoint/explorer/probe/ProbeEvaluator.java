@@ -4,6 +4,8 @@ import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.FileSummary;
 import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.CrashPointCounts;
+import io.crashpoint.explorer.Feature;
+import io.crashpoint.explorer.Signature;
 import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
@@ -24,15 +26,15 @@ public final class ProbeEvaluator {
 
   private final Prober prober;
   private final DiskModel model;
-  private final KnownKeys contexts;
-  private final KnownKeys signatures;
+  private final KnownFeatures contexts;
+  private final KnownFeatures signatures;
   private final boolean logicalSignatures;
   private final boolean positional;
   private final long secondCrashBudget;
   private final Set<CallAddress> probedAddresses = new HashSet<>();
-  private final List<CorpusCandidate> discoveries = new ArrayList<>();
+  private final List<CorpusCandidate> corpusCandidates = new ArrayList<>();
   private long secondRecoveryCount;
-  private @Nullable UnconfirmedViolation suspect;
+  private @Nullable UnconfirmedViolation violation;
 
   /**
    * {@code secondCrashBudget} is the number of recoveries that may follow a crash in a recovery. If
@@ -41,8 +43,8 @@ public final class ProbeEvaluator {
   public ProbeEvaluator(
       Prober prober,
       DiskModel model,
-      KnownKeys contexts,
-      KnownKeys signatures,
+      KnownFeatures contexts,
+      KnownFeatures signatures,
       boolean logicalSignatures,
       boolean positional,
       long secondCrashBudget) {
@@ -56,29 +58,33 @@ public final class ProbeEvaluator {
   }
 
   /** Returns whether the probe showed a new signature or violation. */
-  public boolean probeCrash(CapturedCrashPoint candidate, FaultEffect effect) {
-    probedAddresses.add(candidate.address());
-    Prober.Probe probe = prober.probeCrash(candidate, effect);
+  public boolean probeCrash(CapturedCrashPoint crashPoint, FaultEffect effect) {
+    probedAddresses.add(crashPoint.address());
+    Prober.Probe probe = prober.probeCrash(crashPoint, effect);
     if (!probe.findingId().isEmpty()) {
-      return addSuspect(probe, new UnconfirmedViolation(candidate, effect, null));
+      return addViolation(probe, new UnconfirmedViolation(crashPoint, effect, null));
     }
-    probeSecondCrashes(candidate, effect, probe);
-    long[] keys = computeSignatures(candidate, effect, probe);
+    probeSecondCrashes(crashPoint, effect, probe);
+    Signature signature = computeSignature(crashPoint, effect, probe);
     if (positional) {
-      keys[1] += CrashContext.hashPosition(candidate.address().node(), candidate.stepIndex());
+      signature =
+          new Signature(
+              signature.classHash(),
+              signature.stateHash()
+                  + CrashContext.hashPosition(crashPoint.address().node(), crashPoint.stepIndex()));
     }
     // A guided run extends the planned schedule, which lacks the faults that were chosen on the
     // way.
-    return candidate.chosenFaultCount() > 0
-        ? !signatures.contains(keys[1])
-        : addDiscovery(
+    return crashPoint.chosenFaultCount() > 0
+        ? !signatures.contains(signature.toFeature())
+        : addCorpusCandidate(
             new CorpusCandidate(
-                keys, new Fault(candidate.address(), effect), candidate.stepIndex()));
+                signature, new Fault(crashPoint.address(), effect), crashPoint.stepIndex()));
   }
 
-  /** Adds {@code discovery} if its signature is new, and returns whether it is. */
-  public boolean addDiscovery(CorpusCandidate discovery) {
-    return signatures.add(discovery.signatures()[1]) && discoveries.add(discovery);
+  /** Adds {@code candidate} if its signature is new, and returns whether it is. */
+  public boolean addCorpusCandidate(CorpusCandidate candidate) {
+    return signatures.add(candidate.signature().toFeature()) && corpusCandidates.add(candidate);
   }
 
   /**
@@ -86,7 +92,7 @@ public final class ProbeEvaluator {
    * half of the budget to itself: whatever is unsynced there is what the node goes on to rely on.
    */
   private void probeSecondCrashes(
-      CapturedCrashPoint candidate, FaultEffect effect, Prober.Probe probe) {
+      CapturedCrashPoint crashPoint, FaultEffect effect, Prober.Probe probe) {
     List<IsolatedNode.RecoveryPoint> points = probe.points();
     for (int index = points.size() - 1; index >= 0; index--) {
       boolean end = index == points.size() - 1;
@@ -95,17 +101,20 @@ public final class ProbeEvaluator {
       }
       IsolatedNode.RecoveryPoint point = points.get(index);
       if (contexts.add(
-          Digests.combine(point.contextHash(), (end ? probe.repairs() : 0) + model.ordinal()))) {
+          new Feature(
+              Feature.Kind.RECOVERY_CONTEXT,
+              Digests.combine(
+                  point.contextHash(), (end ? probe.repairs() : 0) + model.ordinal())))) {
         List<FaultEffect> crashes = CrashContext.listCrashes(point.disk(), model);
         int crashCount = Math.max(1, Math.min(end ? MAX_END_CRASH_COUNT : 2, crashes.size() - 1));
         long previousCount = prober.getRecoveryCount();
         for (FaultEffect crash : crashes.subList(0, crashCount)) {
-          Prober.Probe second = prober.probeCrash(candidate, point.disk(), crash);
+          Prober.Probe second = prober.probeCrash(crashPoint, point.disk(), crash);
           if (!second.findingId().isEmpty()) {
-            addSuspect(
+            addViolation(
                 second,
                 new UnconfirmedViolation(
-                    candidate, effect, new UnconfirmedViolation.SecondCrash(index, crash)));
+                    crashPoint, effect, new UnconfirmedViolation.SecondCrash(index, crash)));
           }
         }
         secondRecoveryCount += prober.getRecoveryCount() - previousCount;
@@ -113,15 +122,15 @@ public final class ProbeEvaluator {
     }
   }
 
-  private boolean addSuspect(Prober.Probe probe, UnconfirmedViolation found) {
-    if (!signatures.add(FindingId.computeKey(probe.findingId()))) {
+  private boolean addViolation(Prober.Probe probe, UnconfirmedViolation found) {
+    if (!signatures.add(FindingId.createFeature(probe.findingId()))) {
       return false;
     }
-    suspect = Objects.requireNonNullElse(suspect, found);
+    violation = Objects.requireNonNullElse(violation, found);
     // A run of its own reports it even if this run reports another.
-    if (found.candidate().chosenFaultCount() == 0) {
-      discoveries.add(
-          new CorpusCandidate(new long[0], found.getFault(), found.candidate().stepIndex()));
+    if (found.crashPoint().chosenFaultCount() == 0) {
+      corpusCandidates.add(
+          CorpusCandidate.createRequired(found.getFault(), found.crashPoint().stepIndex()));
     }
     return true;
   }
@@ -130,12 +139,12 @@ public final class ProbeEvaluator {
    * The class says where the node crashed and what recovery had to repair; the signature adds the
    * recovered state, leftovers and peers.
    */
-  private long[] computeSignatures(
-      CapturedCrashPoint candidate, FaultEffect effect, Prober.Probe probe) {
+  private Signature computeSignature(
+      CapturedCrashPoint crashPoint, FaultEffect effect, Prober.Probe probe) {
     if (logicalSignatures) {
-      return new long[] {probe.shape(), probe.shape()};
+      return new Signature(probe.shape(), probe.shape());
     }
-    CallAddress address = candidate.address();
+    CallAddress address = crashPoint.address();
     long damage =
         switch (CrashDamageKind.classifyCrash(effect)) {
           case NONE, PARTIAL_OPERATIONS -> 0;
@@ -143,7 +152,7 @@ public final class ProbeEvaluator {
           case TORN_DATA ->
               2
                   + CrashContext.classifySize(
-                      candidate.disk().listFiles().stream()
+                      crashPoint.disk().listFiles().stream()
                           .mapToLong(FileSummary::unsyncedBytes)
                           .sum());
         };
@@ -152,8 +161,8 @@ public final class ProbeEvaluator {
             probe.repairs(),
             ((long) address.role().hashCode() << 3 | address.phase().ordinal()) * 8 + damage);
     long state =
-        Digests.combine(Digests.combine(probe.shape(), probe.leftovers()), candidate.peers());
-    return new long[] {classKey, Digests.combine(classKey, state)};
+        Digests.combine(Digests.combine(probe.shape(), probe.leftovers()), crashPoint.peers());
+    return new Signature(classKey, Digests.combine(classKey, state));
   }
 
   /** Returns the recoveries that probes executed, without those after a second crash. */
@@ -166,12 +175,12 @@ public final class ProbeEvaluator {
         0, probedAddresses.size(), prober.getRecoveryCount(), prober.getReuseCount(), 0, 0);
   }
 
-  public List<CorpusCandidate> getDiscoveries() {
-    return discoveries;
+  public List<CorpusCandidate> getCorpusCandidates() {
+    return corpusCandidates;
   }
 
   /** Returns the first probe that showed a new violation, or null. */
-  public @Nullable UnconfirmedViolation getSuspect() {
-    return suspect;
+  public @Nullable UnconfirmedViolation getUnconfirmedViolation() {
+    return violation;
   }
 }

@@ -61,35 +61,34 @@ public final class Prober {
     this.reuseRecoveries = reuseRecoveries;
   }
 
-  public Probe probeCrash(CapturedCrashPoint candidate, FaultEffect effect) {
-    return probeCrash(candidate, candidate.disk(), effect);
+  public Probe probeCrash(CapturedCrashPoint point, FaultEffect effect) {
+    return probeCrash(point, point.disk(), effect);
   }
 
   /**
-   * Crashes {@code disk}, which a recovery from {@code candidate} left: a recovering node makes no
+   * Crashes {@code disk}, which a recovery from {@code point} left: a recovering node makes no
    * promise and is released from none.
    */
-  public Probe probeCrash(CapturedCrashPoint candidate, DiskState disk, FaultEffect effect) {
+  public Probe probeCrash(CapturedCrashPoint point, DiskState disk, FaultEffect effect) {
     DiskModel model =
         effect.kind() == FaultKind.POWER_LOSS
             ? scenario.settings().getDiskModel()
             : DiskModel.PROCESS;
     IsolatedNode.Recovery recovery =
-        recoverImage(candidate, effect.kind(), disk.createImage(model, effect.loss()));
-    long leftovers = hashFiles(recovery.files(), candidate.roles());
+        recoverImage(point, effect.kind(), disk.createImage(model, effect.loss()));
+    long leftovers = hashFiles(recovery.files(), point.roles());
     if (recovery.state() == null) {
       Event.Failed failure = Objects.requireNonNull(recovery.failure());
       String findingId =
           failure.faultInjected()
               ? ""
               : FindingId.compute(
-                  candidate.validator().createRecoveryFailure(candidate.obligation(), failure),
+                  point.validator().createRecoveryFailure(point.obligation(), failure),
                   recovery.failureSite());
       return new Probe(
           findingId, failure.kind().ordinal(), recovery.repairHash(), leftovers, List.of());
     }
-    RecoveryCheck check =
-        candidate.validator().checkRecovery(candidate.obligation(), recovery.state());
+    RecoveryCheck check = point.validator().checkRecovery(point.obligation(), recovery.state());
     return new Probe(
         check.violation() == null ? "" : FindingId.compute(check.violation(), ""),
         check.shape(),
@@ -99,8 +98,8 @@ public final class Prober {
   }
 
   private IsolatedNode.Recovery recoverImage(
-      CapturedCrashPoint candidate, FaultKind kind, DiskImage image) {
-    int node = candidate.address().node();
+      CapturedCrashPoint point, FaultKind kind, DiskImage image) {
+    int node = point.address().node();
     for (CachedRecovery cached : cache) {
       // After a process kill, equal reads do not imply equal unsynced leftovers.
       if (cached.node() == node
@@ -113,7 +112,7 @@ public final class Prober {
     }
     recoveryCount++;
     IsolatedNode.Recovery recovery =
-        IsolatedNode.probeRecovery(target, scenario, node, image, candidate.roles());
+        IsolatedNode.probeRecovery(target, scenario, node, image, point.roles());
     if (reuseRecoveries) {
       if (cache.size() == CACHED_RECOVERY_COUNT) {
         cache.removeLast();

@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param secondCrash a crash that follows during or right after the recovery, or null
  */
 public record UnconfirmedViolation(
-    CapturedCrashPoint candidate, FaultEffect effect, @Nullable SecondCrash secondCrash) {
+    CapturedCrashPoint crashPoint, FaultEffect effect, @Nullable SecondCrash secondCrash) {
   /**
    * A crash before the recovering incarnation's mutating call {@code callIndex}, counted from 0.
    */
   public record SecondCrash(int callIndex, FaultEffect effect) {}
 
   public Fault getFault() {
-    return new Fault(candidate.address(), effect);
+    return new Fault(crashPoint.address(), effect);
   }
 
   /**
@@ -29,8 +29,8 @@ public record UnconfirmedViolation(
    */
   public Schedule createSchedule(Schedule planned, List<Fault> chosenFaults) {
     return planned
-        .withAddedFaults(chosenFaults.subList(0, candidate.chosenFaultCount()))
+        .withAddedFaults(chosenFaults.subList(0, crashPoint.chosenFaultCount()))
         .withFault(
-            getFault(), new Branch(candidate.stepIndex() + 1, candidate.address().node(), 0));
+            getFault(), new Branch(crashPoint.stepIndex() + 1, crashPoint.address().node(), 0));
   }
 }

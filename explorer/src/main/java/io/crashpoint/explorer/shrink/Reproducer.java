@@ -19,6 +19,7 @@ import io.crashpoint.simulator.recording.RunStatistics;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,9 +57,7 @@ final class Reproducer {
   private final Violation original;
   private long work;
 
-  /**
-   * Whether a probe has shown the finding; points that no probe confirms are then not worth a run.
-   */
+  /** Whether a probe has shown the finding; points that no probe confirms then get no run. */
   private boolean shownByProbe;
 
   Reproducer(RunExecutor executor, FindingGroup group) {
@@ -127,14 +126,15 @@ final class Reproducer {
       return trial;
     }
     List<Schedule> movedSchedules =
-        chooseCandidates(trial.scenario(), run, fault, rerunCount).stream()
+        choosePoints(trial.scenario(), run, fault, rerunCount).stream()
             .map(
-                candidate ->
+                point ->
                     schedule
-                        .withFaults(run.getChosenFaults().subList(0, candidate.chosenFaultCount()))
-                        .withFault(new Fault(candidate.address(), fault.effect()), null))
+                        .withFaults(
+                            run.getFaultPolicy().getFaults().subList(0, point.chosenFaultCount()))
+                        .withFault(new Fault(point.address(), fault.effect()), null))
             .toList();
-    run.releaseCandidates();
+    run.releasePoints();
     for (Schedule moved : movedSchedules) {
       trial = runSchedule(moved, List.of());
       if (isReproduced(trial)) {
@@ -144,12 +144,12 @@ final class Reproducer {
     return null;
   }
 
-  private List<CapturedCrashPoint> chooseCandidates(
+  private List<CapturedCrashPoint> choosePoints(
       Scenario scenario, StepRelativeRun run, StepRelativeFault fault, int rerunCount) {
-    List<CapturedCrashPoint> candidates = run.getSiteCandidates();
+    List<CapturedCrashPoint> points = run.getSitePoints();
     if (fault.isCrash()) {
       Prober prober = new Prober(executor.getTarget(), scenario, true);
-      for (List<CapturedCrashPoint> group : List.of(run.getCandidatesAfterFaults(), candidates)) {
+      for (List<CapturedCrashPoint> group : List.of(run.getPointsAfterFaults(), points)) {
         int stride = group.size() / MAX_PROBED_POINT_COUNT + 1;
         for (int index = 0; index < group.size(); index += stride) {
           work += 100 + getSnapshotWork(scenario);
@@ -160,16 +160,14 @@ final class Reproducer {
         }
       }
     }
-    return candidates.stream()
+    return points.stream()
         .filter(
-            candidate ->
-                candidate.address().node() == fault.node()
-                    && !candidate.address().equals(fault.address()))
+            point ->
+                point.address().node() == fault.node() && !point.address().equals(fault.address()))
         .sorted(
-            Comparator.comparingInt((CapturedCrashPoint candidate) -> -candidate.chosenFaultCount())
+            Comparator.comparingInt((CapturedCrashPoint point) -> -point.chosenFaultCount())
                 .thenComparingInt(
-                    candidate ->
-                        Math.abs(candidate.address().occurrence() - fault.address().occurrence())))
+                    point -> Math.abs(point.address().occurrence() - fault.address().occurrence())))
         .limit(shownByProbe ? 0 : rerunCount)
         .toList();
   }
@@ -177,7 +175,8 @@ final class Reproducer {
   private Trial runSchedule(Schedule schedule, StepRelativeRun run) {
     ScenarioFactory factory = executor.getScenarioFactory();
     Scenario scenario = factory.createScenario(schedule);
-    RunOutcome outcome = Simulation.runScenario(executor.getTarget(), scenario, run, run);
+    RunOutcome outcome =
+        Simulation.runScenario(executor.getTarget(), scenario, run, run.getFaultPolicy());
     RunStatistics statistics = outcome.statistics();
     work +=
         statistics.getEventCount()
@@ -186,16 +185,23 @@ final class Reproducer {
     List<Fault> scripted =
         scenario.faults().subList(0, scenario.faults().size() - schedule.faults().size());
     List<StepRelativeFault> faults =
-        run.getAnchoredFaults().stream()
+        run.getInjectedFaults().stream()
             .filter(
-                anchored ->
+                injected ->
                     scripted.stream()
-                        .noneMatch(fault -> fault.address().equals(anchored.address())))
+                        .noneMatch(fault -> fault.address().equals(injected.address())))
             .toList();
-    Schedule addressed = schedule.withAddedFaults(run.getChosenFaults());
+    List<Fault> chosenFaults = run.getFaultPolicy().getFaults();
+    Scenario addressed =
+        new Scenario(
+            scenario.seed(),
+            scenario.settings(),
+            scenario.library(),
+            scenario.steps(),
+            Stream.concat(scenario.faults().stream(), chosenFaults.stream()).toList());
     return new Trial(
+        schedule.withAddedFaults(chosenFaults),
         addressed,
-        factory.createScenario(addressed),
         outcome,
         faults,
         run.getInjectedEffects(),

@@ -2,13 +2,12 @@ package io.crashpoint.explorer.shrink;
 
 import io.crashpoint.explorer.probe.CapturedCrashPoint;
 import io.crashpoint.explorer.probe.CrashContext;
+import io.crashpoint.explorer.probe.RecordingFaultPolicy;
 import io.crashpoint.scenario.generation.Reduction;
 import io.crashpoint.scenario.step.CallAddress;
-import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.simulator.fault.CrashPoint;
-import io.crashpoint.simulator.fault.FaultPolicy;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.Digests;
@@ -20,16 +19,16 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Injects anchored faults into one run of a reduced scenario, and anchors each fault that the run
- * has.
+ * Injects step-relative faults into one run of a reduced scenario, and gives each fault of the run
+ * in that form.
  */
-final class StepRelativeRun implements RunListener, FaultPolicy {
+final class StepRelativeRun implements RunListener {
   private static final class PendingFault {
-    final StepRelativeFault anchor;
+    final StepRelativeFault fault;
     int callCount;
 
-    PendingFault(StepRelativeFault anchor) {
-      this.anchor = anchor;
+    PendingFault(StepRelativeFault fault) {
+      this.fault = fault;
     }
   }
 
@@ -38,11 +37,11 @@ final class StepRelativeRun implements RunListener, FaultPolicy {
   private final List<PendingFault> pendingFaults = new ArrayList<>();
   private final Map<Long, Integer> stepCallCounts = new HashMap<>();
   private final int[] callsSinceFault = new int[NodeSet.MAX_NODE_COUNT];
-  private final List<Fault> chosenFaults = new ArrayList<>();
-  private final List<StepRelativeFault> anchoredFaults = new ArrayList<>();
+  private final RecordingFaultPolicy faultPolicy = new RecordingFaultPolicy(this::chooseFault);
+  private final List<StepRelativeFault> injectedFaults = new ArrayList<>();
   private final List<FaultEffect> injectedEffects = new ArrayList<>();
-  private final List<CapturedCrashPoint> siteCandidates = new ArrayList<>();
-  private final List<CapturedCrashPoint> candidatesAfterFaults = new ArrayList<>();
+  private final List<CapturedCrashPoint> sitePoints = new ArrayList<>();
+  private final List<CapturedCrashPoint> pointsAfterFaults = new ArrayList<>();
   private int stepIndex;
   private long currentSite;
   private int currentCallCount;
@@ -70,44 +69,43 @@ final class StepRelativeRun implements RunListener, FaultPolicy {
       return;
     }
     if (currentSite == movedFault.site()) {
-      siteCandidates.add(CapturedCrashPoint.capture(point, stepIndex, chosenFaults.size()));
+      sitePoints.add(CapturedCrashPoint.capture(point, faultPolicy.getPosition(stepIndex)));
     }
     if (address.call().isMutation()
         && address.phase() != Phase.RECOVERY
         && callsSinceFault[address.node()] > 0) {
       int callCount = callsSinceFault[address.node()]++;
       if (callCount == 1 || callCount == 4 || callCount == 16) {
-        candidatesAfterFaults.add(
-            CapturedCrashPoint.capture(point, stepIndex, chosenFaults.size()));
+        pointsAfterFaults.add(
+            CapturedCrashPoint.capture(point, faultPolicy.getPosition(stepIndex)));
       }
     }
   }
 
-  @Override
-  public @Nullable FaultEffect chooseFault(CrashPoint point) {
+  private @Nullable FaultEffect chooseFault(CrashPoint point) {
     CallAddress address = point.address();
     PendingFault due = null;
     boolean firstOfNode = true;
     for (PendingFault pending : pendingFaults) {
-      StepRelativeFault anchor = pending.anchor;
-      if (anchor.node() == address.node()
-          && anchor.site() == currentSite
-          && anchor.step() <= getOriginalStep()) {
+      StepRelativeFault fault = pending.fault;
+      if (fault.node() == address.node()
+          && fault.site() == currentSite
+          && fault.step() <= getOriginalStep()) {
         // A step may hold many recoveries, so a fault in one follows the node's previous fault.
         boolean reached =
             address.phase() == Phase.RECOVERY
-                ? firstOfNode && address.occurrence() == anchor.address().occurrence()
-                : ++pending.callCount >= anchor.callCount();
+                ? firstOfNode && address.occurrence() == fault.address().occurrence()
+                : ++pending.callCount >= fault.callCount();
         due = reached && due == null ? pending : due;
       }
-      firstOfNode &= anchor.node() != address.node();
+      firstOfNode &= fault.node() != address.node();
     }
     if (due == null) {
       return null;
     }
     pendingFaults.remove(due);
-    chosenFaults.add(new Fault(address, due.anchor.effect()));
-    return due.anchor.effect();
+
+    return due.fault.effect();
   }
 
   @Override
@@ -116,7 +114,7 @@ final class StepRelativeRun implements RunListener, FaultPolicy {
     callsSinceFault[fault.node()] = 1;
     CallAddress address = fault.address();
     if (address != null) {
-      anchoredFaults.add(
+      injectedFaults.add(
           new StepRelativeFault(
               fault.node(),
               currentSite,
@@ -136,14 +134,14 @@ final class StepRelativeRun implements RunListener, FaultPolicy {
     return stepIndex;
   }
 
-  /** Returns the addresses at which the given faults were injected. */
-  List<Fault> getChosenFaults() {
-    return chosenFaults;
+  /** Returns the policy that injects the given faults, and records their addresses. */
+  RecordingFaultPolicy getFaultPolicy() {
+    return faultPolicy;
   }
 
   /** Returns every fault that was injected at a storage call. */
-  List<StepRelativeFault> getAnchoredFaults() {
-    return anchoredFaults;
+  List<StepRelativeFault> getInjectedFaults() {
+    return injectedFaults;
   }
 
   /** Returns one effect for each crash of a node and each I/O error. */
@@ -152,18 +150,18 @@ final class StepRelativeRun implements RunListener, FaultPolicy {
   }
 
   /** Returns the points at the site of the moved fault, on any node. */
-  List<CapturedCrashPoint> getSiteCandidates() {
-    return siteCandidates;
+  List<CapturedCrashPoint> getSitePoints() {
+    return sitePoints;
   }
 
-  /** Returns a few points soon after each fault, where the window of a bug often opens. */
-  List<CapturedCrashPoint> getCandidatesAfterFaults() {
-    return candidatesAfterFaults;
+  /** Returns a few points soon after each fault, where a crash often shows the finding. */
+  List<CapturedCrashPoint> getPointsAfterFaults() {
+    return pointsAfterFaults;
   }
 
-  /** Frees the candidates' disks, which keep the run's snapshots in memory. */
-  void releaseCandidates() {
-    siteCandidates.clear();
-    candidatesAfterFaults.clear();
+  /** Releases the captured disks, which keep the run's snapshots in memory. */
+  void releasePoints() {
+    sitePoints.clear();
+    pointsAfterFaults.clear();
   }
 }

@@ -1,9 +1,11 @@
 package io.crashpoint.explorer.strategy;
 
 import io.crashpoint.disk.CallKind;
+import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.probe.CapturedCrashPoint;
 import io.crashpoint.explorer.probe.CrashContext;
+import io.crashpoint.explorer.probe.RunPosition;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultKind;
@@ -20,7 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Captures one crash point of each crash context that the campaign has not probed. */
@@ -28,17 +30,15 @@ final class ContextFilter {
   private static final int MAX_CONTEXT_COUNT = 384;
 
   /**
-   * A captured point with the keys of its context.
+   * A captured point with the hashes of its context.
    *
-   * @param keys one for each {@link ContextLevel}
-   * @param sequenceCount one element: how often the run has made this sequence of three calls on
-   *     this file role
+   * @param sequence how often the run has made this sequence of three calls on this file role
    * @param error the I/O error that the incarnation met before this point, or null
    */
   record Context(
-      CapturedCrashPoint candidate,
-      long[] keys,
-      int[] sequenceCount,
+      CapturedCrashPoint crashPoint,
+      ContextHashes hashes,
+      CallSequence sequence,
       ErrorTracker.@Nullable InjectedError error) {
     /**
      * Points after a survived error go first, then rare sequences; those of a stopping node go
@@ -48,26 +48,31 @@ final class ContextFilter {
       if (error != null) {
         return error.isSurvived() ? 0 : Integer.MAX_VALUE;
       }
-      return Integer.highestOneBit(sequenceCount[0] / 4 + 1);
+      return Integer.highestOneBit(sequence.count / 4 + 1);
     }
   }
 
-  private final LongPredicate knownBefore;
+  /** Counts the occurrences of one sequence of calls, until the run ends. */
+  static final class CallSequence {
+    private int count;
+  }
+
+  private final Predicate<Feature> knownBefore;
   private final long salt;
   private final boolean positional;
   private final long originSignature;
   private final int originNode;
-  private final Map<Long, int[]> sequenceCounts = new HashMap<>();
+  private final Map<Long, CallSequence> sequences = new HashMap<>();
   private final Map<Long, long[]> sequencesByNodeRole = new HashMap<>();
   private final long[] lastWriteBytes = new long[NodeSet.MAX_NODE_COUNT];
-  private final Set<Long> seenKeys = new HashSet<>();
+  private final Set<Long> seenHashes = new HashSet<>();
   private final List<Context> contexts = new ArrayList<>();
 
   /**
    * Contexts of runs with different values of {@code salt} are distinct; if {@code positional}, so
    * are those of different nodes and steps.
    */
-  ContextFilter(RunTask task, LongPredicate knownBefore, long salt, boolean positional) {
+  ContextFilter(RunTask task, Predicate<Feature> knownBefore, long salt, boolean positional) {
     this.positional = positional;
     this.knownBefore = knownBefore;
     this.salt = salt;
@@ -79,7 +84,7 @@ final class ContextFilter {
 
   /** Returns whether {@code point} was captured. */
   boolean capturePoint(
-      CrashPoint point, SearchStrategy survey, ErrorTracker.@Nullable InjectedError error) {
+      CrashPoint point, RunPosition position, ErrorTracker.@Nullable InjectedError error) {
     CallAddress address = point.address();
     // What a crash left behind matters until the node has made each kind of call once.
     boolean early = address.phase() == Phase.RECOVERY || address.occurrence() == 1;
@@ -93,11 +98,11 @@ final class ContextFilter {
             salt
                 + (error == null ? 0 : error.site)
                 + (positional
-                    ? CrashContext.hashPosition(address.node(), survey.getStepIndex())
+                    ? CrashContext.hashPosition(address.node(), position.stepIndex())
                     : 0));
     long sequence = appendToSequence(point);
-    int[] sequenceCount = sequenceCounts.computeIfAbsent(sequence, key -> new int[1]);
-    sequenceCount[0]++;
+    CallSequence callSequence = sequences.computeIfAbsent(sequence, key -> new CallSequence());
+    callSequence.count++;
     long writeSize = CrashContext.classifySize(lastWriteBytes[address.node()]);
     lastWriteBytes[address.node()] = address.call() == CallKind.WRITE ? point.call().length() : 0;
     if (contexts.size() == MAX_CONTEXT_COUNT) {
@@ -113,20 +118,19 @@ final class ContextFilter {
         Digests.combine(
             Digests.combine(unsynced + sequence, promises),
             early && address.node() == originNode ? originSignature : 0);
-    return seenKeys.add(fine)
-        && !knownBefore.test(fine)
+    return seenHashes.add(fine)
+        && !knownBefore.test(new Feature(Feature.Kind.CRASH_CONTEXT, fine))
         && contexts.add(
             new Context(
-                survey.captureCandidate(point),
-                new long[] {
-                  site + history,
-                  Digests.combine(
-                      point.callHash() << 8 | salt, CrashContext.selectDurabilityBits(promises)),
-                  unsynced,
-                  Digests.combine(~site, promises),
-                  fine
-                },
-                sequenceCount,
+                CapturedCrashPoint.capture(point, position),
+                new ContextHashes(
+                    site + history,
+                    Digests.combine(
+                        point.callHash() << 8 | salt, CrashContext.selectDurabilityBits(promises)),
+                    unsynced,
+                    Digests.combine(~site, promises),
+                    fine),
+                callSequence,
                 error));
   }
 

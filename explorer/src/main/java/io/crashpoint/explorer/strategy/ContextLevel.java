@@ -4,11 +4,13 @@ import io.crashpoint.scenario.step.FaultEffect;
 import java.util.List;
 
 /**
- * The keys of a crash context, from coarse to fine. Each level has its own share of a run's probes.
+ * The levels of detail of a crash context, from coarse to fine. Each level has its own share of a
+ * run's probes.
  */
 enum ContextLevel {
   /**
-   * The phase, the call and the call before it. This novelty soon dries up, so it may cost most.
+   * The phase, the call and the call before it. A library has few sites, so this level has the
+   * largest budget.
    */
   SITE(150),
   /** The call, and what the node claims to be durable. */
@@ -43,8 +45,9 @@ enum ContextLevel {
     };
   }
 
-  /** Returns how many of a context's keys, from the coarsest, a probe at this level makes known. */
-  int getCoveredKeyCount() {
-    return compareTo(UNSYNCED_DATA) < 0 ? ordinal() + 1 : values().length;
+  /** Returns the levels at which a context is known after its probes at this level. */
+  List<ContextLevel> listCoveredLevels() {
+    List<ContextLevel> levels = List.of(values());
+    return compareTo(UNSYNCED_DATA) < 0 ? levels.subList(0, ordinal() + 1) : levels;
   }
 }

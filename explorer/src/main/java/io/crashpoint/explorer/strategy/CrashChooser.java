@@ -8,6 +8,7 @@ import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.fault.FaultPolicy;
 import io.crashpoint.trace.NodeSet;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * file role and {@link CrashDamageKind} gets a similar number of crashes, however rare its calls
  * are.
  */
-final class CrashChooser implements FaultChooser {
+final class CrashChooser implements FaultPolicy {
   private static final int MAX_CRASH_COUNT = 30;
 
   /** Mutating calls that a recovered node makes before it crashes again. */
@@ -54,18 +55,19 @@ final class CrashChooser implements FaultChooser {
         random.drawElement(
             crashesByShape.computeIfAbsent(
                 shape, key -> CrashContext.listCrashes(point.disk().captureState(), model)));
-    CrashDamageKind residue = CrashDamageKind.classifyCrash(effect);
+    CrashDamageKind damageKind = CrashDamageKind.classifyCrash(effect);
     int[] counts =
         crashCountsByRole.computeIfAbsent(
             address.role(), role -> new int[CrashDamageKind.values().length]);
-    long count = counts[residue.ordinal()];
+    long count = counts[damageKind.ordinal()];
     // Few calls can tear, and a tear has the most variants, so tears are thinned least.
-    if (residue == CrashDamageKind.NONE
-        || random.nextLong(1 + count * count * (residue == CrashDamageKind.TORN_DATA ? 1 : 20) / 2)
+    if (damageKind == CrashDamageKind.NONE
+        || random.nextLong(
+                1 + count * count * (damageKind == CrashDamageKind.TORN_DATA ? 1 : 20) / 2)
             != 0) {
       return null;
     }
-    counts[residue.ordinal()]++;
+    counts[damageKind.ordinal()]++;
     crashCount++;
     callCounts[address.node()] = 0;
     return effect;

@@ -2,13 +2,15 @@ package io.crashpoint.explorer.strategy;
 
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.disk.Loss;
+import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.probe.CrashContext;
-import io.crashpoint.explorer.probe.KnownKeys;
+import io.crashpoint.explorer.probe.KnownFeatures;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.fault.FaultPolicy;
 import io.crashpoint.trace.Digests;
 import org.jspecify.annotations.Nullable;
 
@@ -16,16 +18,16 @@ import org.jspecify.annotations.Nullable;
  * Fails one call of each site at which the campaign has not, and many at the sites whose error the
  * library survives.
  */
-final class ErrorChooser implements FaultChooser {
+final class ErrorChooser implements FaultPolicy {
   private static final int MAX_ERROR_COUNT = 40;
 
-  private final KnownKeys keys;
+  private final KnownFeatures features;
   private final ErrorTracker tracker;
   private final RandomStream random;
   private int errorCount;
 
-  ErrorChooser(KnownKeys keys, ErrorTracker tracker, RandomStream random) {
-    this.keys = keys;
+  ErrorChooser(KnownFeatures features, ErrorTracker tracker, RandomStream random) {
+    this.features = features;
     this.tracker = tracker;
     this.random = random;
   }
@@ -41,7 +43,10 @@ final class ErrorChooser implements FaultChooser {
       return null;
     }
     long site = CrashContext.hashCall(address);
-    if (!tracker.isSurvived(site) && !keys.add(Digests.combine(site, point.previousCallHash()))) {
+    if (!tracker.isSurvived(site)
+        && !features.add(
+            new Feature(
+                Feature.Kind.IO_ERROR_SITE, Digests.combine(site, point.previousCallHash())))) {
       return null;
     }
     errorCount++;

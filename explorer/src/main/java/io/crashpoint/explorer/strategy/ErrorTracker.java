@@ -1,7 +1,8 @@
 package io.crashpoint.explorer.strategy;
 
+import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.probe.CrashContext;
-import io.crashpoint.explorer.probe.KnownKeys;
+import io.crashpoint.explorer.probe.KnownFeatures;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.simulator.fault.InjectedFault;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * first.
  */
 final class ErrorTracker {
-  /** Mutating calls after an error, beyond which the node is not merely on its way to stopping. */
+  /** Mutating calls after an error, beyond which the node counts as running and not as stopping. */
   private static final int SURVIVAL_CALL_COUNT = 12;
 
   /** An I/O error, and the mutating calls that its incarnation has made since. */
@@ -33,11 +34,11 @@ final class ErrorTracker {
     }
   }
 
-  private final KnownKeys keys;
+  private final KnownFeatures features;
   private final @Nullable InjectedError[] lastErrors = new InjectedError[NodeSet.MAX_NODE_COUNT];
 
-  ErrorTracker(KnownKeys keys) {
-    this.keys = keys;
+  ErrorTracker(KnownFeatures features) {
+    this.features = features;
   }
 
   void noteFault(InjectedFault fault) {
@@ -52,7 +53,7 @@ final class ErrorTracker {
   @Nullable InjectedError countCall(CallAddress address) {
     InjectedError error = getError(address);
     if (error != null && ++error.laterCallCount == SURVIVAL_CALL_COUNT) {
-      keys.add(error.site);
+      features.add(new Feature(Feature.Kind.SURVIVED_IO_ERROR, error.site));
     }
     return error;
   }
@@ -67,6 +68,6 @@ final class ErrorTracker {
    * Returns whether any run has survived an error at {@code site}, a {@link CrashContext#hashCall}.
    */
   boolean isSurvived(long site) {
-    return keys.contains(site);
+    return features.contains(new Feature(Feature.Kind.SURVIVED_IO_ERROR, site));
   }
 }

@@ -5,6 +5,7 @@ import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.CrashPointCounts;
 import io.crashpoint.explorer.RecoveryAnswer;
 import io.crashpoint.explorer.probe.CrashContext;
+import io.crashpoint.explorer.probe.RunPosition;
 import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Option;
@@ -26,20 +27,20 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks for a run at every crash point and class of loss: of a whole scenario, or of the nodes and
+ * Requires a run at every crash point and class of loss: of a whole scenario, or of the nodes and
  * phase that a sweep names.
  */
-public final class ExhaustiveStrategy extends SearchStrategy {
+final class ExhaustiveStrategy implements SearchStrategy {
   private final CampaignConfig config;
   private final List<Fault> faults;
   private final DiskModel model;
   private final RandomStream sample;
-  private final List<CorpusCandidate> discoveries = new ArrayList<>();
+  private final List<CorpusCandidate> corpusCandidates = new ArrayList<>();
   private long lastDiskVersion = -1;
   private boolean lastFaultInjected;
   private @Nullable RecoveryAnswer recovery;
 
-  public ExhaustiveStrategy(CampaignConfig config, Schedule schedule, Scenario scenario) {
+  ExhaustiveStrategy(CampaignConfig config, Schedule schedule, Scenario scenario) {
     this.config = config;
     faults = schedule.faults();
     model = scenario.settings().getDiskModel();
@@ -51,7 +52,7 @@ public final class ExhaustiveStrategy extends SearchStrategy {
   }
 
   @Override
-  public void surveyPoint(CrashPoint point) {
+  public void onCrashPoint(CrashPoint point, RunPosition position) {
     // A recovering node promises nothing, so a second crash on an unchanged disk is an exact
     // repeat.
     if (isInScope(point.address())
@@ -59,8 +60,9 @@ public final class ExhaustiveStrategy extends SearchStrategy {
       lastDiskVersion = point.disk().getVersion();
       for (FaultEffect effect : CrashContext.listCrashes(point.disk().captureState(), model)) {
         if (isSampled(point.address())) {
-          discoveries.add(
-              new CorpusCandidate(new long[0], new Fault(point.address(), effect), getStepIndex()));
+          corpusCandidates.add(
+              CorpusCandidate.createRequired(
+                  new Fault(point.address(), effect), position.stepIndex()));
         }
       }
     }
@@ -92,7 +94,7 @@ public final class ExhaustiveStrategy extends SearchStrategy {
 
   @Override
   public void onFault(InjectedFault fault) {
-    super.onFault(fault);
+
     lastFaultInjected |=
         !faults.isEmpty() && faults.get(faults.size() - 1).address().equals(fault.address());
   }
@@ -113,7 +115,7 @@ public final class ExhaustiveStrategy extends SearchStrategy {
   }
 
   @Override
-  public Report finishSurvey() {
-    return new Report(CrashPointCounts.ZERO, new long[0], discoveries, null, recovery);
+  public SearchReport finishRun() {
+    return new SearchReport(CrashPointCounts.ZERO, List.of(), corpusCandidates, null, recovery);
   }
 }

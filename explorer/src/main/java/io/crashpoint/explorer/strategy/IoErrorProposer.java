@@ -3,6 +3,7 @@ package io.crashpoint.explorer.strategy;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.explorer.CorpusCandidate;
+import io.crashpoint.explorer.Signature;
 import io.crashpoint.explorer.probe.CrashContext;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
@@ -20,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Proposes guided runs with an I/O error. What a library does after one shows only in a full run,
- * so each class of call earns runs in each protocol state, and many more if the library survives
- * its error.
+ * so each class of call gets runs in each protocol state, and many more if the library survives its
+ * error.
  */
 final class IoErrorProposer {
   private static final List<FaultKind> ERRORS =
@@ -31,16 +32,16 @@ final class IoErrorProposer {
   private static final int SURVIVED_CLASS_COUNT = 16;
 
   private final ErrorTracker tracker;
-  private final Consumer<CorpusCandidate> discoveries;
+  private final Consumer<CorpusCandidate> corpusCandidates;
   private final RandomStream random;
   private final @Nullable CrashPoint[] lastPoints = new CrashPoint[NodeSet.MAX_NODE_COUNT];
   private final int[] lastStepIndexes = new int[NodeSet.MAX_NODE_COUNT];
   private final Set<Long> seenSites = new HashSet<>();
 
   IoErrorProposer(
-      ErrorTracker tracker, Consumer<CorpusCandidate> discoveries, RandomStream random) {
+      ErrorTracker tracker, Consumer<CorpusCandidate> corpusCandidates, RandomStream random) {
     this.tracker = tracker;
-    this.discoveries = discoveries;
+    this.corpusCandidates = corpusCandidates;
     this.random = random;
   }
 
@@ -80,9 +81,9 @@ final class IoErrorProposer {
         CrashContext.describeNode(point.validator().getNodeView(node), node) << 8
             | phase << 4
             | kind.ordinal();
-    discoveries.accept(
+    corpusCandidates.accept(
         new CorpusCandidate(
-            new long[] {classKey, Digests.combine(classKey, state)},
+            new Signature(classKey, Digests.combine(classKey, state)),
             new Fault(last.address(), FaultEffect.create(kind, Loss.ALL)),
             lastStepIndex));
   }

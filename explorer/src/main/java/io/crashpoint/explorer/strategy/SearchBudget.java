@@ -22,7 +22,8 @@ import java.util.List;
  * @param positional whether contexts and signatures include the node and the step
  * @param probeCount the unit of the probe budgets
  * @param maxRecoveryCount the limit that the snapshot size puts on all probes
- * @param chosenKinds a representative of each kind of fault that a {@link FaultChooser} may inject
+ * @param chosenKinds a representative of each kind of fault that the strategy may inject into the
+ *     run
  */
 record SearchBudget(
     boolean small,
@@ -38,7 +39,7 @@ record SearchBudget(
   private static final long SMALL_SNAPSHOT_BYTES = 1 << 20;
   private static final int FIXED_SCENARIO_PROBE_FACTOR = 64;
 
-  static SearchBudget createPlan(
+  static SearchBudget createBudget(
       Target target, CampaignConfig config, Schedule schedule, Settings settings) {
     Profile profile = config.profiles().get(schedule.profileIndex());
     long snapshotBytes = settings.getLong(Setting.SNAPSHOT_BYTES);

@@ -1,100 +1,54 @@
 package io.crashpoint.explorer.strategy;
 
-import io.crashpoint.explorer.CorpusCandidate;
-import io.crashpoint.explorer.CrashPointCounts;
-import io.crashpoint.explorer.RecoveryAnswer;
-import io.crashpoint.explorer.probe.CapturedCrashPoint;
-import io.crashpoint.explorer.probe.UnconfirmedViolation;
-import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.explorer.Feature;
+import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.probe.RunPosition;
+import io.crashpoint.model.RecoveryCheck;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.fault.CrashPoint;
-import io.crashpoint.simulator.fault.FaultPolicy;
 import io.crashpoint.simulator.fault.InjectedFault;
-import io.crashpoint.simulator.recording.RunListener;
-import java.util.ArrayList;
-import java.util.List;
+import io.crashpoint.trace.RecoveredState;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Watches a run's crash points. This base only counts them, which is all that the random strategy
- * does.
+ * Examines the crash points of one run. It may inject faults into that run, and propose faults for
+ * later runs. It sees only the points after the schedule's last addressed fault, since the earlier
+ * ones repeat the parent's run.
  */
-public class SearchStrategy implements RunListener, FaultPolicy {
-  /**
-   * What a survey adds to its run's result.
-   *
-   * @param suspect set if a probe showed a violation that the campaign does not know
-   */
-  public record Report(
-      CrashPointCounts counts,
-      long[] probedKeys,
-      List<CorpusCandidate> discoveries,
-      @Nullable UnconfirmedViolation suspect,
-      @Nullable RecoveryAnswer recovery) {}
+public interface SearchStrategy {
+  /** Adds nothing to the generated scenarios. */
+  SearchStrategy RANDOM = () -> SearchReport.EMPTY;
 
-  private final List<Fault> chosenFaults = new ArrayList<>();
-  private int stepIndex;
-  private long crashPointCount;
-  private long injectedCrashCount;
-
-  @Override
-  public final void onStep(int index, long timeMicros) {
-    stepIndex = index;
+  /** Returns the configured strategy for one run of {@code task}. */
+  static SearchStrategy create(
+      LoadedTarget target,
+      CampaignConfig config,
+      RunTask task,
+      Scenario scenario,
+      Predicate<Feature> knownBefore) {
+    return switch (config.getStrategy()) {
+      case RECOVERED_STATE ->
+          new RecoveredStateStrategy(target, config, task, scenario, knownBefore);
+      case EXHAUSTIVE -> new ExhaustiveStrategy(config, task.schedule(), scenario);
+      case RANDOM -> RANDOM;
+    };
   }
 
-  @Override
-  public final void onCrashPoint(CrashPoint point) {
-    crashPointCount++;
-    // The points before the last addressed fault repeat the parent's run.
-    if (point.allFaultsInjected()) {
-      surveyPoint(point);
-    }
-  }
+  default void onCrashPoint(CrashPoint point, RunPosition position) {}
 
-  @Override
-  public void onFault(InjectedFault fault) {
-    injectedCrashCount += fault.address() != null && fault.effect().kind().isCrash() ? 1 : 0;
-  }
-
-  @Override
-  public final @Nullable FaultEffect chooseFault(CrashPoint point) {
-    FaultEffect effect = point.allFaultsInjected() ? selectFault(point) : null;
-    if (effect != null) {
-      chosenFaults.add(new Fault(point.address(), effect));
-    }
-    return effect;
-  }
-
-  public void surveyPoint(CrashPoint point) {}
-
-  /** Returns a fault to inject at {@code point}, or null. */
-  public @Nullable FaultEffect selectFault(CrashPoint point) {
+  /** Returns a fault to inject at {@code point}, or null. It follows {@link #onCrashPoint}. */
+  default @Nullable FaultEffect chooseFault(CrashPoint point, RunPosition position) {
     return null;
   }
 
-  public final CapturedCrashPoint captureCandidate(CrashPoint point) {
-    return CapturedCrashPoint.capture(point, stepIndex, chosenFaults.size());
-  }
+  default void onFault(InjectedFault fault) {}
 
-  /** Returns the faults that this survey has injected, in order. */
-  public final List<Fault> getChosenFaults() {
-    return chosenFaults;
-  }
+  default void onRecovery(int node, RecoveredState state, RecoveryCheck check) {}
 
-  /** Does the work that would disturb a run in progress, such as probes. */
-  public Report finishSurvey() {
-    return new Report(CrashPointCounts.ZERO, new long[0], List.of(), null, null);
-  }
-
-  public final int getStepIndex() {
-    return stepIndex;
-  }
-
-  public final long getCrashPointCount() {
-    return crashPointCount;
-  }
-
-  public final long getInjectedCrashCount() {
-    return injectedCrashCount;
-  }
+  /** Called once after the run, for work that would disturb it, such as probes. */
+  SearchReport finishRun();
 }

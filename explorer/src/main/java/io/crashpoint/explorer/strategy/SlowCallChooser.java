@@ -6,6 +6,7 @@ import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.fault.FaultPolicy;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Holds storage calls in flight while the protocol moves on, usually across an election. Each site
  * is held at most once in a run, so rare sites get the same share as common ones.
  */
-final class SlowCallChooser implements FaultChooser {
+final class SlowCallChooser implements FaultPolicy {
   private final long electionTimeoutMicros;
   private final RandomStream random;
   private final Set<Long> heldSites = new HashSet<>();

@@ -13,13 +13,13 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * A scenario that exercises one feature, with the events that must show it, in causal order.
+ * A scenario that uses one feature, with the events that must show it, in causal order.
  *
  * @param optional whether a library may lack the feature
  * @param script the body of a scenario file
  */
 record ConformanceCheck(String name, boolean optional, String script, List<Evidence> evidence) {
-  /** The exercise without which no other can pass. */
+  /** The check without which no other can pass. */
   static final ConformanceCheck REPLICATION =
       create(
           "replication",
@@ -45,17 +45,17 @@ record ConformanceCheck(String name, boolean optional, String script, List<Evide
               Event.StorageCalled.class,
               "there is no crash point: keep files in NodeEnvironment.getDataDirectory, or use DeclaredStore"));
 
-  /** Returns the further exercises for a target with {@code capabilities}. */
-  static List<ConformanceCheck> listFeatureExercises(Set<Capability> capabilities) {
-    List<ConformanceCheck> exercises = new ArrayList<>();
-    exercises.add(
+  /** Returns the further checks for a target with {@code capabilities}. */
+  static List<ConformanceCheck> listFeatureChecks(Set<Capability> capabilities) {
+    List<ConformanceCheck> checks = new ArrayList<>();
+    checks.add(
         create(
             "restart",
             false,
             "steps: [{write: 5}, {crash: {nodes: all, kind: process-kill}}, {restart: all}]",
             expectRecovery(state -> state.term() > 0, "a term"),
             expectRecovery(state -> !state.entries().isEmpty(), "entries")));
-    exercises.add(
+    checks.add(
         create(
             "log truncation",
             false,
@@ -63,7 +63,7 @@ record ConformanceCheck(String name, boolean optional, String script, List<Evide
             expectEvent(Event.SteppedDown.class, "report it when a leader stops leading"),
             expectEvent(
                 Event.LogTruncated.class, "report it before conflicting entries are replaced")));
-    exercises.add(
+    checks.add(
         create(
             "snapshot",
             true,
@@ -76,7 +76,7 @@ record ConformanceCheck(String name, boolean optional, String script, List<Evide
                 Event.SnapshotRestored.class,
                 "load the snapshot with KeyValueStateMachine.beginRestore"),
             expectRecovery(state -> state.snapshot() != null, "a snapshot")));
-    exercises.add(
+    checks.add(
         create(
             "snapshot install",
             true,
@@ -87,7 +87,7 @@ record ConformanceCheck(String name, boolean optional, String script, List<Evide
                 "report it before a recovery could return the peer's snapshot"),
             expectEvent(
                 Event.InstallFinished.class, "report it when the peer's snapshot is durable")));
-    exercises.add(
+    checks.add(
         create(
             "voter change",
             true,
@@ -102,7 +102,7 @@ record ConformanceCheck(String name, boolean optional, String script, List<Evide
                 Event.ConfigurationChanged.class,
                 "report it when the membership in force changes")));
     if (capabilities.contains(Capability.LINEARIZABLE_READS)) {
-      exercises.add(
+      checks.add(
           create(
               "reads",
               false,
@@ -112,7 +112,7 @@ record ConformanceCheck(String name, boolean optional, String script, List<Evide
                   "complete TargetNode.requestRead, or do not declare LINEARIZABLE_READS")));
     }
     if (capabilities.contains(Capability.LEADERSHIP_TRANSFER)) {
-      exercises.add(
+      checks.add(
           create(
               "leadership transfer",
               false,
@@ -121,7 +121,7 @@ record ConformanceCheck(String name, boolean optional, String script, List<Evide
                   Event.SteppedDown.class,
                   "implement TargetNode.transferLeadership, or do not declare LEADERSHIP_TRANSFER")));
     }
-    return exercises;
+    return checks;
   }
 
   private static ConformanceCheck create(
@@ -129,9 +129,7 @@ record ConformanceCheck(String name, boolean optional, String script, List<Evide
     return new ConformanceCheck(name, optional, script, List.of(evidence));
   }
 
-  /**
-   * Judges a run of this exercise. A missing claim usually causes a violation, so it comes first.
-   */
+  /** Judges a run of this check. A missing claim usually causes a violation, so it comes first. */
   CheckResult judgeRun(RecordedRun run) {
     String problem = run.getProblem();
     for (Evidence expected : evidence) {

@@ -53,21 +53,19 @@ public final class TargetVerifier {
 
   private void runChecks(int runCount) {
     if (!runCheck("declarations", this::findDeclarationProblem)
-        || !runExercise(ConformanceCheck.REPLICATION)) {
+        || !runConformanceCheck(ConformanceCheck.REPLICATION)) {
       return;
     }
-    ConformanceCheck.listFeatureExercises(target.getTarget().getCapabilities())
-        .forEach(this::runExercise);
+    ConformanceCheck.listFeatureChecks(target.getTarget().getCapabilities())
+        .forEach(this::runConformanceCheck);
     runCheck("recovery from the disk alone", this::findProbeProblem);
     runCheck("determinism", () -> findNondeterminism(runCount));
   }
 
-  private boolean runExercise(ConformanceCheck exercise) {
+  private boolean runConformanceCheck(ConformanceCheck check) {
     return addResult(
-        exercise.name(),
-        () ->
-            exercise.judgeRun(
-                RecordedRun.recordScenario(target, parseScenario(exercise.script()))));
+        check.name(),
+        () -> check.judgeRun(RecordedRun.recordScenario(target, parseScenario(check.script()))));
   }
 
   private boolean runCheck(String name, Supplier<@Nullable String> problemFinder) {

@@ -10,6 +10,7 @@ import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.CrashPointCounts;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.Signature;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
@@ -33,8 +34,10 @@ class PlannerTest {
         new Fault(
             new CallAddress(0, 1, Phase.FOLLOWER, "log", CallKind.SYNC, 1),
             FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL));
-    List<CorpusCandidate> discoveries =
-        signatures.length == 0 ? List.of() : List.of(new CorpusCandidate(signatures, fault, 0));
+    List<CorpusCandidate> candidates =
+        signatures.length == 0
+            ? List.of()
+            : List.of(new CorpusCandidate(new Signature(signatures[0], signatures[1]), fault, 0));
     return new RunResult(
         task.runId(),
         "seed",
@@ -48,7 +51,7 @@ class PlannerTest {
         -1L, // Every situation.
         CrashPointCounts.ZERO,
         new long[0],
-        discoveries,
+        candidates,
         null,
         0);
   }

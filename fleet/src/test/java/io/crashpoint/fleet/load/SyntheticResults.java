@@ -7,6 +7,7 @@ import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.CrashPointCounts;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.Signature;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
@@ -23,7 +24,7 @@ import java.util.stream.LongStream;
 /**
  * Makes up results with the shape of a full-size run's: two probes, each with three context keys
  * and two signatures, drawn with a power law. Like real ones, they depend only on the task and its
- * round's knowledge.
+ * round's coverage.
  */
 public final class SyntheticResults {
   public static final long CPU_NANOS = 200_000_000;
@@ -32,16 +33,18 @@ public final class SyntheticResults {
 
   private SyntheticResults() {}
 
-  public static RunResult createResult(RunTask task, String seed, CoverageMap knowledge) {
+  public static RunResult createResult(RunTask task, String seed, CoverageMap coverage) {
     SplittableRandom random = new SplittableRandom(task.runId());
     LongStream.Builder probedKeys = LongStream.builder();
-    List<CorpusCandidate> discoveries = new ArrayList<>();
+    List<CorpusCandidate> candidates = new ArrayList<>();
     for (int probe = 0; probe < 2; probe++) {
       Arrays.stream(drawKeys(random, 1))
-          .filter(key -> !knowledge.isKnown(key, task.round()))
+          .filter(key -> !coverage.isKnown(key, task.round()))
           .forEach(probedKeys);
-      long[] signatures = drawKeys(random, 2);
-      if (!knowledge.isKnown(signatures[2], task.round()) && task.schedule().faults().size() < 4) {
+      long[] hashes = drawKeys(random, 2);
+      Signature signature = new Signature(hashes[1], hashes[2]);
+      if (!coverage.isKnown(signature.toFeature().toKey(), task.round())
+          && task.schedule().faults().size() < 4) {
         CallAddress address =
             new CallAddress(
                 random.nextInt(5),
@@ -50,9 +53,9 @@ public final class SyntheticResults {
                 "wal/segment",
                 CallKind.values()[0],
                 1 + random.nextInt(100));
-        discoveries.add(
+        candidates.add(
             new CorpusCandidate(
-                Arrays.copyOfRange(signatures, 1, 3),
+                signature,
                 new Fault(address, FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL)),
                 random.nextInt(20)));
       }
@@ -70,7 +73,7 @@ public final class SyntheticResults {
         0,
         new CrashPointCounts(9_000, 2, 2, 0, 0, 0),
         probedKeys.build().toArray(),
-        discoveries,
+        candidates,
         null,
         CPU_NANOS);
   }

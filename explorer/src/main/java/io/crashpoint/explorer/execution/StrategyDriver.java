@@ -1,0 +1,64 @@
+package io.crashpoint.explorer.execution;
+
+import io.crashpoint.explorer.CrashPointCounts;
+import io.crashpoint.explorer.probe.RecordingFaultPolicy;
+import io.crashpoint.explorer.strategy.SearchStrategy;
+import io.crashpoint.model.RecoveryCheck;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.fault.InjectedFault;
+import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.trace.RecoveredState;
+import org.jspecify.annotations.Nullable;
+
+/** Connects a {@link SearchStrategy} to one run, and counts the run's crash points. */
+final class StrategyDriver implements RunListener {
+  private final SearchStrategy strategy;
+  private final RecordingFaultPolicy faultPolicy = new RecordingFaultPolicy(this::chooseFault);
+  private int stepIndex;
+  private long crashPointCount;
+  private long injectedCrashCount;
+
+  StrategyDriver(SearchStrategy strategy) {
+    this.strategy = strategy;
+  }
+
+  @Override
+  public void onStep(int index, long timeMicros) {
+    stepIndex = index;
+  }
+
+  @Override
+  public void onCrashPoint(CrashPoint point) {
+    crashPointCount++;
+    if (point.allFaultsInjected()) {
+      strategy.onCrashPoint(point, faultPolicy.getPosition(stepIndex));
+    }
+  }
+
+  private @Nullable FaultEffect chooseFault(CrashPoint point) {
+    return point.allFaultsInjected()
+        ? strategy.chooseFault(point, faultPolicy.getPosition(stepIndex))
+        : null;
+  }
+
+  @Override
+  public void onFault(InjectedFault fault) {
+    injectedCrashCount += fault.address() != null && fault.effect().kind().isCrash() ? 1 : 0;
+    strategy.onFault(fault);
+  }
+
+  @Override
+  public void onRecovery(int node, RecoveredState state, RecoveryCheck check) {
+    strategy.onRecovery(node, state, check);
+  }
+
+  RecordingFaultPolicy getFaultPolicy() {
+    return faultPolicy;
+  }
+
+  /** Returns the points that the run passed, and those at which it crashed. */
+  CrashPointCounts getCounts() {
+    return new CrashPointCounts(crashPointCount, injectedCrashCount, 0, 0, 0, 0);
+  }
+}

@@ -1,0 +1,26 @@
+package io.crashpoint.explorer.strategy;
+
+import io.crashpoint.explorer.CorpusCandidate;
+import io.crashpoint.explorer.CrashPointCounts;
+import io.crashpoint.explorer.Feature;
+import io.crashpoint.explorer.RecoveryAnswer;
+import io.crashpoint.explorer.probe.UnconfirmedViolation;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a {@link SearchStrategy} adds to its run's result.
+ *
+ * @param features those that the campaign did not know
+ * @param violation set if a probe showed a violation that the campaign does not know
+ * @param recovery set only in a sweep
+ */
+public record SearchReport(
+    CrashPointCounts counts,
+    List<Feature> features,
+    List<CorpusCandidate> corpusCandidates,
+    @Nullable UnconfirmedViolation violation,
+    @Nullable RecoveryAnswer recovery) {
+  static final SearchReport EMPTY =
+      new SearchReport(CrashPointCounts.ZERO, List.of(), List.of(), null, null);
+}
