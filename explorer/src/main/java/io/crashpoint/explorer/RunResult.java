@@ -3,6 +3,7 @@ package io.crashpoint.explorer;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
+import io.crashpoint.simulator.node.ExceptionText;
 import io.crashpoint.trace.Digests;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -51,7 +52,7 @@ public record RunResult(
         false,
         null,
         "",
-        message,
+        ExceptionText.sanitizeText(message),
         0,
         CrashPointCounts.ZERO,
         new long[0],

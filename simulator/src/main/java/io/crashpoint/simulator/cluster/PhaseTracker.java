@@ -5,11 +5,19 @@ import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 
-/** Derives the {@link Phase} of one incarnation from its events and storage calls. */
+/**
+ * Derives the {@link Phase} of one incarnation from its events and storage calls.
+ *
+ * <p>The library's install claims delimit an install. It also covers the download before them, from
+ * the first snapshot chunk, and the clean-up after them, through the first mutating call once the
+ * node has appended an entry or requested a vote. Stored findings address calls by phase, so a call
+ * must keep its phase between releases.
+ */
 final class PhaseTracker {
   private boolean recovered;
   private boolean installing;
   private boolean installEnding;
+  private boolean installClaimOpen;
   private long leaderTerm;
 
   void recordEvent(Event event) {
@@ -22,6 +30,11 @@ final class PhaseTracker {
         installing = true;
         installEnding = false;
       }
+    } else if (event instanceof Event.InstallStarted) {
+      installing = true;
+      installClaimOpen = true;
+    } else if (event instanceof Event.InstallFinished) {
+      installClaimOpen = false;
     } else if (event instanceof Event.BecameLeader elected) {
       leaderTerm = elected.term();
     } else if (event instanceof Event.SteppedDown) {
@@ -34,7 +47,7 @@ final class PhaseTracker {
   /** Returns the phase in which {@code call} is made. */
   Phase recordCall(StorageCall call) {
     Phase phase = getPhase();
-    if (installEnding && call.kind().isMutation()) {
+    if (installEnding && !installClaimOpen && call.kind().isMutation()) {
       installing = false;
       installEnding = false;
     }

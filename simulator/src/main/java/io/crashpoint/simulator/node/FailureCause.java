@@ -6,6 +6,11 @@ package io.crashpoint.simulator.node;
  * @param site the exception's class and the library method that threw it, which groups findings
  */
 public record FailureCause(String reason, String site) {
+  public FailureCause {
+    reason = ExceptionText.sanitizeText(reason);
+    site = ExceptionText.sanitizeText(site);
+  }
+
   /** Returns a frame such as "Log.append(Log.java:12)". */
   public static String formatFrame(StackTraceElement frame) {
     return formatMethod(frame) + "(" + frame.getFileName() + ":" + frame.getLineNumber() + ")";

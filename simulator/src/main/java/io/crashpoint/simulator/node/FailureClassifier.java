@@ -26,28 +26,40 @@ final class FailureClassifier {
 
   private FailureClassifier() {}
 
-  /** Throws if {@code exception} is no failure of the library, and so must end the run. */
-  static void throwIfRunError(Throwable exception) {
+  /** Returns whether {@code exception} is no failure of the library, and so must end the run. */
+  static boolean isRunError(Throwable exception) {
+    return exception instanceof OutOfMemoryError
+        || exception instanceof InvalidSettingException
+        || exception instanceof LinkageError;
+  }
+
+  /** Throws {@code exception}, for which {@link #isRunError} holds. */
+  static void throwRunError(Throwable exception) {
     if (exception instanceof OutOfMemoryError error) {
       throw error;
     }
     if (exception instanceof InvalidSettingException badInput) {
       throw badInput;
     }
-    if (exception instanceof LinkageError) {
-      throw new IllegalStateException(
-          "the target's jars are incomplete or do not match (--library replaces every library jar): "
-              + exception,
-          exception);
-    }
+    throw new IllegalStateException(
+        "the target's jars are incomplete or do not match (--library replaces every library jar): "
+            + exception,
+        exception);
   }
 
   /** Classifies an {@code exception} that the library threw or reported, as {@code kind} says. */
   static Failure classifyException(
       Event.FailureKind kind, Throwable exception, RunContext context) {
-    return exception instanceof StackOverflowError || context.sandbox().isBudgetExceeded()
-        ? HANG
-        : new Failure(kind, describeException(exception, context.target()));
+    if (exception instanceof StackOverflowError || context.sandbox().isBudgetExceeded()) {
+      return HANG;
+    }
+    try {
+      return new Failure(kind, describeException(exception, context.target()));
+    } catch (RuntimeException descriptionFailure) {
+      // The exception's getMessage, toString and getCause are library code too.
+      Class<?> type = exception.getClass();
+      return new Failure(kind, new FailureCause(type.getName(), type.getSimpleName()));
+    }
   }
 
   private static FailureCause describeException(Throwable exception, LoadedTarget target) {

@@ -55,6 +55,7 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
   private final Scheduler scheduler;
   private @Nullable TargetNode targetNode;
   private @Nullable String storageRole;
+  private @Nullable Throwable runError;
   private int silentTaskCount;
   private boolean alive = true;
 
@@ -139,6 +140,9 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
       }
       sandbox.exit();
     }
+    if (runError != null) {
+      FailureClassifier.throwRunError(runError);
+    }
     if (!alive && targetNode != null) {
       releaseResources();
     }
@@ -208,8 +212,11 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
   }
 
   private void reportException(Event.FailureKind kind, Throwable exception) {
-    FailureClassifier.throwIfRunError(exception);
-    if (alive) {
+    if (FailureClassifier.isRunError(exception)) {
+      // It is thrown after the task, so that the library can neither catch nor wrap it.
+      runError = Objects.requireNonNullElse(runError, exception);
+      alive = false;
+    } else if (alive) {
       endWithFailure(FailureClassifier.classifyException(kind, exception, context));
     }
   }

@@ -1,0 +1,88 @@
+package io.crashpoint.simulator.fake;
+
+import io.crashpoint.disk.device.PagePool;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.Target;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+
+/** Creates and runs scenarios of the {@link FakeTarget}. */
+public final class FakeRuns {
+  public static final LoadedTarget TARGET = loadTarget();
+
+  private static final String DEFAULTS =
+      """
+      cluster: {voters: 1, spares: 1}
+      snapshot: {bytes: 1KB, interval: 0}
+      clock: {election_timeout: 200ms, heartbeat_interval: 50ms}
+      """;
+
+  private FakeRuns() {}
+
+  /** Returns the factory of a configuration with one voter, one spare and {@code yaml}. */
+  public static ScenarioFactory createFactory(String yaml) {
+    return new ScenarioFactory(
+        ConfigReader.parse("test.yaml", DEFAULTS + yaml), TARGET.getTarget(), "0");
+  }
+
+  public static Scenario createScenario(String yaml) {
+    return createFactory(yaml).createScenario(Schedule.createFresh(0, 1));
+  }
+
+  public static RunContext createContext(String yaml) {
+    return RunContext.create(TARGET, createScenario(yaml), new PagePool(0));
+  }
+
+  public static RunOutcome runScenario(Scenario scenario) {
+    return Simulation.runScenario(TARGET, scenario, RunListener.NONE);
+  }
+
+  public static RunOutcome runScript(String yaml) {
+    return runScenario(createScenario(yaml));
+  }
+
+  /** Calls {@code startHook} at the end of each start of a node. */
+  public static RunOutcome runScript(String yaml, Consumer<NodeEnvironment> startHook) {
+    return Simulation.runScenario(
+        TARGET.withTarget(new FakeTarget(startHook)), createScenario(yaml), RunListener.NONE);
+  }
+
+  private static LoadedTarget loadTarget() {
+    try {
+      Path jar = Files.createTempFile("fake-target", ".jar");
+      jar.toFile().deleteOnExit();
+      try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(jar))) {
+        output.putNextEntry(new ZipEntry("META-INF/services/" + Target.class.getName()));
+        output.write(FakeTarget.class.getName().getBytes(StandardCharsets.UTF_8));
+        for (Class<?> type : List.of(FakeTarget.class, FakeNode.class)) {
+          String name = type.getName().replace('.', '/') + ".class";
+          output.putNextEntry(new ZipEntry(name));
+          try (InputStream classFile = type.getResourceAsStream("/" + name)) {
+            classFile.transferTo(output);
+          }
+        }
+      }
+      return LoadedTarget.load(new TargetBundle("fake", List.of(jar), List.of(), List.of()));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.crashpoint.simulator.node;
+
+import static io.crashpoint.simulator.fake.FakeRuns.runScript;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crashpoint.model.Verdict;
+import io.crashpoint.simulator.RunOutcome;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FailureClassifierTest {
+  @Test
+  void failureIsNamedByItsRootCause() {
+    RunOutcome outcome = reportFailure(new RuntimeException(new ArithmeticException("overflow")));
+
+    assertThat(outcome.verdict()).isEqualTo(Verdict.VIOLATION);
+    assertThat(outcome.failureSite()).isEqualTo("ArithmeticException");
+    assertThat(outcome.violation().message()).contains("overflow");
+  }
+
+  @Test
+  void stackOverflowIsAHang() {
+    assertThat(reportFailure(new StackOverflowError()).failureSite()).isEqualTo("loop budget");
+  }
+
+  @Test
+  void missingClassIsAnErrorOfTheRun() {
+    assertThatThrownBy(() -> reportFailure(new NoClassDefFoundError("Missing")))
+        .hasMessageContaining("jars are incomplete");
+  }
+
+  @Test
+  void messageIsAlwaysEncodable() {
+    // The last two put a surrogate pair across the length limit, at either parity.
+    String pairs = "\uD83D\uDE00".repeat(400);
+    for (String text : List.of("a\uD800b", "a\uDC00", "a\0b", pairs, "a" + pairs)) {
+      String message = reportFailure(new IllegalStateException(text)).violation().message();
+
+      assertThat(StandardCharsets.UTF_8.newEncoder().canEncode(message)).isTrue();
+      assertThat(message).contains("IllegalStateException").doesNotContain("\0");
+    }
+  }
+
+  @Test
+  void exceptionWhoseMessageThrowsIsStillAFailureOfTheLibrary() {
+    RunOutcome outcome = reportFailure(new UnprintableException());
+
+    assertThat(outcome.verdict()).isEqualTo(Verdict.VIOLATION);
+    assertThat(outcome.failureSite()).isEqualTo("UnprintableException");
+  }
+
+  private static RunOutcome reportFailure(Throwable cause) {
+    return runScript(
+        "steps: [{write: 1}]", environment -> environment.getObserver().reportFailure(cause));
+  }
+
+  private static final class UnprintableException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public String getMessage() {
+      throw new UnsupportedOperationException();
+    }
+  }
+}
