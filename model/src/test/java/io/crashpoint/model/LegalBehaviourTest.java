@@ -93,6 +93,9 @@ class LegalBehaviourTest {
                 .start(B)
                 .recover(B, 1)),
         createCase(
+            "a rolled-back node votes for a stale log that does not win",
+            createSavedWrite().rollBack(B, 1, 0).storeVote(C, 2, C).grantVote(B, C)),
+        createCase(
             "a replaced disk catches up and then votes",
             createSavedWrite()
                 .crash(B)

@@ -7,6 +7,7 @@ import static io.crashpoint.model.Script.B;
 import static io.crashpoint.model.Script.D;
 import static io.crashpoint.model.Script.JOINT;
 
+import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.History;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
@@ -29,18 +30,22 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * Breadth-first search of every behaviour that the validator permits in a small cluster. The search
  * proposes legal and illegal steps alike, so the model's rules are its only guards. The rules that
  * state the promises directly are off; the promises are checked here, on the scripts' own logs.
+ * With a rollback, which no rule about a single step can guard against, those rules are on, and the
+ * search shows that they reject every broken promise.
  */
 final class ModelSearch {
   /**
    * A leads term 1 at the start; the voters may change from A,B,C to A,B,D if there are four nodes.
    */
-  record Bounds(int nodeCount, int maxTerm, int maxCrashCount, int maxStepCount) {}
+  record Bounds(
+      int nodeCount, int maxTerm, int maxCrashCount, int maxStepCount, boolean rollback) {}
 
   /** {@code counterexample} is empty if the promises hold in every state. */
   record Result(
@@ -65,12 +70,14 @@ final class ModelSearch {
   private record Successor(State state, List<Object> key, String brokenPromise) {}
 
   private final Bounds bounds;
-  private final Set<Rule> guards =
-      EnumSet.complementOf(EnumSet.of(Rule.SAVED_ENTRY_LOST, Rule.TWO_LEADERS));
+  private final Set<Rule> guards = EnumSet.allOf(Rule.class);
 
   ModelSearch(Bounds bounds, Set<Rule> removedGuards) {
     this.bounds = bounds;
     guards.removeAll(removedGuards);
+    if (!bounds.rollback()) {
+      guards.removeAll(Set.of(Rule.SAVED_ENTRY_LOST, Rule.TWO_LEADERS));
+    }
   }
 
   Result searchStates() {
@@ -122,7 +129,9 @@ final class ModelSearch {
       if (state.script().nodes[node].leader) {
         addLeaderSteps(steps, state.script(), node);
       }
-      if (state.crashCount() < bounds.maxCrashCount()) {
+      if (state.crashCount() < bounds.maxCrashCount() && bounds.rollback()) {
+        addRollbacks(steps, state.script().nodes[node], node);
+      } else if (state.crashCount() < bounds.maxCrashCount()) {
         addCrashes(steps, state.script(), node);
       }
     }
@@ -266,6 +275,23 @@ final class ModelSearch {
     }
   }
 
+  /** Proposes each prefix of the log with each term that it may have had. */
+  private static void addRollbacks(List<Step> steps, ScriptNode state, int node) {
+    for (int index = 0; index <= state.log.size(); index++) {
+      int lastIndex = index;
+      long firstTerm = index == 0 ? 0 : state.log.get(index - 1).term();
+      LongStream.rangeClosed(firstTerm, state.term)
+          .forEach(
+              term ->
+                  steps.add(
+                      new Step(
+                          "rollBack",
+                          node,
+                          lastIndex,
+                          next -> next.rollBack(node, term, lastIndex))));
+    }
+  }
+
   private Successor tryStep(State parent, Step step) {
     var script = new Script(parent.script());
     step.action().accept(script);
@@ -277,6 +303,12 @@ final class ModelSearch {
       if (validator.getFirstViolation() != null) {
         return null;
       }
+    }
+    // A leader may lack an entry that an earlier term saves later, which only the final check sees.
+    if (bounds.rollback()
+        && guards.contains(Rule.SAVED_ENTRY_LOST)
+        && validator.finish().verdict() == Verdict.VIOLATION) {
+      return null;
     }
     State state = createState(parent, step, script);
     return new Successor(state, createKey(state, validator), findBrokenPromise(state));
@@ -323,6 +355,8 @@ final class ModelSearch {
     for (int id = 0; id < state.script().nodes.length; id++) {
       ScriptNode node = state.script().nodes[id];
       NodeState model = validator.getNode(id);
+      var otherHistories =
+          Objects.requireNonNullElse(model.promises.otherHistories, List.<Entry>of());
       for (long value :
           new long[] {
             node.term,
@@ -336,7 +370,7 @@ final class ModelSearch {
             model.promises.acknowledged.index,
             model.vote.receivedTerm,
             node.log.size(),
-            model.promises.otherHistories.size()
+            model.promises.otherHistories == null ? -1 : otherHistories.size()
           }) {
         text.append((char) (value + 1));
       }
@@ -348,7 +382,7 @@ final class ModelSearch {
                           (entry.configuration() == null
                               ? 0
                               : 1 + entry.configuration().outgoingVoters())));
-      model.promises.otherHistories.forEach(
+      otherHistories.forEach(
           entry -> text.append((char) entry.index).append((char) entry.term.number));
       for (int peer = 0; node.leader && peer < state.script().nodes.length; peer++) {
         text.append((char) model.matchIndexes[peer]);

@@ -9,18 +9,19 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * -Dcrashpoint.search=NODES,TERMS,CRASHES,STEPS sets other bounds for the search with all guards.
+ * -Dcrashpoint.search=NODES,TERMS,CRASHES,STEPS sets other bounds for the searches with all guards.
  */
 class ModelSearchTest {
-  private static ModelSearch.Bounds parseBounds(String text) {
+  private static ModelSearch.Bounds parseBounds(String text, boolean rollback) {
     int[] values = Arrays.stream(text.split(",")).mapToInt(Integer::parseInt).toArray();
-    return new ModelSearch.Bounds(values[0], values[1], values[2], values[3]);
+    return new ModelSearch.Bounds(values[0], values[1], values[2], values[3], rollback);
   }
 
   @Test
   void keepsThePromisesWithAllGuards() {
     ModelSearch.Result result =
-        new ModelSearch(parseBounds(System.getProperty("crashpoint.search", "4,2,1,8")), Set.of())
+        new ModelSearch(
+                parseBounds(System.getProperty("crashpoint.search", "4,2,1,8"), false), Set.of())
             .searchStates();
     System.out.println(result);
     assertThat(result.counterexample()).isEmpty();
@@ -36,8 +37,33 @@ class ModelSearchTest {
 
   @Test
   void keepsThePromisesThroughThreeTerms() {
-    assertThat(new ModelSearch(parseBounds("3,3,0,8"), Set.of()).searchStates().counterexample())
+    assertThat(
+            new ModelSearch(parseBounds("3,3,0,8", false), Set.of())
+                .searchStates()
+                .counterexample())
         .isEmpty();
+  }
+
+  @Test
+  void rejectsEveryBrokenPromiseAfterARollback() {
+    ModelSearch.Result result =
+        new ModelSearch(
+                parseBounds(System.getProperty("crashpoint.search", "4,2,1,6"), true), Set.of())
+            .searchStates();
+    System.out.println(result);
+    assertThat(result.counterexample()).isEmpty();
+    assertThat(result.reachedSteps()).contains("rollBack", "elect", "commit", "changeToJoint");
+  }
+
+  @Test
+  void findsALossAfterARollbackWithoutTheRuleForSavedEntries() {
+    ModelSearch.Result result =
+        new ModelSearch(parseBounds("3,2,1,9", true), Set.of(Rule.SAVED_ENTRY_LOST)).searchStates();
+    assertThat(result.counterexample())
+        .anyMatch(step -> step.startsWith("rollBack"))
+        .last()
+        .asString()
+        .startsWith("promise 1");
   }
 
   @ParameterizedTest
@@ -55,7 +81,8 @@ class ModelSearchTest {
         "WRONG_RECOVERED_VOTERS|3,2,1,9|promise 2"
       })
   void findsACounterexampleWithoutOneGuard(Rule guard, String bounds, String promise) {
-    ModelSearch.Result result = new ModelSearch(parseBounds(bounds), Set.of(guard)).searchStates();
+    ModelSearch.Result result =
+        new ModelSearch(parseBounds(bounds, false), Set.of(guard)).searchStates();
     System.out.println(guard.getId() + ": " + result.counterexample());
     assertThat(result.counterexample()).last().asString().startsWith(promise);
   }

@@ -259,6 +259,12 @@ final class ProtocolCases {
             script -> script.replicate(A, C),
             script -> script.elect(C, 2, B)),
         omitStep(
+            Rule.SAVED_ENTRY_LOST,
+            "leader-lacks-saved-entry",
+            () -> createSavedWrite().rollBack(B, 1, 0),
+            script -> script.replicate(A, C),
+            script -> script.elect(C, 2, B)),
+        omitStep(
             Rule.VOTE_FOR_STALE_LOG,
             "voted-before-catch-up",
             () -> createSavedWrite().crash(B).start(B, Event.DiskOrigin.REPLACED).recover(B, 0),

@@ -287,6 +287,17 @@ final class Script {
     return emit(node, new Event.Started(origin));
   }
 
+  /**
+   * Restarts the node on a copy with {@code term}, no vote and the first {@code lastIndex} entries.
+   */
+  Script rollBack(int node, long term, int lastIndex) {
+    crash(node).start(node, Event.DiskOrigin.ROLLED_BACK);
+    nodes[node].term = term;
+    nodes[node].votedFor = NodeSet.NO_NODE;
+    nodes[node].snapshotIndex = 0;
+    return recover(node, lastIndex);
+  }
+
   /** Recovers the node's own log through {@code lastIndex}. */
   Script recover(int node, int lastIndex) {
     return recover(

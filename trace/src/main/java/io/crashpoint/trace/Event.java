@@ -12,10 +12,12 @@ public sealed interface Event {
   enum DiskOrigin {
     /** The node's own disk, as the previous incarnation or formatting left it. */
     RETAINED,
-    /** An empty disk or an older copy. */
+    /** An empty disk, or an older copy of which the node was told. */
     REPLACED,
     /** The recorder cannot tell. */
-    UNKNOWN
+    UNKNOWN,
+    /** An older copy, which the node cannot tell from its own disk. */
+    ROLLED_BACK
   }
 
   /** Fact: the incarnation was killed, or lost power. */

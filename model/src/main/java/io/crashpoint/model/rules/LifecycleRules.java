@@ -37,18 +37,13 @@ public final class LifecycleRules {
     if (origin == Event.DiskOrigin.RETAINED || node.incarnation == 1) {
       return;
     }
-    if (node.promises.acknowledged.index > node.disk.lostAcknowledged.index) {
-      node.disk.lostAcknowledged = node.promises.acknowledged;
-    }
-    if (origin == Event.DiskOrigin.REPLACED && node.log.commit.index > node.disk.lostCommit.index) {
-      node.disk.lostCommit = node.log.commit;
+    if (origin != Event.DiskOrigin.ROLLED_BACK) {
+      retainLostPromises(node, origin);
     }
     node.promises = new Promises(model.history.root);
     node.promises.otherHistories = null;
     node.promises.requestedVotes = null;
-    // A vote for itself died with the incarnation that would have counted it.
-    node.vote.candidatesByTerm.values().removeIf(candidate -> candidate == node.id);
-    node.disk.lostVotes.putAll(node.vote.candidatesByTerm);
+
     node.vote.candidatesByTerm.clear();
     node.disk.definedCountAtLoss = model.history.definedCount;
     node.disk.heldBeforeLoss =
@@ -59,6 +54,23 @@ public final class LifecycleRules {
     node.disk.replaced = true;
     node.joining = true;
     node.disk.everReplaced = true;
+  }
+
+  /**
+   * A node that knows of its loss must abstain from what it may have promised. One that was rolled
+   * back cannot know, and must vote after a restart of all nodes; the elections and commits that
+   * count it are judged by their outcome.
+   */
+  private static void retainLostPromises(NodeState node, Event.DiskOrigin origin) {
+    if (node.promises.acknowledged.index > node.disk.lostAcknowledged.index) {
+      node.disk.lostAcknowledged = node.promises.acknowledged;
+    }
+    if (origin == Event.DiskOrigin.REPLACED && node.log.commit.index > node.disk.lostCommit.index) {
+      node.disk.lostCommit = node.log.commit;
+    }
+    // A vote for itself died with the incarnation that would have counted it.
+    node.vote.candidatesByTerm.values().removeIf(candidate -> candidate == node.id);
+    node.disk.lostVotes.putAll(node.vote.candidatesByTerm);
   }
 
   /** Checks an action that needs a finished recovery; {@code action} is its past tense. */

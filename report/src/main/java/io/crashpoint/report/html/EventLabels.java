@@ -35,9 +35,11 @@ final class EventLabels {
     } else if (event instanceof Event.Failed failed) {
       return new Label("crash", ValueType.formatName(failed.kind()), failed.reason());
     } else if (event instanceof Event.Started started) {
-      return started.diskOrigin() == Event.DiskOrigin.REPLACED
-          ? createMajor("state", "disk replaced")
-          : new Label("none", "", "started");
+      return switch (started.diskOrigin()) {
+        case REPLACED -> createMajor("state", "disk replaced");
+        case ROLLED_BACK -> createMajor("state", "disk rolled back");
+        case RETAINED, UNKNOWN -> new Label("none", "", "started");
+      };
     } else if (event instanceof Event.Recovered recovered) {
       RecoveredState state = recovered.state();
       return new Label(
