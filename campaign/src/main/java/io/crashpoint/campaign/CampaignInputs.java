@@ -40,10 +40,7 @@ record CampaignInputs(
             name
                 + ": an included file cannot set require.canary, include, saved_findings or muted");
       }
-      checkTarget(build, request, name, included);
-      var unused =
-          new RunExecutor(
-              build.createCampaign(included), build.target()); // Checks its library settings.
+      checkFile(build, request, name, included);
       includes.put(name, included);
     }
     List<FindingFile> earlier =
@@ -53,7 +50,7 @@ record CampaignInputs(
                 : FindingFile.readBaseline(baseline, build.bundle().name()));
     for (String name : policy.savedFindings()) {
       for (FindingFile file : FindingFile.readSaved(directory.resolve(name))) {
-        checkTarget(build, request, file.path().toString(), file.config());
+        checkFile(build, request, file.path().toString(), file.config());
         earlier.add(file);
       }
     }
@@ -65,7 +62,8 @@ record CampaignInputs(
         baseline == null && policy.savedFindings().isEmpty() ? null : earlier);
   }
 
-  private static void checkTarget(
+  /** Refuses a file for another target, or with library settings that the target rejects. */
+  private static void checkFile(
       Build build, CampaignRequest request, String fileName, CampaignConfig config) {
     if (request.home() != null
         && config.target() != null
@@ -77,6 +75,11 @@ record CampaignInputs(
               + "', not '"
               + build.bundle().name()
               + "'");
+    }
+    try {
+      var unused = new RunExecutor(build.createCampaign(config), build.target());
+    } catch (IllegalArgumentException exception) {
+      throw new ConfigException(fileName + ": " + exception.getMessage());
     }
   }
 }

@@ -134,6 +134,11 @@ final class CampaignReview {
         Parallel.mapElements(files, threadCount, file -> FindingRerun.rerunFinding(build, file))) {
       try {
         FindingRerun.Result result = future.get();
+        if (!result.errors().isEmpty()) {
+          checks.add(
+              new Check(
+                  "rerun of " + result.earlier().id(), Verdict.ERROR, result.errors().get(0)));
+        }
         // Two files may hold one id; it is fixed only if both are.
         earlierById.merge(
             result.earlier().id(),

@@ -96,6 +96,7 @@ final class FindingConfirmer {
       return new ReportedFinding(
           finding,
           evidence,
+          file,
           pending.isMain() ? commands.configFile() : file,
           commands.formatFileCommand(file),
           shrinkSeconds);

@@ -7,10 +7,13 @@ import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.ConfigReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 
 /** A finding file of an earlier campaign, already read, so that its directory may be reused. */
 record FindingFile(Path path, String id, CampaignConfig config) {
@@ -59,18 +62,39 @@ record FindingFile(Path path, String id, CampaignConfig config) {
         .toList();
   }
 
-  /** Reads the finding file {@code path}, or each YAML file in the directory {@code path}. */
+  /**
+   * Reads the finding file {@code path}, or every file in the directory {@code path} and its
+   * subdirectories. The extension does not select files, because a misspelt one would silently
+   * remove a finding from the gate.
+   */
   static List<FindingFile> readSaved(Path path) throws IOException {
-    if (!Files.isDirectory(path)) {
-      return List.of(readFile(path));
+    List<Path> files = Files.isDirectory(path) ? listFindingFiles(path) : List.of(path);
+    if (files.isEmpty()) {
+      throw new ConfigException(
+          "saved_findings: the directory "
+              + path
+              + " holds no finding file; add one, or remove the directory from saved_findings");
     }
-    try (Stream<Path> files = Files.list(path)) {
-      return files
-          .filter(file -> file.getFileName().toString().matches("(?i)[^.].*\\.ya?ml"))
+    return files.stream().map(FindingFile::readFile).toList();
+  }
+
+  private static List<Path> listFindingFiles(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
+      return paths
+          .filter(file -> !Files.isDirectory(file) && !isIgnored(directory.relativize(file)))
           .sorted()
-          .map(FindingFile::readFile)
           .toList();
+    } catch (UncheckedIOException exception) {
+      throw new ConfigException(
+          "saved_findings: cannot list " + directory + ": " + exception.getCause());
     }
+  }
+
+  /** Documentation, and the hidden files of editors and version control, are not findings. */
+  private static boolean isIgnored(Path relativePath) {
+    return relativePath.getFileName().toString().matches("(?i)readme(\\..*)?|.*\\.md")
+        || StreamSupport.stream(relativePath.spliterator(), false)
+            .anyMatch(name -> name.toString().startsWith("."));
   }
 
   private static FindingFile readFile(Path file) {

@@ -48,8 +48,10 @@ final class FindingRerun {
   /**
    * @param campaign the one whose seeds {@code groups} hold
    * @param groups the violations that the reruns showed, of this finding or another
+   * @param errors the messages of the reruns that ended in an error
    */
-  record Result(EarlierFinding earlier, Campaign campaign, List<FindingGroup> groups) {}
+  record Result(
+      EarlierFinding earlier, Campaign campaign, List<FindingGroup> groups, List<String> errors) {}
 
   private record Point(CallAddress address, DiskState disk) {}
 
@@ -58,6 +60,7 @@ final class FindingRerun {
   private final RunExecutor executor;
   private final Schedule recorded;
   private final Map<String, FindingGroup> groups = new LinkedHashMap<>();
+  private final List<String> errors = new ArrayList<>();
 
   private FindingRerun(Build build, FindingFile file) {
     this.file = file;
@@ -80,18 +83,24 @@ final class FindingRerun {
             file.config().finding().getOrDefault("message", ""),
             FindingStatus.NOT_REPRODUCED,
             "");
+    FindingRerun rerun;
     try {
-      FindingRerun rerun = new FindingRerun(build, file);
-      return new Result(
-          rerun.judgeFinding(earlier), rerun.campaign, List.copyOf(rerun.groups.values()));
-    } catch (IllegalArgumentException | IllegalStateException exception) {
+      rerun = new FindingRerun(build, file);
+    } catch (IllegalArgumentException exception) {
+      // Only a baseline's finding gets here: a saved one is refused before the first run.
       return new Result(
           earlier.withStatus(
               FindingStatus.NOT_REPRODUCED,
               "its scenario cannot run on this build: " + exception.getMessage()),
           build.createCampaign(file.config()),
+          List.of(),
           List.of());
     }
+    return new Result(
+        rerun.judgeFinding(earlier),
+        rerun.campaign,
+        List.copyOf(rerun.groups.values()),
+        List.copyOf(rerun.errors));
   }
 
   private EarlierFinding judgeFinding(EarlierFinding earlier) {
@@ -99,12 +108,11 @@ final class FindingRerun {
     if (groups.containsKey(file.id())) {
       return earlier.withStatus(FindingStatus.ONGOING, "its scenario still shows it");
     }
+    if (own.verdict() == Verdict.ERROR) {
+      return earlier.withStatus(FindingStatus.NOT_REPRODUCED, own.message());
+    }
     List<Schedule> neighbours = listNeighbours();
-    long undecidedCount =
-        neighbours.stream()
-            .map(this::runSchedule)
-            .filter(result -> result.verdict() == Verdict.ERROR)
-            .count();
+    neighbours.forEach(this::runSchedule);
     if (groups.containsKey(file.id())) {
       return earlier.withStatus(FindingStatus.ONGOING, "a neighbouring crash point shows it");
     }
@@ -115,7 +123,7 @@ final class FindingRerun {
               ? own.message()
               : "its scenario ends at the violation " + own.findingId());
     }
-    if (undecidedCount > 0) {
+    if (!errors.isEmpty()) {
       return earlier.withStatus(
           FindingStatus.NOT_REPRODUCED, "a neighbouring crash point ended in an error");
     }
@@ -139,7 +147,9 @@ final class FindingRerun {
 
   private RunResult runSchedule(Schedule schedule) {
     RunResult result = executor.executeRun(new RunTask(0, 0, schedule, 0), new CoverageMap());
-    if (result.violation() != null) {
+    if (result.verdict() == Verdict.ERROR) {
+      errors.add(result.message());
+    } else if (result.violation() != null) {
       groups.putIfAbsent(
           result.findingId(),
           new FindingGroup(

@@ -3,6 +3,7 @@ package io.crashpoint.cli;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.step.ValueType;
 import java.io.IOException;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +29,7 @@ import picocli.CommandLine.ScopeType;
     footer =
         "%nExit status: 0 pass, 1 violation, 2 bad usage or input, 3 inconclusive, incomplete or error.")
 public final class Main {
+  private static final char REPLACEMENT_CHARACTER = 0xFFFD;
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
           CheckCommand.class,
@@ -42,6 +44,14 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // The JVM replaces the bytes of an argument that its locale cannot decode.
+    for (String argument : arguments) {
+      if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+        System.err.println(
+            "error: cannot decode the argument '" + argument + "'" + describeLocale());
+        System.exit(ExitStatus.BAD_INPUT);
+      }
+    }
     int status = ExitStatus.UNDECIDED;
     try {
       status = createCommandLine(arguments).execute(arguments);
@@ -75,7 +85,8 @@ public final class Main {
                         "error: "
                             + (exception instanceof IOException
                                 ? exception
-                                : exception.getMessage()));
+                                : exception.getMessage())
+                            + (exception instanceof InvalidPathException ? describeLocale() : ""));
               } else {
                 exception.printStackTrace(commandLine.getErr());
               }
@@ -83,6 +94,12 @@ public final class Main {
                   ? ExitStatus.BAD_INPUT
                   : ExitStatus.UNDECIDED;
             });
+  }
+
+  private static String describeLocale() {
+    return "; the locale encodes paths in "
+        + System.getProperty("sun.jnu.encoding")
+        + ", so use that encoding, or set LC_ALL to an installed locale that has the path's";
   }
 
   /** Returns the directory that holds lib/ and targets/. */

@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExitStatusIT {
   private static final String NO_CRASHES = "runs: 4\nstrategy: random\nsteps: [{write: 1}]\n";
+
+  private static final String NO_FAULTS =
+      "faults: {crashes: 0, io_errors: 0, lost_disk_percent: 0, disk_rollback_percent: 0, random_steps: 0, installs: 0, voter_changes: 0, partitions: 0, leader_changes: 0}";
 
   @TempDir Path directory;
 
@@ -24,6 +29,9 @@ class ExitStatusIT {
         "check missing.yaml | missing.yaml: no such file",
         "check typo.yaml | typo.yaml:2: cluster.votres: unknown key",
         "check canary.yaml | require.canary: none of",
+        "check empty.yaml | saved_findings: the directory empty holds no finding file",
+        "check stray.yaml | stray/notes.txt: expected a finding file",
+        "check setting.yaml | setting/finding.yaml: ",
         "check --runs 0 | --runs: expected an integer from 1",
         "check --time-limit soon | --time-limit: expected a duration",
         "check --target paxos | unknown target",
@@ -37,6 +45,14 @@ class ExitStatusIT {
     Launcher launcher = new Launcher(directory);
     launcher.writeFile("typo.yaml", "runs: 5\ncluster: {votres: 3}");
     launcher.writeFile("canary.yaml", "require: {canary: no-such-mutant}");
+    for (String name : List.of("empty", "stray", "setting")) {
+      launcher.writeFile(name + ".yaml", "saved_findings: " + name);
+      launcher.writeFile(name + "/.gitkeep", "");
+      launcher.writeFile(name + "/README.md", "# Fixed bugs");
+    }
+    launcher.writeFile("stray/notes.txt", "runs: 5");
+    launcher.writeFile(
+        "setting/finding.yaml", "finding: {id: any}\nsteps: [settle]\nlibrary: {pre_vot: true}");
 
     assertThat(launcher.runCommand((Object[]) arguments.split(" ")).assertStatus(2).errors())
         .contains(message)
@@ -61,6 +77,66 @@ class ExitStatusIT {
         .contains(message);
     assertThat(launcher.readSummary("out").get("verdict").asText()).isEqualTo("inconclusive");
     assertThat(directory.resolve("out/junit.xml")).content().contains("errors=\"1\"");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "strategy: random;steps: [settle] | 3",
+        "strategy: random;steps: [{elect: A}, {wait: 1s}] | 3",
+        "strategy: random;traffic: {operations: 0};" + NO_FAULTS + " | 3",
+        "strategy: random;" + NO_FAULTS + " | 0",
+        "traffic: {operations: 0};" + NO_FAULTS + " | 0",
+        "strategy: random;steps: [{crash: A}] | 0",
+        "strategy: random;steps: [{elect: A}, {isolate: A}, {wait: 1s}] | 0"
+      })
+  void campaignWithoutACrashOrAWorkloadIsIncomplete(String lines, int expectedStatus)
+      throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path config = launcher.writeFile("config.yaml", lines.replace(';', '\n'));
+
+    String output =
+        launcher.runCommand("check", config, "--runs", 4).assertStatus(expectedStatus).output();
+
+    assertThat(output.contains("workload: no crash point was tested"))
+        .isEqualTo(expectedStatus == 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lost.yam", "lost.YAML", "lost.yaml.txt", "2026/storage/lost.yaml"})
+  void everyFileBelowTheSavedFindingsDirectoryIsRerun(String name) throws IOException {
+    Launcher launcher = new Launcher(directory);
+    launcher.writeFile(
+        "saved/" + name,
+        """
+        finding: {id: lost}
+        steps: [{elect: A}, {write: 4}]
+        addressed_faults: [{node: B, phase: follower, role: log/N.log, call: data-sync, occurrence: 2}]
+        """);
+    Path config = launcher.writeFile("gate.yaml", NO_CRASHES + "saved_findings: saved");
+
+    launcher
+        .runCommand("check", config, "--library", Launcher.buildMutant("ack-before-log-sync"))
+        .assertStatus(1);
+  }
+
+  @Test
+  void nonAsciiPathsWorkInAnAsciiLocale() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    // The shell spells the name, because this JVM may itself run in an ASCII locale.
+    String script =
+        """
+        name=$(printf 'pr\\303\\274fung')
+        trap 'rm -r "$name"' EXIT
+        mkdir "$name" && cp config.yaml "$name/$name.yaml"
+        LC_ALL=C "$0" check "$name/$name.yaml" --output "$name/out" && test -e "$name/out/summary.json"
+        """;
+    launcher.writeFile("config.yaml", NO_CRASHES);
+    String command = Launcher.ROOT.resolve("cli/src/main/bin/crashpoint").toString();
+
+    assertThat(launcher.runProcess(List.of("bash", "-c", script, command)).assertStatus(0).output())
+        .contains("prüfung/out/report.html");
   }
 
   @Test

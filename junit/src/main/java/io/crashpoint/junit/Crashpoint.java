@@ -1,34 +1,27 @@
 package io.crashpoint.junit;
 
-import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.RunResult;
-import io.crashpoint.explorer.execution.LocalRunner;
-import io.crashpoint.explorer.execution.ResultStore;
-import io.crashpoint.explorer.execution.RunExecutor;
-import io.crashpoint.explorer.finding.Finding;
+import io.crashpoint.campaign.Build;
+import io.crashpoint.campaign.CampaignPipeline;
+import io.crashpoint.campaign.CampaignRequest;
 import io.crashpoint.explorer.plan.CampaignTotals;
-import io.crashpoint.explorer.shrink.Shrinker;
 import io.crashpoint.explorer.verification.CheckResult;
 import io.crashpoint.explorer.verification.TargetVerifier;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
-import io.crashpoint.sandbox.LoadedTarget;
-import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.report.CampaignReport;
+import io.crashpoint.report.ReplayCommands;
+import io.crashpoint.report.ReportedFinding;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
-import io.crashpoint.scenario.generation.ScenarioFactory;
-import io.crashpoint.scenario.generation.Schedule;
-import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The checker inside a test. A violation throws {@link ViolationError}. A run that is inconclusive
@@ -36,23 +29,19 @@ import java.util.stream.Stream;
  */
 public final class Crashpoint implements AutoCloseable {
   private final ClassPathBundle classPath;
-  private final TargetBundle bundle;
-  private final LoadedTarget target;
-  private final String buildId;
+  private final Build build;
   private final Path outputDirectory;
 
   Crashpoint(CrashpointTarget annotation) {
     classPath = new ClassPathBundle(annotation);
-    bundle = classPath.getBundle();
-    target = LoadedTarget.load(bundle);
-    buildId = bundle.computeBuildId();
+    build = Build.loadBuild(classPath.getBundle());
     outputDirectory = Path.of(annotation.outputDirectory());
   }
 
   /** Runs the checks of {@code crashpoint verify-target}, and fails if one of them does. */
   public List<CheckResult> verifyTarget() {
     List<CheckResult> results =
-        TargetVerifier.verifyBundle(bundle, TargetVerifier.DEFAULT_RUN_COUNT);
+        TargetVerifier.verifyBundle(build.bundle(), TargetVerifier.DEFAULT_RUN_COUNT);
     if (results.stream().anyMatch(CheckResult::isFailed)) {
       throw new AssertionError(
           results.stream().map(CheckResult::toString).collect(Collectors.joining("\n")));
@@ -65,48 +54,46 @@ public final class Crashpoint implements AutoCloseable {
     if (runCount < 1) {
       throw new IllegalArgumentException("runCount is " + runCount + "; expected at least 1");
     }
-    return checkCampaign(ConfigReader.createDefault().withOption(Option.RUNS, runCount));
+    return checkCampaign(ConfigReader.createDefault().withOption(Option.RUNS, runCount), null);
   }
 
-  /** Runs the campaign in {@code configFile} until its first violation. */
+  /**
+   * Runs the campaign in {@code configFile} as {@code crashpoint check --fail-fast} does: with its
+   * requirements, mutes, included files and saved findings, until the first violation that is not
+   * muted.
+   *
+   * @return the totals of the campaign's own runs
+   */
   public CampaignTotals checkCampaign(Path configFile) throws IOException, InterruptedException {
-    return checkCampaign(ConfigReader.read(configFile));
+    return checkCampaign(ConfigReader.read(configFile), configFile);
   }
 
-  private CampaignTotals checkCampaign(CampaignConfig config)
+  private CampaignTotals checkCampaign(CampaignConfig config, @Nullable Path configFile)
       throws IOException, InterruptedException {
-    Campaign campaign = new Campaign(bundle.name(), buildId, config);
-    RunExecutor executor = new RunExecutor(campaign, target);
-    CampaignTotals totals =
-        new LocalRunner(campaign, executor, ResultStore.NONE)
-            .runCampaign(
-                Runtime.getRuntime().availableProcessors(),
-                null,
-                (progress, round, results) -> progress.getRunCount(Verdict.VIOLATION) == 0);
-    if (totals.getVerdict() == Verdict.VIOLATION) {
-      Finding finding = Shrinker.shrinkGroup(executor, totals.getFindingGroups().get(0));
-      Path file = Files.createDirectories(outputDirectory).resolve(finding.group().id() + ".yaml");
-      Files.writeString(file, finding.formatFile(campaign));
-      confirmFinding(finding, file);
-      throw new ViolationError(finding.violation(), file);
-    } else if (totals.getVerdict() != Verdict.PASS) {
-      throw new IllegalStateException(
-          "the campaign is undecided: "
-              + Stream.concat(
-                      totals.getUndecidedExamples().stream().limit(1).map(RunResult::message),
-                      totals.listGaps().stream())
-                  .collect(Collectors.joining("; ")));
-    }
-    return totals;
-  }
-
-  /** A violation that does not replay in a fresh class loader is an error, not an alarm. */
-  private void confirmFinding(Finding finding, Path file) {
-    try (LoadedTarget fresh = LoadedTarget.load(bundle)) {
-      if (runFile(fresh, file).traceDigest() != finding.traceDigest()) {
-        throw new IllegalStateException(file + " does not replay exactly; run verifyTarget");
+    CampaignRequest request =
+        new CampaignRequest(
+            config,
+            new ReplayCommands("crashpoint", configFile, List.of()),
+            /* home= */ null,
+            /* baselineDirectory= */ null,
+            outputDirectory,
+            CampaignPipeline.chooseThreadCount(config),
+            /* timeLimit= */ null,
+            /* failFast= */ true);
+    CampaignReport report = new CampaignPipeline(build, request).runCampaign();
+    for (ReportedFinding reported : report.findings()) {
+      if (!report.isMuted(reported)) {
+        throw new ViolationError(reported.finding().violation(), reported.file());
       }
     }
+    if (report.getVerdict() != Verdict.PASS) {
+      throw new IllegalStateException(
+          report.checks().stream()
+              .filter(check -> check.verdict() != Verdict.PASS)
+              .map(check -> check.name() + ": " + check.detail())
+              .collect(Collectors.joining("; ", "the campaign is undecided: ", "")));
+    }
+    return report.totals();
   }
 
   /**
@@ -114,7 +101,7 @@ public final class Crashpoint implements AutoCloseable {
    * once the bug is fixed.
    */
   public RunOutcome replayFinding(Path file) {
-    RunOutcome outcome = runFile(target, file);
+    RunOutcome outcome = runFile(file);
     Violation violation = outcome.violation();
     if (violation != null) {
       throw new ViolationError(violation, file);
@@ -124,21 +111,18 @@ public final class Crashpoint implements AutoCloseable {
     return outcome;
   }
 
-  private RunOutcome runFile(LoadedTarget loaded, Path file) {
+  private RunOutcome runFile(Path file) {
     CampaignConfig config = ConfigReader.read(file);
     if (!config.isSingleScenario()) {
       throw new IllegalArgumentException(
           file + " holds a campaign, not one scenario; use checkCampaign");
     }
-    Scenario scenario =
-        new ScenarioFactory(config, loaded.getTarget(), buildId)
-            .createScenario(Schedule.createFresh(0, config.getLong(Option.SEED)));
-    return Simulation.runScenario(loaded, scenario, RunListener.NONE);
+    return Simulation.runScenario(build.target(), build.createScenario(config), RunListener.NONE);
   }
 
   @Override
   public void close() throws IOException {
-    target.close();
+    build.close();
     classPath.close();
   }
 }

@@ -2,6 +2,7 @@ package io.crashpoint.junit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.crashpoint.explorer.verification.CheckResult;
 import io.crashpoint.model.Verdict;
@@ -13,9 +14,13 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @CrashpointTarget(adapter = RaftTarget.class, library = RaftNode.class)
 class CrashpointTest {
+  private static final String ONE_WRITE = "runs: 1\nstrategy: random\nsteps: [{write: 1}]\n";
+
   @TempDir Path directory;
 
   private Path writeFile(String body) throws IOException {
@@ -41,6 +46,52 @@ class CrashpointTest {
         .isEqualTo(10);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "require: {situations: [power-loss]} | power-loss was reached in 0 runs",
+        "require: {full_size: 1} | 0 full-size runs, 1 required",
+        "include: idle.yaml | workload of idle.yaml: no crash point was tested"
+      })
+  void failsAnUnmetRequirement(String line, String message, Crashpoint crashpoint)
+      throws IOException {
+    Files.writeString(directory.resolve("idle.yaml"), "runs: 1\nstrategy: random\nsteps: [settle]");
+    Path file = writeFile(ONE_WRITE + line);
+    assertThatThrownBy(() -> crashpoint.checkCampaign(file))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining(message);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "saved_findings: absent | absent: no such file",
+        "include: absent.yaml | absent.yaml: no such file",
+        "require: {canary: absent.jar} | require.canary: none of",
+        "require: {canary: ack-before-log-sync} | require.canary: expected the path of a jar"
+      })
+  void refusesAMissingInput(String line, String message, Crashpoint crashpoint) throws IOException {
+    Path file = writeFile(ONE_WRITE + line);
+    assertThatThrownBy(() -> crashpoint.checkCampaign(file))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(message);
+  }
+
+  @Test
+  void failsIfTheCanaryIsNotCaught(Crashpoint crashpoint) throws Exception {
+    // A jar of the correct library, which no campaign can catch.
+    try (ClassPathBundle classPath =
+        new ClassPathBundle(CrashpointTest.class.getAnnotation(CrashpointTarget.class))) {
+      Files.copy(classPath.getBundle().libraryJars().get(0), directory.resolve("correct.jar"));
+    }
+    Path file = writeFile(ONE_WRITE + "require: {canary: correct.jar}");
+    assertThatThrownBy(() -> crashpoint.checkCampaign(file))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("correct.jar was not caught");
+  }
+
   @Test
   void refusesToReplayACampaign(Crashpoint crashpoint) throws IOException {
     Path file = writeFile("runs: 10");
@@ -64,6 +115,17 @@ class CrashpointTest {
     @Test
     void namesTheMissingClaim(Crashpoint crashpoint) {
       assertFailure(crashpoint, "replication: no LogDurable event");
+    }
+
+    @Test
+    void honoursAMute(Crashpoint crashpoint) throws Exception {
+      Path config = writeFile(ONE_WRITE);
+      Path finding =
+          catchThrowableOfType(ViolationError.class, () -> crashpoint.checkCampaign(config))
+              .getFindingFile();
+      String id = finding.getFileName().toString().replace(".yaml", "");
+      String muted = ONE_WRITE + "muted: [{id: " + id + ", reason: known, until: 2999-01-01}]\n";
+      assertThat(crashpoint.checkCampaign(writeFile(muted)).getRunCount(Verdict.VIOLATION)).isOne();
     }
 
     @Test

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A finding that a fresh JVM replayed.
  *
+ * @param file the self-contained file that replays it
  * @param seedConfig the file that the finding's seed needs as --config; null for the default
  *     campaign
  * @param replayCommand a shell command that replays the finding's file
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record ReportedFinding(
     Finding finding,
     Evidence evidence,
+    Path file,
     @Nullable Path seedConfig,
     String replayCommand,
     double shrinkCpuSeconds) {

@@ -16,6 +16,7 @@ public final class TotalsChecks {
   /** Checks that every run was completed and decided, and that the policy's minimums are met. */
   public static List<Check> listChecks(CampaignConfig config, CampaignTotals totals) {
     List<Check> checks = new ArrayList<>(List.of(checkRuns("runs", totals)));
+    WorkloadCheck.findMissingWorkload(config, totals).ifPresent(checks::add);
     long completedCount = totals.getCompletedCount();
     long fullSizeCount = config.policy().fullSizeRuns().computeRunCount(completedCount);
     if (fullSizeCount > 0) {
