@@ -11,135 +11,127 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a campaign on the threads of this process. */
+/**
+ * Runs a campaign on the threads of this process. A run that blocks is an error, and ends the
+ * campaign: its thread cannot be reclaimed.
+ */
 public final class LocalRunner {
-  /**
-   * Wall-clock time after which one run counts as an error: it blocks, or loops where no budget
-   * counts.
-   */
-  private static final Duration RUN_TIMEOUT = Duration.ofMinutes(30);
-
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
 
   /** Is told of each closed round, in order, on the calling thread. */
   public interface RoundListener {
-    /** Returns whether the campaign goes on. */
+    /**
+     * Returns whether the campaign goes on. After a time limit or a blocked run, {@code round} may
+     * hold only some of its runs.
+     */
     boolean onRoundClosed(CampaignTotals totals, Round round, List<RunResult> results);
   }
 
-  private record OpenRound(
-      Round round, Map<Long, RunResult> stored, List<Future<RunResult>> futures) {}
-
   private final Campaign campaign;
-  private final RunExecutor executor;
+  private final RunPool.RunFunction runFunction;
+  private final Function<RunTask, String> seedFormatter;
   private final ResultStore store;
+  private final Duration drainTimeout;
 
   public LocalRunner(Campaign campaign, RunExecutor executor, ResultStore store) {
+    this(
+        campaign,
+        executor::executeRun,
+        task -> executor.getScenarioFactory().formatSeed(task.schedule()),
+        store,
+        DRAIN_TIMEOUT);
+  }
+
+  /** {@code drainTimeout} is the time that runs in progress get when the campaign stops. */
+  LocalRunner(
+      Campaign campaign,
+      RunPool.RunFunction runFunction,
+      Function<RunTask, String> seedFormatter,
+      ResultStore store,
+      Duration drainTimeout) {
     this.campaign = campaign;
-    this.executor = executor;
+    this.runFunction = runFunction;
+    this.seedFormatter = seedFormatter;
     this.store = store;
+    this.drainTimeout = drainTimeout;
   }
 
   /**
-   * Runs until the campaign is finished, {@code listener} stops it or {@code timeLimit} has passed;
-   * returns the totals of its closed rounds.
+   * Runs until the campaign is finished, {@code listener} stops it, a run blocks or {@code
+   * timeLimit} has passed. The totals include the runs that were in progress at the time limit.
    */
   public CampaignTotals runCampaign(
       int threadCount, @Nullable Duration timeLimit, RoundListener listener)
       throws InterruptedException {
-    long deadlineNanos =
-        System.nanoTime() + (timeLimit == null ? Long.MAX_VALUE / 2 : timeLimit.toNanos());
     Planner planner = new Planner(campaign);
-    ExecutorService pool =
-        Executors.newFixedThreadPool(
+    RunPool pool =
+        new RunPool(
             threadCount,
-            task -> {
-              Thread thread = new Thread(task, "simulation");
-              thread.setDaemon(true);
-              return thread;
-            });
-    ArrayDeque<OpenRound> openRounds = new ArrayDeque<>();
+            timeLimit,
+            drainTimeout,
+            task -> runFunction.executeRun(task, planner.getCoverageMap()),
+            seedFormatter);
     try {
-      planner.getOpenRounds().forEach(round -> openRounds.add(startRound(round, planner, pool)));
-      while (!planner.isFinished()) {
-        OpenRound oldest = openRounds.element();
-        List<RunResult> results = waitForResults(oldest, deadlineNanos);
-        if (results == null) {
-          break;
-        }
-        openRounds.remove();
-        store.saveResults(
-            oldest.round(),
-            results.stream()
-                .filter(result -> !oldest.stored().containsKey(result.runId()))
-                .toList());
-        openRounds.add(startRound(planner.closeRound(results), planner, pool));
-        if (!listener.onRoundClosed(planner.getTotals(), oldest.round(), results)) {
-          break;
-        }
-      }
+      runRounds(planner, pool, listener);
     } finally {
-      // Runs in progress are not interrupted: a library would see that as a failed storage call.
-      openRounds.forEach(open -> open.futures().forEach(future -> future.cancel(false)));
-      pool.shutdown();
+      pool.stopStarting();
     }
     // Shrinking comes next, and the heap may be too small for its runs beside these.
-    pool.awaitTermination(DRAIN_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    pool.waitForStartedRuns();
     return planner.getTotals();
   }
 
-  private OpenRound startRound(Round round, Planner planner, ExecutorService pool) {
-    Map<Long, RunResult> stored = store.loadResults(round);
-    List<Future<RunResult>> futures = new ArrayList<>();
-    for (RunTask task : round.tasks()) {
-      RunResult result = stored.get(task.runId());
-      futures.add(
-          result != null
-              ? CompletableFuture.completedFuture(result)
-              : pool.submit(() -> executor.executeRun(task, planner.getCoverageMap())));
-    }
-    return new OpenRound(round, stored, futures);
-  }
-
-  /** Returns the round's results, or null if the deadline passes first. */
-  private @Nullable List<RunResult> waitForResults(OpenRound open, long deadlineNanos)
+  private void runRounds(Planner planner, RunPool pool, RoundListener listener)
       throws InterruptedException {
-    List<RunResult> results = new ArrayList<>();
-    for (RunTask task : open.round().tasks()) {
-      long remainingNanos = deadlineNanos - System.nanoTime();
-      if (remainingNanos <= 0) {
-        return null;
-      }
-      try {
-        results.add(
-            open.futures()
-                .get(results.size())
-                .get(Math.min(remainingNanos, RUN_TIMEOUT.toNanos()), TimeUnit.NANOSECONDS));
-      } catch (TimeoutException exception) {
-        if (remainingNanos <= RUN_TIMEOUT.toNanos()) {
-          return null;
+    ArrayDeque<OpenRound> openRounds = new ArrayDeque<>();
+    planner.getOpenRounds().forEach(round -> openRounds.add(startRound(round, pool)));
+    boolean complete = true;
+    while (!planner.isFinished() && !openRounds.isEmpty() && !pool.hasBlockedRun()) {
+      OpenRound oldest = openRounds.remove();
+      Round round = oldest.round();
+      List<RunTask> tasks = new ArrayList<>();
+      List<RunResult> results = new ArrayList<>();
+      for (RunTask task : round.tasks()) {
+        RunResult stored = oldest.stored().get(task.runId());
+        RunResult result = stored != null ? stored : pool.waitForResult(task);
+        if (result != null) {
+          tasks.add(task);
+          results.add(result);
         }
-        results.add(
-            createError(
-                task, "the run did not end within " + RUN_TIMEOUT.toMinutes() + " minutes"));
-      } catch (ExecutionException exception) {
-        results.add(createError(task, String.valueOf(exception.getCause())));
+      }
+      complete &= tasks.size() == round.tasks().size();
+      if (complete) {
+        store.saveResults(
+            round,
+            results.stream()
+                .filter(result -> !oldest.stored().containsKey(result.runId()))
+                .toList());
+        Round planned = planner.closeRound(results);
+        if (!pool.isStopped()) {
+          openRounds.add(startRound(planned, pool));
+        }
+      } else if (results.isEmpty()) {
+        continue;
+      } else {
+        planner.addFinalResults(tasks, results);
+        round = new Round(round.index(), tasks, round.newKeys());
+      }
+      if (!listener.onRoundClosed(planner.getTotals(), round, results)) {
+        return;
       }
     }
-    return results;
   }
 
-  private RunResult createError(RunTask task, String message) {
-    return RunResult.createError(
-        task.runId(), executor.getScenarioFactory().formatSeed(task.schedule()), message);
+  private record OpenRound(Round round, Map<Long, RunResult> stored) {}
+
+  private OpenRound startRound(Round round, RunPool pool) {
+    Map<Long, RunResult> stored = store.loadResults(round);
+    round.tasks().stream()
+        .filter(task -> !stored.containsKey(task.runId()))
+        .forEach(pool::submitRun);
+    return new OpenRound(round, stored);
   }
 }

@@ -76,7 +76,16 @@ public final class RunExecutor {
     try {
       return executeWithStrategy(
           task, feature -> coverage.isKnown(feature.toKey(), task.round()), pagePool);
-    } catch (RuntimeException | OutOfMemoryError exception) {
+    } catch (OutOfMemoryError error) {
+      return RunResult.createError(
+          task.runId(),
+          factory.formatSeed(task.schedule()),
+          "the run was out of memory in a heap of "
+              + (Runtime.getRuntime().maxMemory() >> 20)
+              + " MiB ("
+              + error
+              + "); raise -Xmx, or use fewer threads");
+    } catch (RuntimeException exception) {
       return RunResult.createError(
           task.runId(), factory.formatSeed(task.schedule()), exception.toString());
     } finally {

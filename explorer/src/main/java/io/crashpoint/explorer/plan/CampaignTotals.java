@@ -9,14 +9,13 @@ import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ImpliedSituations;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Situation;
-import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.trace.Digests;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** The totals of a campaign's closed rounds. Every count derives from results, in run id order. */
 public final class CampaignTotals {
@@ -29,15 +28,14 @@ public final class CampaignTotals {
    */
   public record GrowthPoint(long runCount, long recoveredStateCount, long productiveRunCount) {}
 
-  private record SweepKey(int profileIndex, CallAddress address) {}
-
   private final CampaignConfig config;
   private final long[] verdictCounts = new long[Verdict.values().length];
   private final long[] situationCounts = new long[Situation.values().length];
   private final long[] profileRunCounts;
   private final Map<String, FindingGroup> groups = new LinkedHashMap<>();
-  private final Map<SweepKey, SweepRow> sweepRows = new LinkedHashMap<>();
-  private final List<RunResult> undecidedExamples = new ArrayList<>();
+  private final SweepTotals sweep;
+  private final List<RunResult> errorExamples = new ArrayList<>();
+  private final List<RunResult> inconclusiveExamples = new ArrayList<>();
   private final List<GrowthPoint> growth = new ArrayList<>();
   private final List<String> addedGaps = new ArrayList<>();
   private CrashPointCounts crashPoints = CrashPointCounts.ZERO;
@@ -54,6 +52,7 @@ public final class CampaignTotals {
 
   CampaignTotals(CampaignConfig config) {
     this.config = config;
+    sweep = new SweepTotals(config);
     profileRunCounts = new long[config.profiles().size()];
   }
 
@@ -94,15 +93,11 @@ public final class CampaignTotals {
               new TreeSet<>(List.of(profile))),
           FindingGroup::merge);
     } else if (result.verdict() != Verdict.PASS
-        && undecidedExamples.size() < MAX_UNDECIDED_EXAMPLE_COUNT) {
-      undecidedExamples.add(result);
+        && getRunCount(result.verdict()) <= MAX_UNDECIDED_EXAMPLE_COUNT) {
+      (result.verdict() == Verdict.ERROR ? errorExamples : inconclusiveExamples).add(result);
     }
-    if (config.isSweep() && !task.schedule().faults().isEmpty()) {
-      CallAddress address = task.schedule().faults().get(0).address();
-      sweepRows.merge(
-          new SweepKey(task.schedule().profileIndex(), address),
-          SweepRow.create(profile, address, result),
-          SweepRow::merge);
+    if (config.isSweep()) {
+      sweep.addResult(task, result);
     }
   }
 
@@ -129,13 +124,8 @@ public final class CampaignTotals {
                   + config.getLong(Option.RUNS)
                   + " runs were completed");
     }
-    for (int index = 0; finished && config.isSweep() && index < profileRunCounts.length; index++) {
-      if (profileRunCounts[index] < 2) {
-        gaps.add(
-            "the sweep found no crash point in profile '"
-                + config.profiles().get(index).name()
-                + "'");
-      }
+    if (finished && config.isSweep()) {
+      gaps.addAll(sweep.listGaps());
     }
     double freshShare = 1 - (double) guidedCount / Math.max(1, completedCount);
     gaps.addAll(
@@ -161,15 +151,14 @@ public final class CampaignTotals {
 
   /** Returns the table of a sweep by profile, each in the order of its storage calls. */
   public List<SweepRow> getSweepRows() {
-    return sweepRows.entrySet().stream()
-        .sorted(Comparator.comparingInt(entry -> entry.getKey().profileIndex()))
-        .map(Map.Entry::getValue)
-        .toList();
+    return sweep.listRows();
   }
 
-  /** Returns the first runs that were inconclusive or ended in an error. */
+  /** Returns the first runs that ended in an error, then the first inconclusive ones. */
   public List<RunResult> getUndecidedExamples() {
-    return List.copyOf(undecidedExamples);
+    return Stream.concat(errorExamples.stream(), inconclusiveExamples.stream())
+        .limit(MAX_UNDECIDED_EXAMPLE_COUNT)
+        .toList();
   }
 
   public List<GrowthPoint> getGrowth() {

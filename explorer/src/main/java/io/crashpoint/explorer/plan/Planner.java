@@ -86,9 +86,27 @@ public final class Planner {
               + ", in order");
     }
     openRounds.remove();
+    Round planned = planRound(addResults(closed.tasks(), results));
+    totals.setProgress(
+        plannedCount,
+        isFinished() && (!config.isSweep() || queues.stream().allMatch(ProfileQueue::isCovered)));
+    return planned;
+  }
+
+  /**
+   * Counts the {@code results} of some open {@code tasks} of a campaign that closes no further
+   * round.
+   */
+  public void addFinalResults(List<RunTask> tasks, List<RunResult> results) {
+    addResults(tasks, results);
+    totals.setProgress(plannedCount, false);
+  }
+
+  /** Returns the keys that {@code results} add to the coverage. */
+  private long[] addResults(List<RunTask> tasks, List<RunResult> results) {
     LongStream.Builder newKeys = LongStream.builder();
     for (int index = 0; index < results.size(); index++) {
-      RunTask task = closed.tasks().get(index);
+      RunTask task = tasks.get(index);
       RunResult result = results.get(index);
       for (long key : result.probedKeys()) {
         addKey(key, newKeys);
@@ -102,11 +120,7 @@ public final class Planner {
       }
       totals.addResult(task, result, newStateCount);
     }
-    Round planned = planRound(newKeys.build().toArray());
-    totals.setProgress(
-        plannedCount,
-        isFinished() && (!config.isSweep() || queues.stream().allMatch(ProfileQueue::isCovered)));
-    return planned;
+    return newKeys.build().toArray();
   }
 
   private boolean addKey(long key, LongConsumer newKeys) {

@@ -3,6 +3,7 @@ package io.crashpoint.explorer.verification;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.LoadedTarget;
@@ -32,7 +33,11 @@ record RecordedRun(RunOutcome outcome, List<NodeEvent> events, List<Restart> res
 
   record Restart(int node, DiskImage image, RecoveredState state) {}
 
-  static RecordedRun recordScenario(LoadedTarget target, Scenario scenario) {
+  static RecordedRun recordScenario(LoadedTarget target, Scenario scenario, String description) {
+    return WatchedTask.callWatched(description, () -> recordScenario(target, scenario));
+  }
+
+  private static RecordedRun recordScenario(LoadedTarget target, Scenario scenario) {
     List<NodeEvent> events = new ArrayList<>();
     List<Restart> restarts = new ArrayList<>();
     Map<Integer, DiskImage> images = new HashMap<>();

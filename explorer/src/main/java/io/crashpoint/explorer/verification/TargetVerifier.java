@@ -1,5 +1,6 @@
 package io.crashpoint.explorer.verification;
 
+import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
@@ -63,9 +64,7 @@ public final class TargetVerifier {
   }
 
   private boolean runConformanceCheck(ConformanceCheck check) {
-    return addResult(
-        check.name(),
-        () -> check.judgeRun(RecordedRun.recordScenario(target, parseScenario(check.script()))));
+    return addResult(check.name(), () -> check.judgeRun(recordScript(check.script())));
   }
 
   private boolean runCheck(String name, Supplier<@Nullable String> problemFinder) {
@@ -105,12 +104,19 @@ public final class TargetVerifier {
    */
   private @Nullable String findProbeProblem() {
     Scenario scenario = parseScenario(RECOVERY_SCRIPT);
-    RecordedRun run = RecordedRun.recordScenario(target, scenario);
+    RecordedRun run = recordScript(RECOVERY_SCRIPT);
     try (LoadedTarget fresh = LoadedTarget.load(bundle)) {
       for (RecordedRun.Restart restart : run.restarts()) {
         IsolatedNode.Recovery probe =
-            IsolatedNode.probeRecovery(
-                fresh, scenario, restart.node(), restart.image(), new FileRoles(fresh.getTarget()));
+            WatchedTask.callWatched(
+                "the recovery of node " + NodeSet.formatNode(restart.node()),
+                () ->
+                    IsolatedNode.probeRecovery(
+                        fresh,
+                        scenario,
+                        restart.node(),
+                        restart.image(),
+                        new FileRoles(fresh.getTarget())));
         if (!restart.state().equals(probe.state())) {
           return "node "
               + NodeSet.formatNode(restart.node())
@@ -135,16 +141,12 @@ public final class TargetVerifier {
     try (LoadedTarget fresh = LoadedTarget.load(bundle)) {
       List<List<RecordedRun.NodeEvent>> firstPass = new ArrayList<>();
       for (int seed = 0; seed < runCount; seed++) {
-        firstPass.add(
-            RecordedRun.recordScenario(
-                    target, factory.createScenario(Schedule.createFresh(0, seed)))
-                .events());
+        firstPass.add(recordSchedule(target, factory, Schedule.createFresh(0, seed)).events());
       }
       for (int seed = runCount - 1; seed >= 0; seed--) {
         Schedule schedule = Schedule.createFresh(0, seed);
         Object[] first = firstPass.get(seed).toArray();
-        Object[] second =
-            RecordedRun.recordScenario(fresh, factory.createScenario(schedule)).events().toArray();
+        Object[] second = recordSchedule(fresh, factory, schedule).events().toArray();
         int index = Arrays.mismatch(first, second);
         if (index >= 0) {
           return "two runs of seed "
@@ -160,6 +162,19 @@ public final class TargetVerifier {
       }
     }
     return null;
+  }
+
+  private RecordedRun recordScript(String script) {
+    return RecordedRun.recordScenario(
+        target, parseScenario(script), "the run of scenario '" + script + "' with seed 1");
+  }
+
+  private static RecordedRun recordSchedule(
+      LoadedTarget loaded, ScenarioFactory factory, Schedule schedule) {
+    return RecordedRun.recordScenario(
+        loaded,
+        factory.createScenario(schedule),
+        "the run of seed " + factory.formatSeed(schedule));
   }
 
   private static String formatEvent(Object[] events, int index) {

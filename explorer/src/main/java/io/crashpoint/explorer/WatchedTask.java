@@ -1,0 +1,170 @@
+package io.crashpoint.explorer;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A task that executes runs on one thread, while another thread checks that it does not block. A
+ * run never waits for another thread, so a wait that no running thread can end is permanent. Such a
+ * thread is abandoned, since a wait may be uninterruptible.
+ *
+ * <p>Timeouts count samples of the thread's state, so time at a debugger's breakpoint, or in a
+ * paused process, does not count.
+ */
+public final class WatchedTask<T> extends FutureTask<T> {
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
+  private static final Duration BLOCKED_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Bounds a loop that no budget counts, and a wait in native code. */
+  private static final Duration RUN_TIMEOUT = Duration.ofMinutes(30);
+
+  private static final int MAX_FRAME_COUNT = 30;
+
+  private final Supplier<String> description;
+  private volatile @Nullable Thread thread;
+  private volatile long startNanos;
+  private volatile long endNanos;
+  private long sampleCount;
+  private long blockedSampleCount;
+
+  /** {@code description} is the subject of an error message, such as "the run of seed S". */
+  public WatchedTask(Supplier<String> description, Supplier<T> task) {
+    super(task::get);
+    this.description = description;
+  }
+
+  /**
+   * Executes {@code task} on a new thread, and returns its result or throws its exception.
+   *
+   * @throws BlockedRunException if it blocks or does not end
+   */
+  public static <T> T callWatched(String description, Supplier<T> task) {
+    WatchedTask<T> watched = new WatchedTask<>(() -> description, task);
+    createThread(watched).start();
+    try {
+      watched.waitWhile(() -> true);
+      return watched.get();
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException(description + " was interrupted", exception);
+    } catch (ExecutionException exception) {
+      if (exception.getCause() instanceof Error error) {
+        throw error;
+      }
+      throw exception.getCause() instanceof RuntimeException cause
+          ? cause
+          : new IllegalStateException(exception.getCause());
+    }
+  }
+
+  /** Returns a thread that does not keep the JVM alive if it is abandoned. */
+  public static Thread createThread(Runnable task) {
+    Thread created = new Thread(task, "simulation");
+    created.setDaemon(true);
+    return created;
+  }
+
+  @Override
+  public void run() {
+    startNanos = System.nanoTime();
+    thread = Thread.currentThread();
+    super.run();
+  }
+
+  @Override
+  protected void set(T result) {
+    endNanos = System.nanoTime();
+    super.set(result);
+  }
+
+  /**
+   * Returns whether the task ended before {@link System#nanoTime} reached {@code deadlineNanos}. A
+   * wait of the task that has begun by then is followed to its end.
+   *
+   * @throws BlockedRunException if it blocks or does not end
+   */
+  public boolean waitUntil(long deadlineNanos) throws InterruptedException {
+    return waitWhile(() -> deadlineNanos - System.nanoTime() > 0 || isBlocked());
+  }
+
+  private boolean waitWhile(BooleanSupplier condition) throws InterruptedException {
+    while (!isDone() && condition.getAsBoolean()) {
+      try {
+        get(SAMPLE_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+      } catch (ExecutionException exception) {
+        return true;
+      } catch (TimeoutException exception) {
+        sampleThread();
+      }
+    }
+    return isDone();
+  }
+
+  private void sampleThread() {
+    ThreadInfo info = getThreadInfo();
+    if (info == null || info.isSuspended()) {
+      return;
+    }
+    blockedSampleCount = isBlocked() ? blockedSampleCount + 1 : 0;
+    if (blockedSampleCount >= BLOCKED_TIMEOUT.dividedBy(SAMPLE_INTERVAL)) {
+      throw new BlockedRunException(
+          describeProblem(
+              "is blocked: it has waited "
+                  + BLOCKED_TIMEOUT.toSeconds()
+                  + " seconds for another thread, but all nodes run on one thread"));
+    }
+    if (++sampleCount >= RUN_TIMEOUT.dividedBy(SAMPLE_INTERVAL)) {
+      throw new BlockedRunException(
+          describeProblem("did not end within " + RUN_TIMEOUT.toMinutes() + " minutes"));
+    }
+  }
+
+  /** Returns whether the task is waiting, and not for a lock that a running thread will release. */
+  public boolean isBlocked() {
+    Set<Long> visitedIds = new HashSet<>();
+    ThreadInfo info = getThreadInfo();
+    while (info != null && info.getThreadState() != Thread.State.RUNNABLE && !info.isSuspended()) {
+      if (info.getLockOwnerId() < 0 || !visitedIds.add(info.getThreadId())) {
+        return !isDone();
+      }
+      info = ManagementFactory.getThreadMXBean().getThreadInfo(info.getLockOwnerId());
+      if (info == null) {
+        return !isDone();
+      }
+    }
+    return false;
+  }
+
+  private @Nullable ThreadInfo getThreadInfo() {
+    Thread current = thread;
+    return current == null || isDone()
+        ? null
+        : ManagementFactory.getThreadMXBean().getThreadInfo(current.getId());
+  }
+
+  /** Returns the wall-clock time for which the started task ran, or has run so far. */
+  public Duration getElapsedTime() {
+    return Duration.ofNanos((endNanos == 0 ? System.nanoTime() : endNanos) - startNanos);
+  }
+
+  /** Returns a message with the description, {@code problem} and the stack of the started task. */
+  public String describeProblem(String problem) {
+    return Arrays.stream(Objects.requireNonNull(thread).getStackTrace())
+        .limit(MAX_FRAME_COUNT)
+        .map(frame -> "\n\tat " + frame)
+        .collect(Collectors.joining("", description.get() + " " + problem, ""));
+  }
+}
