@@ -215,7 +215,7 @@ final class FindingRerun {
             : Stream.of();
     return Stream.concat(Stream.of(effect.loss()), losses)
         .distinct()
-        .map(loss -> new FaultEffect(effect.kind(), loss, effect.downtimeMicros(), effect.peers()))
+        .map(loss -> new FaultEffect(effect.kind(), loss, effect.downtime(), effect.peers()))
         .toList();
   }
 

@@ -15,7 +15,6 @@ import io.crashpoint.scenario.step.ValueType;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -138,17 +137,15 @@ final class CheckCommand implements Callable<Integer> {
         OutputDirectory.locateFindings(outputDirectory),
         threads == null
             ? CampaignPipeline.chooseThreadCount(config)
-            : (int) Main.parseOption("--threads", threads, ValueType.createInteger(1, 4_096)),
+            : Main.parseOption("--threads", threads, ValueType.createInteger(1, 4_096)).intValue(),
         parseTimeLimit(),
         failFast);
   }
 
   private @Nullable Duration parseTimeLimit() {
-    ValueType type =
-        ValueType.createDuration(ValueType.MILLISECOND, 1_000 * 3_600 * ValueType.SECOND);
-    return timeLimit == null
-        ? null
-        : Duration.of(Main.parseOption("--time-limit", timeLimit, type), ChronoUnit.MICROS);
+    ValueType<Duration> type =
+        ValueType.createDuration(Duration.ofMillis(1), Duration.ofHours(1_000));
+    return timeLimit == null ? null : Main.parseOption("--time-limit", timeLimit, type);
   }
 
   private CampaignConfig readConfig() {
@@ -165,6 +162,7 @@ final class CheckCommand implements Callable<Integer> {
     return text == null
         ? config
         : config.withOption(
-            option, Main.parseOption("--" + option.getKey(), text, option.getType()));
+            option,
+            Option.encodeValue(Main.parseOption("--" + option.getKey(), text, option.getType())));
   }
 }

@@ -59,7 +59,7 @@ final class CoordinatorCommand implements Callable<Integer> {
         CoordinatorSettings.readDirectory(
             directory,
             host,
-            (int) Main.parseOption("--port", port, ValueType.createInteger(0, 65_535)));
+            Main.parseOption("--port", port, ValueType.createInteger(0, 65_535)).intValue());
     try (Ledger ledger = Ledger.openUrl(chooseDatabaseUrl());
         Coordinator coordinator =
             new Coordinator(settings, ledger, Fingerprints.computeCheckerId())) {

@@ -50,9 +50,7 @@ final class CoordinatorOptions {
 
   /** Parses the {@code text} of the duration option {@code name}. */
   static Duration parseDuration(String name, String text) {
-    return Duration.ofMillis(
-        Main.parseOption(
-                name, text, ValueType.createDuration(0, 100_000 * 3_600 * ValueType.SECOND))
-            / ValueType.MILLISECOND);
+    return Main.parseOption(
+        name, text, ValueType.createDuration(Duration.ZERO, Duration.ofHours(100_000)));
   }
 }

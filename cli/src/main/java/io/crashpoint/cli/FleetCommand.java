@@ -56,10 +56,7 @@ final class FleetCommand {
           String storeName)
       throws IOException, InterruptedException {
     FleetLauncher.Store store =
-        FleetLauncher.Store.values()[
-            (int)
-                Main.parseOption(
-                    "--store", storeName, ValueType.createEnum(FleetLauncher.Store.values()))];
+        Main.parseOption("--store", storeName, ValueType.createEnum(FleetLauncher.Store.values()));
     long workerCount =
         workers == null
             ? Runtime.getRuntime().availableProcessors()

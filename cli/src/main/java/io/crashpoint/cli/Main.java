@@ -111,7 +111,7 @@ public final class Main {
   }
 
   /** Parses the {@code text} of the command-line option {@code name}. */
-  static long parseOption(String name, String text, ValueType type) {
+  static <T> T parseOption(String name, String text, ValueType<T> type) {
     try {
       return type.parse(text);
     } catch (IllegalArgumentException exception) {

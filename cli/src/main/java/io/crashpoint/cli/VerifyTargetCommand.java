@@ -31,7 +31,7 @@ final class VerifyTargetCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    int runCount = (int) Main.parseOption("--runs", runs, ValueType.createInteger(2, 1_000));
+    int runCount = Main.parseOption("--runs", runs, ValueType.createInteger(2, 1_000)).intValue();
     List<CheckResult> results =
         TargetVerifier.verifyBundle(
             targetOptions.locateBundle(ConfigReader.createDefault()), runCount);

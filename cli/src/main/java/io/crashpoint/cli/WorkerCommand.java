@@ -80,7 +80,7 @@ final class WorkerCommand implements Callable<Integer> {
   private int chooseThreadCount() {
     return threads == null
         ? Runtime.getRuntime().availableProcessors()
-        : (int) Main.parseOption("--threads", threads, ValueType.createInteger(1, 4_096));
+        : Main.parseOption("--threads", threads, ValueType.createInteger(1, 4_096)).intValue();
   }
 
   private void announceReadiness() {

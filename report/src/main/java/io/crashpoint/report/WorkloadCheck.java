@@ -55,6 +55,6 @@ final class WorkloadCheck {
     List<Step> steps = profile.steps();
     return steps == null
         ? profile.getChoices(Setting.WRITES).stream().anyMatch(count -> count > 0)
-        : steps.stream().anyMatch(step -> !IDLE_ACTIONS.contains(step.action()));
+        : steps.stream().anyMatch(step -> !IDLE_ACTIONS.contains(Action.findAction(step)));
   }
 }

@@ -7,9 +7,10 @@ import io.crashpoint.scenario.generation.Branch;
 import io.crashpoint.scenario.generation.Schedule;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.trace.Digests;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -68,15 +69,13 @@ final class ProfileQueue {
     }
     FaultEffect effect = candidate.fault().effect();
     boolean crash = effect.kind().isCrash();
-    long downtimeMicros =
-        random.drawPercent(25)
-            ? random.drawBetween(1, 600) * ValueType.MILLISECOND
-            : effect.downtimeMicros();
-    long peers = crash && random.drawPercent(10) ? ValueType.Nodes.ALL : 0;
+    Duration downtime =
+        random.drawPercent(25) ? Duration.ofMillis(random.drawBetween(1, 600)) : effect.downtime();
+    Nodes peers = crash && random.drawPercent(10) ? Nodes.ALL : Nodes.NONE;
     Fault fault =
         new Fault(
             candidate.fault().address(),
-            new FaultEffect(effect.kind(), effect.loss(), downtimeMicros, peers));
+            new FaultEffect(effect.kind(), effect.loss(), downtime, peers));
     Schedule child =
         parent.withFault(fault, random.drawPercent(15) ? null : createBranch(candidate));
     (crash ? crashes : ioErrors)

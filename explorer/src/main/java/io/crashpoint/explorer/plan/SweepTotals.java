@@ -6,8 +6,8 @@ import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Phase;
-import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -86,14 +86,14 @@ final class SweepTotals {
   }
 
   private List<String> listMissingNodes(List<CallAddress> addresses) {
-    long nodes = config.getLong(Option.SWEEP_NODES);
+    Nodes nodes = config.getSweepNodes();
     List<String> missing = new ArrayList<>();
-    for (int node : NodeSet.toArray(nodes & ~(ValueType.Nodes.ALL | ValueType.Nodes.LEADER))) {
+    for (int node : NodeSet.toArray(nodes.named())) {
       if (addresses.stream().noneMatch(address -> address.node() == node)) {
         missing.add("node " + NodeSet.formatNode(node));
       }
     }
-    if ((nodes & ValueType.Nodes.LEADER) != 0
+    if (nodes.leader()
         && addresses.stream().noneMatch(address -> address.phase() == Phase.LEADER)) {
       missing.add("the leader");
     }

@@ -36,13 +36,15 @@ public final class CrashContext {
   public static long hashCall(CallAddress address) {
     Phase phase = address.phase() == Phase.LEADER ? Phase.FOLLOWER : address.phase();
     return Digests.combine(
-        address.role().hashCode(), ~(address.call().ordinal() * Phase.ANY + phase.ordinal()));
+        address.role().hashCode(),
+        ~(address.call().ordinal() * Phase.values().length + phase.ordinal()));
   }
 
   /** Returns a hash of the protocol phase, the call and the call before it. */
   public static long hashSite(CrashPoint point) {
     return Digests.combine(
-        point.callHash() * Phase.ANY + point.address().phase().ordinal(), point.previousCallHash());
+        point.callHash() * Phase.values().length + point.address().phase().ordinal(),
+        point.previousCallHash());
   }
 
   /**

@@ -10,11 +10,9 @@ import io.crashpoint.scenario.generation.Reduction;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.generation.Schedule;
 import io.crashpoint.scenario.generation.SeedToken;
-import io.crashpoint.scenario.step.Action;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
-import io.crashpoint.scenario.step.Parameter;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
@@ -85,8 +83,7 @@ public final class Shrinker {
   private Reproducer.Trial shrinkTrial() {
     pinFaults();
     advanceLastFault();
-    trySettings(
-        1L << Setting.SNAPSHOT_BYTES.ordinal() | 1L << Setting.SNAPSHOT_CHUNK_BYTES.ordinal(), 0);
+    trySettings(List.of(Setting.SNAPSHOT_BYTES, Setting.SNAPSHOT_CHUNK_BYTES), List.of());
     long previousCount = -1;
     for (int pass = 0; pass < MAX_PASS_COUNT && previousCount != acceptedCount; pass++) {
       previousCount = acceptedCount;
@@ -194,8 +191,8 @@ public final class Shrinker {
   }
 
   private void simplifySettings() {
-    long differing = 0;
-    for (Setting setting : Setting.values()) {
+    List<Setting<?>> differing = new ArrayList<>();
+    for (Setting<?> setting : Setting.listSettings()) {
       // Steps name nodes, so the cluster keeps its size; timing and a milder disk model stay as
       // configured.
       boolean fixed =
@@ -210,31 +207,32 @@ public final class Shrinker {
               || (setting == Setting.DISK_MODEL
                   && best.scenario().settings().getDiskModel() == DiskModel.PROCESS);
       if (!fixed
-          && best.scenario().settings().getLong(setting) != Settings.SIMPLEST.getLong(setting)) {
-        differing |= 1L << setting.ordinal();
+          && !best.scenario()
+              .settings()
+              .getValue(setting)
+              .equals(Settings.SIMPLEST.getValue(setting))) {
+        differing.add(setting);
       }
     }
-    if (differing != 0 && !trySettings(differing, 0)) {
-      for (long remaining = differing; remaining != 0; remaining &= remaining - 1) {
-        trySettings(Long.lowestOneBit(remaining), 0);
-      }
+    if (!differing.isEmpty() && !trySettings(differing, List.of())) {
+      differing.forEach(setting -> trySettings(List.of(setting), List.of()));
     }
     for (int index = 0; index < Math.min(Long.SIZE, best.scenario().library().size()); index++) {
-      trySettings(0, 1L << index);
+      trySettings(List.of(), List.of(index));
     }
   }
 
   private void simplifySteps() {
     for (int index = 0; index < getSteps().size(); index++) {
-      boolean crash = best.scenario().steps().get(index).action() == Action.CRASH;
+      boolean crash = best.scenario().steps().get(index) instanceof Step.Crash;
       for (int level = crash ? KILL_LEVEL : Reduction.MAX_LEVEL;
           index < getSteps().size() && level > getSteps().get(index).level();
           level--) {
         Step step = best.scenario().steps().get(index);
         // A level that halves a count to below 1 repeats a lower level.
         boolean counted =
-            step.action().getParameters().contains(Parameter.COUNT)
-                && step.getArgument(Parameter.COUNT) >> (level - getSteps().get(index).level()) > 0;
+            step instanceof Step.Counted repeated
+                && repeated.count() >> (level - getSteps().get(index).level()) > 0;
         if (crash || counted) {
           List<Reduction.KeptStep> steps = new ArrayList<>(getSteps());
           steps.set(index, new Reduction.KeptStep(steps.get(index).index(), level));
@@ -272,13 +270,9 @@ public final class Shrinker {
     }
   }
 
-  private boolean trySettings(long settings, long library) {
+  private boolean trySettings(List<Setting<?>> settings, List<Integer> library) {
     Reduction reduction = getReduction();
-    Reduction changed =
-        new Reduction(
-            reduction.simplifiedSettings() | settings,
-            reduction.simplifiedLibrary() | library,
-            reduction.keptSteps());
+    Reduction changed = reduction.withSimplified(settings, library);
     return !changed.equals(reduction) && tryEdit(changed, best.faults());
   }
 

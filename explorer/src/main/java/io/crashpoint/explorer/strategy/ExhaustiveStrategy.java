@@ -14,10 +14,10 @@ import io.crashpoint.scenario.generation.Schedule;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.trace.NodeSet;
@@ -76,13 +76,13 @@ final class ExhaustiveStrategy implements SearchStrategy {
 
   private boolean isInScope(CallAddress address) {
     if (faults.isEmpty()) {
-      long nodes = config.getLong(Option.SWEEP_NODES);
+      Nodes nodes = config.getSweepNodes();
       boolean selected =
           !config.isSweep()
-              || (nodes & ValueType.Nodes.ALL) != 0
-              || NodeSet.contains(nodes, address.node())
-              || ((nodes & ValueType.Nodes.LEADER) != 0 && address.phase() == Phase.LEADER);
-      return selected && address.phase().matchesFilter(config.getLong(Option.SWEEP_PHASE));
+              || nodes.all()
+              || NodeSet.contains(nodes.named(), address.node())
+              || (nodes.leader() && address.phase() == Phase.LEADER);
+      return selected && config.getSweepPhase().matchesPhase(address.phase());
     }
     CallAddress first = faults.get(0).address();
     return faults.size() == 1

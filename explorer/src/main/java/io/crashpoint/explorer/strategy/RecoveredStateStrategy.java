@@ -21,6 +21,7 @@ import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.FaultPolicy;
 import io.crashpoint.simulator.fault.InjectedFault;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -85,11 +86,11 @@ final class RecoveredStateStrategy implements SearchStrategy {
         budget.proposeErrors()
             ? new IoErrorProposer(errorTracker, evaluator::addCorpusCandidate, random)
             : null;
-    chooser = drawChooser(scenario.settings().getLong(Setting.ELECTION_TIMEOUT));
+    chooser = drawChooser(scenario.settings().getValue(Setting.ELECTION_TIMEOUT));
   }
 
   /** No chooser is as likely as each permitted one. */
-  private FaultPolicy drawChooser(long electionTimeoutMicros) {
+  private FaultPolicy drawChooser(Duration electionTimeout) {
     List<FaultKind> kinds = budget.chosenKinds();
     int index = kinds.isEmpty() ? 0 : random.nextInt(kinds.size() + 1);
     if (index == 0) {
@@ -98,7 +99,7 @@ final class RecoveredStateStrategy implements SearchStrategy {
     return switch (kinds.get(index - 1)) {
       case EIO, ENOSPC, SHORT_WRITE -> new ErrorChooser(features, errorTracker, random);
       case POWER_LOSS, PROCESS_KILL -> new CrashChooser(model, random);
-      case SLOW_CALL -> new SlowCallChooser(electionTimeoutMicros, random);
+      case SLOW_CALL -> new SlowCallChooser(electionTimeout, random);
     };
   }
 

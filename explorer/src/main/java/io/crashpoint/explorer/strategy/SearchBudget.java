@@ -85,7 +85,7 @@ record SearchBudget(
   }
 
   /** Returns whether {@code profile} permits the faults that {@code faultCount} counts. */
-  private static boolean isPermitted(Profile profile, Setting faultCount) {
+  private static boolean isPermitted(Profile profile, Setting<Long> faultCount) {
     return !profile.choices().containsKey(faultCount)
         || Collections.max(profile.getChoices(faultCount)) > 0;
   }

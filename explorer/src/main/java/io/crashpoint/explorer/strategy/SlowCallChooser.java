@@ -7,6 +7,7 @@ import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.FaultPolicy;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +17,12 @@ import org.jspecify.annotations.Nullable;
  * is held at most once in a run, so rare sites get the same share as common ones.
  */
 final class SlowCallChooser implements FaultPolicy {
-  private final long electionTimeoutMicros;
+  private final Duration electionTimeout;
   private final RandomStream random;
   private final Set<Long> heldSites = new HashSet<>();
 
-  SlowCallChooser(long electionTimeoutMicros, RandomStream random) {
-    this.electionTimeoutMicros = electionTimeoutMicros;
+  SlowCallChooser(Duration electionTimeout, RandomStream random) {
+    this.electionTimeout = electionTimeout;
     this.random = random;
   }
 
@@ -36,6 +37,6 @@ final class SlowCallChooser implements FaultPolicy {
         || !heldSites.add(CrashContext.hashCall(address))) {
       return null;
     }
-    return FaultEffect.drawSlowCall(random, electionTimeoutMicros);
+    return FaultEffect.drawSlowCall(random, electionTimeout);
   }
 }

@@ -28,7 +28,7 @@ public record CampaignSpecification(
   public Campaign createCampaign() {
     CampaignConfig config = ConfigReader.parse("submitted configuration", configText);
     for (Map.Entry<Option, Long> option : options.entrySet()) {
-      option.getKey().getType().parse(option.getKey().getType().format(option.getValue()));
+      option.getKey().checkEncodedValue(option.getValue());
       config = config.withOption(option.getKey(), option.getValue());
     }
     return new Campaign(target, buildId, config);

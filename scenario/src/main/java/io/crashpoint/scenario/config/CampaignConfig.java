@@ -1,5 +1,7 @@
 package io.crashpoint.scenario.config;
 
+import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.step.PhaseFilter;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -60,6 +62,14 @@ public record CampaignConfig(
   /** Returns whether the file scripts one run, as a finding file does. */
   public boolean isSingleScenario() {
     return profiles.size() == 1 && !isSweep() && profiles.get(0).steps() != null;
+  }
+
+  public Nodes getSweepNodes() {
+    return Nodes.decode(getLong(Option.SWEEP_NODES));
+  }
+
+  public PhaseFilter getSweepPhase() {
+    return PhaseFilter.values()[getInt(Option.SWEEP_PHASE)];
   }
 
   public boolean isSweep() {

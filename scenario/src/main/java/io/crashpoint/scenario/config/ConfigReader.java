@@ -91,7 +91,8 @@ public final class ConfigReader {
                 .filter(option -> option.getKey().equals(entry.key()))
                 .findFirst()
                 .ifPresentOrElse(
-                    option -> options.put(option, entry.getValue(option.getType())),
+                    option ->
+                        options.put(option, Option.encodeValue(entry.getValue(option.getType()))),
                     () -> inherited.add(entry));
       }
     }

@@ -20,7 +20,7 @@ public final class ImpliedSituations {
   private static final long MIN_REQUEST_COUNT = 200;
 
   /** A run with a positive {@code setting} asks for one of {@code situations}. */
-  private record Request(Setting setting, List<Situation> situations) {}
+  private record Request(Setting<Long> setting, List<Situation> situations) {}
 
   private static final List<Request> REQUESTS =
       List.of(
@@ -81,20 +81,21 @@ public final class ImpliedSituations {
   }
 
   /** Returns the share of the runs of {@code profile} in which {@code setting} can take effect. */
-  private static double computeRequestShare(Profile profile, Setting setting) {
+  private static double computeRequestShare(Profile profile, Setting<Long> setting) {
     if (profile.steps() != null) {
       return 0;
     }
     double share = computeShareAtLeast(profile, setting, 1);
-    return switch (setting) {
+    if (setting.equals(Setting.INSTALLS)) {
       // With fewer voters, nothing commits while one of them falls behind.
-      case INSTALLS -> share * computeShareAtLeast(profile, Setting.VOTERS, 3);
-      case VOTER_CHANGES -> share * computeShareAtLeast(profile, Setting.SPARES, 1);
-      default -> share;
-    };
+      return share * computeShareAtLeast(profile, Setting.VOTERS, 3);
+    }
+    return setting.equals(Setting.VOTER_CHANGES)
+        ? share * computeShareAtLeast(profile, Setting.SPARES, 1)
+        : share;
   }
 
-  private static double computeShareAtLeast(Profile profile, Setting setting, long minimum) {
+  private static double computeShareAtLeast(Profile profile, Setting<Long> setting, long minimum) {
     List<Long> choices = profile.getChoices(setting);
     return (double) choices.stream().filter(value -> value >= minimum).count() / choices.size();
   }

@@ -5,7 +5,9 @@ import static io.crashpoint.scenario.step.ValueType.PERCENT;
 import static io.crashpoint.scenario.step.ValueType.createEnum;
 import static io.crashpoint.scenario.step.ValueType.createInteger;
 
-import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.step.PhaseFilter;
+import io.crashpoint.scenario.step.Quantity;
 import io.crashpoint.scenario.step.ValueType;
 import java.util.List;
 
@@ -21,11 +23,14 @@ public enum Option {
       "strategy", createEnum(Strategy.values()), "recovered-state", "How crash points are chosen."),
   SWEEP_NODES(
       "sweep.nodes",
-      new ValueType.Nodes(),
+      ValueType.NODES,
       "none",
       "Makes the campaign a sweep: each profile's scenario is run once for every crash point of these nodes and every class of loss."),
   SWEEP_PHASE(
-      "sweep.phase", Phase.FILTER_TYPE, "any", "Limits a sweep to crash points in this phase."),
+      "sweep.phase",
+      createEnum(PhaseFilter.values()),
+      "any",
+      "Limits a sweep to crash points in this phase."),
   SWEEP_RECOVERY(
       "sweep.recovery",
       BOOLEAN,
@@ -53,7 +58,7 @@ public enum Option {
       "Longest sequence of guided faults in one run."),
   SIGNATURE(
       "search.signature",
-      new ValueType.Names(List.of("full", "logical")),
+      new ValueType.Names<>(List.of("full", "logical"), List.of(false, true)),
       "full",
       "What tells recovered states apart: logical leaves out leftover files, repairs and peers."),
   CONTEXTS(
@@ -95,15 +100,17 @@ public enum Option {
   private final String key;
 
   @SuppressWarnings("ImmutableEnumChecker") // Every ValueType is a record of immutable lists.
-  private final ValueType type;
+  private final ValueType<?> type;
 
+  private final String defaultText;
   private final long defaultValue;
   private final String description;
 
-  Option(String key, ValueType type, String defaultText, String description) {
+  Option(String key, ValueType<?> type, String defaultText, String description) {
     this.key = key;
     this.type = type;
-    this.defaultValue = type.parse(defaultText);
+    this.defaultText = defaultText;
+    this.defaultValue = encodeValue(type.parse(defaultText));
     this.description = description;
   }
 
@@ -112,7 +119,32 @@ public enum Option {
     return key;
   }
 
-  public ValueType getType() {
+  /** Returns the form in which a ledger stores {@code value}, which has an option's type. */
+  public static long encodeValue(Object value) {
+    if (value instanceof Boolean enabled) {
+      return enabled ? 1 : 0;
+    }
+    if (value instanceof Enum<?> constant) {
+      return constant.ordinal();
+    }
+    return value instanceof Nodes nodes ? nodes.encode() : (Long) value;
+  }
+
+  /** Throws {@link ConfigException} unless {@code value} encodes a value of this option. */
+  public void checkEncodedValue(long value) {
+    if ((type instanceof Quantity<?> quantity
+            && (value < quantity.minimum() || value > quantity.maximum()))
+        || (type instanceof ValueType.Names<?> names
+            && (value < 0 || value >= names.names().size()))) {
+      throw new ConfigException(key + ": expected " + type.describe() + ", but found " + value);
+    }
+  }
+
+  public String getDefaultText() {
+    return defaultText;
+  }
+
+  public ValueType<?> getType() {
     return type;
   }
 

@@ -1,5 +1,6 @@
 package io.crashpoint.scenario.config;
 
+import io.crashpoint.scenario.step.Quantity;
 import io.crashpoint.scenario.step.ValueType;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
@@ -27,11 +28,10 @@ final class PolicyReader {
           "include",
           "saved_findings");
   static final List<String> MUTE_KEYS = List.of("id", "reason", "until");
-  private static final ValueType RUN_COUNT =
+  private static final ValueType<Long> RUN_COUNT =
       ValueType.createInteger(0, CampaignConfig.OPEN_END_RUN_COUNT);
-  private static final ValueType SHARE =
-      new ValueType.Quantity(
-          "a percentage", List.of(new ValueType.Unit("%", 10_000)), 0, 1_000_000);
+  private static final ValueType<Long> SHARE =
+      Quantity.createNumber("a percentage", List.of(new Quantity.Unit("%", 10_000)), 0, 1_000_000);
   private static final int DEFAULT_REPEATED_RUN_COUNT = 16;
 
   private final SortedMap<Situation, Policy.Minimum> situations = new TreeMap<>();
@@ -49,7 +49,7 @@ final class PolicyReader {
       case "require.situations" -> readSituations(entry);
       case "require.full_size" -> fullSizeRuns = readMinimum(entry);
       case "require.repeated_runs" ->
-          repeatedRunCount = (int) entry.getValue(ValueType.createInteger(0, 100_000));
+          repeatedRunCount = entry.getValue(ValueType.createInteger(0, 100_000)).intValue();
       case "muted" -> entry.getElements().forEach(this::readMute);
       case "include" ->
           includes = entry.getElements().stream().map(PolicyReader::readNonEmpty).toList();
@@ -80,9 +80,7 @@ final class PolicyReader {
         continue;
       }
       try {
-        situations.put(
-            Situation.values()[(int) ValueType.createEnum(Situation.values()).parse(name)],
-            minimum);
+        situations.put(ValueType.createEnum(Situation.values()).parse(name), minimum);
       } catch (IllegalArgumentException exception) {
         throw value.createError(String.valueOf(exception.getMessage()));
       }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record Profile(
     String name,
     int weight,
-    SortedMap<Setting, List<Long>> choices,
+    SettingChoices choices,
     SortedMap<String, List<String>> libraryChoices,
     @Nullable List<Step> steps,
     List<Fault> faults,
@@ -28,23 +28,16 @@ public record Profile(
   /** The profile of a file that sets nothing. */
   static final Profile DEFAULT =
       new Profile(
-          "default",
-          1,
-          Collections.emptySortedMap(),
-          Collections.emptySortedMap(),
-          null,
-          List.of(),
-          null);
+          "default", 1, SettingChoices.EMPTY, Collections.emptySortedMap(), null, List.of(), null);
 
   /**
    * Returns the choices for {@code setting}: the file's, or else the defaults for this kind of
    * scenario.
    */
-  public List<Long> getChoices(Setting setting) {
+  public <T> List<T> getChoices(Setting<T> setting) {
     Setting.Defaults defaults =
         isFullSize() ? Setting.Defaults.FULL_SIZE : Setting.Defaults.GENERATED;
-    return choices.getOrDefault(
-        setting, setting.getDefaultChoices(steps == null ? defaults : Setting.Defaults.SIMPLEST));
+    return choices.getChoices(setting, steps == null ? defaults : Setting.Defaults.SIMPLEST);
   }
 
   /** Returns this profile under {@code otherName}, without its addressed faults. */
@@ -53,6 +46,6 @@ public record Profile(
   }
 
   public boolean isFullSize() {
-    return choices.getOrDefault(Setting.FULL_SIZE, List.of()).contains(1L);
+    return choices.getChoices(Setting.FULL_SIZE, Setting.Defaults.SIMPLEST).contains(true);
   }
 }

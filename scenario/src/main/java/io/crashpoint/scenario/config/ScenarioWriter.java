@@ -1,7 +1,9 @@
 package io.crashpoint.scenario.config;
 
+import io.crashpoint.scenario.step.Action;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Parameter;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
@@ -10,7 +12,6 @@ import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.trace.NodeSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.UnaryOperator;
@@ -34,12 +35,12 @@ public final class ScenarioWriter {
         .append(scenario.seed())
         .append('\n');
     Map<String, Map<String, String>> sections = new LinkedHashMap<>();
-    for (Setting setting : Setting.values()) {
+    for (Setting<?> setting : Setting.listSettings()) {
       if (!setting.isGeneratorInput()) {
         String[] path = setting.getKey().split("\\.", 2);
         sections
             .computeIfAbsent(path[0], section -> new LinkedHashMap<>())
-            .put(path[1], setting.getType().format(scenario.settings().getLong(setting)));
+            .put(path[1], scenario.settings().formatValue(setting));
       }
     }
     sections.forEach(
@@ -47,7 +48,7 @@ public final class ScenarioWriter {
             text.append(name).append(": ").append(formatMapping(values)).append('\n'));
     appendSection(text, "library", scenario.library(), ScenarioWriter::quoteText);
     text.append("steps:\n");
-    scenario.steps().forEach(step -> text.append("  - ").append(step).append('\n'));
+    scenario.steps().forEach(step -> text.append("  - ").append(step.format()).append('\n'));
     if (!scenario.faults().isEmpty()) {
       text.append("addressed_faults:\n");
       scenario
@@ -67,12 +68,10 @@ public final class ScenarioWriter {
     fields.put("role", quoteText(address.role()));
     fields.put("call", ValueType.formatName(address.call()));
     fields.put("occurrence", String.valueOf(address.occurrence()));
-    Step effect = Step.createCrash(0, fault.effect());
-    for (Parameter parameter :
-        List.of(Parameter.KIND, Parameter.LOSS, Parameter.DOWNTIME, Parameter.PEERS)) {
-      if (parameter == Parameter.KIND
-          || effect.getArgument(parameter) != parameter.getDefaultValue()) {
-        fields.put(parameter.getKey(), effect.formatArgument(parameter));
+    Step effect = Step.Crash.createImmediate(Nodes.NONE, fault.effect());
+    for (Parameter<?> parameter : StepReader.EFFECT_PARAMETERS) {
+      if (parameter.equals(Parameter.KIND) || !Action.CRASH.hasDefault(effect, parameter)) {
+        fields.put(parameter.key(), Action.CRASH.formatArgument(effect, parameter));
       }
     }
     return formatMapping(fields);

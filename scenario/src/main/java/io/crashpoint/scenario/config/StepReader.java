@@ -4,8 +4,10 @@ import io.crashpoint.disk.CallKind;
 import io.crashpoint.scenario.step.Action;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Parameter;
 import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.scenario.step.PhaseFilter;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.trace.NodeSet;
@@ -22,54 +24,53 @@ import java.util.stream.Stream;
 final class StepReader {
   private static final List<String> ADDRESS_KEYS =
       List.of("node", "incarnation", "phase", "role", "call", "occurrence");
-  static final List<Parameter> EFFECT_PARAMETERS =
+  static final List<Parameter<?>> EFFECT_PARAMETERS =
       List.of(Parameter.KIND, Parameter.LOSS, Parameter.DOWNTIME, Parameter.PEERS);
-  private static final ValueType POSITIVE = ValueType.createInteger(1, Integer.MAX_VALUE);
+  private static final ValueType<Long> POSITIVE = ValueType.createInteger(1, Integer.MAX_VALUE);
 
   /** The nodes that exist in every scenario of the profile. */
-  private final long existingNodes;
+  private final Nodes existingNodes;
 
   StepReader(long nodeCount) {
-    existingNodes = (1L << nodeCount) - 1;
+    existingNodes = Nodes.createRange((int) nodeCount);
   }
 
   /** Reads {@code action}, {@code action: value} or {@code action: {parameter: value}}. */
   Step readStep(YamlValue element) {
     if (!element.isMapping()) {
-      return Step.create(
-          findAction(
+      return findAction(
               new YamlValue(
                   element.fileName(),
                   element.line(),
                   YamlValue.normalizeKey(element.getText()),
-                  element.node())));
+                  element.node()))
+          .createStep(Map.of());
     }
     List<YamlValue> entries = element.getEntries("");
     if (entries.size() != 1) {
       throw element.createError("expected one action in a step, but found " + entries.size());
     }
     YamlValue entry = entries.get(0);
-    Step step = Step.create(findAction(entry));
-    List<Parameter> parameters = step.action().getParameters();
+    Action action = findAction(entry);
+    List<Parameter<?>> parameters = action.getParameters();
     if (parameters.isEmpty()) {
       throw entry.createError("takes no value; write '- " + entry.key() + "'");
     }
+    Map<Parameter<?>, Object> arguments = new HashMap<>();
     if (entry.isMapping()) {
-      for (YamlValue argument : entry.getEntries("")) {
-        step = readArgument(step, parameters, argument, List.of());
-      }
+      entry
+          .getEntries("")
+          .forEach(argument -> readArgument(arguments, parameters, argument, List.of()));
     } else {
-      step = step.withArgument(parameters.get(0), readValue(entry, parameters.get(0).getType()));
+      arguments.put(parameters.get(0), readValue(entry, parameters.get(0).type()));
     }
-    if (step.action() == Action.CRASH
-        && step.getArgument(Parameter.AT_CALL) == 0
-        && (!step.getFaultEffect().kind().isCrash()
-            || step.getArgument(Parameter.PHASE) != Phase.ANY)) {
+    Step step = action.createStep(arguments);
+    if (step instanceof Step.Crash crash
+        && !crash.isArmedFault()
+        && (!crash.kind().isCrash() || crash.phase() != PhaseFilter.ANY)) {
       throw entry.createError("an I/O error, a slow call or a phase needs at_call");
     }
-    if (step.action() == Action.CHANGE_VOTERS
-        && (step.getArgument(Parameter.TO) == 0
-            || (step.getArgument(Parameter.TO) & ~existingNodes) != 0)) {
+    if (step instanceof Step.ChangeVoters change && !isNamedOnly(change.to())) {
       throw entry.createError("expected the names of the new voters");
     }
     return step;
@@ -77,12 +78,12 @@ final class StepReader {
 
   Fault readFault(YamlValue element) {
     Map<String, YamlValue> address = new HashMap<>();
-    Step effect = Step.create(Action.CRASH);
+    Map<Parameter<?>, Object> effect = new HashMap<>();
     for (YamlValue entry : element.getEntries("")) {
       if (ADDRESS_KEYS.contains(entry.key())) {
         address.put(entry.key(), entry);
       } else {
-        effect = readArgument(effect, EFFECT_PARAMETERS, entry, ADDRESS_KEYS);
+        readArgument(effect, EFFECT_PARAMETERS, entry, ADDRESS_KEYS);
       }
     }
     Function<String, YamlValue> require =
@@ -90,9 +91,9 @@ final class StepReader {
             Optional.ofNullable(address.get(key))
                 .orElseThrow(() -> element.createError("missing key " + key));
     ToIntFunction<String> readPositive =
-        key -> address.containsKey(key) ? (int) require.apply(key).getValue(POSITIVE) : 1;
-    long node = readValue(require.apply("node"), Parameter.NODES.getType());
-    if (Long.bitCount(node) != 1 || (node & existingNodes) == 0) {
+        key -> address.containsKey(key) ? require.apply(key).getValue(POSITIVE).intValue() : 1;
+    Nodes node = readValue(require.apply("node"), ValueType.NODES);
+    if (!isNamedOnly(node) || node.countNamed() != 1) {
       throw require.apply("node").createError("expected the name of one node");
     }
     String role = require.apply("role").getText();
@@ -103,40 +104,44 @@ final class StepReader {
     }
     return new Fault(
         new CallAddress(
-            Long.numberOfTrailingZeros(node),
+            Long.numberOfTrailingZeros(node.named()),
             readPositive.applyAsInt("incarnation"),
-            Phase.values()[
-                (int) require.apply("phase").getValue(ValueType.createEnum(Phase.values()))],
+            require.apply("phase").getValue(ValueType.createEnum(Phase.values())),
             role,
-            CallKind.values()[
-                (int) require.apply("call").getValue(ValueType.createEnum(CallKind.values()))],
+            require.apply("call").getValue(ValueType.createEnum(CallKind.values())),
             readPositive.applyAsInt("occurrence")),
-        effect.getFaultEffect());
+        ((Step.Crash) Action.CRASH.createStep(effect)).getEffect());
   }
 
-  private Step readArgument(
-      Step step, List<Parameter> parameters, YamlValue argument, List<String> otherKeys) {
-    Parameter parameter =
+  private static boolean isNamedOnly(Nodes nodes) {
+    return !nodes.isEmpty() && !nodes.leader() && !nodes.all();
+  }
+
+  private void readArgument(
+      Map<Parameter<?>, Object> arguments,
+      List<Parameter<?>> parameters,
+      YamlValue argument,
+      List<String> otherKeys) {
+    Parameter<?> parameter =
         parameters.stream()
-            .filter(candidate -> candidate.getKey().equals(argument.key()))
+            .filter(candidate -> candidate.key().equals(argument.key()))
             .findFirst()
             .orElseThrow(
                 () ->
                     argument.createUnknownKeyError(
                         Stream.concat(
-                            otherKeys.stream(), parameters.stream().map(Parameter::getKey))));
-    return step.withArgument(parameter, readValue(argument, parameter.getType()));
+                            otherKeys.stream(), parameters.stream().map(Parameter::key))));
+    arguments.put(parameter, readValue(argument, parameter.type()));
   }
 
-  private long readValue(YamlValue value, ValueType type) {
-    long result = value.getValue(type);
-    long unknownNodes = result & ~(existingNodes | ValueType.Nodes.LEADER | ValueType.Nodes.ALL);
-    if (type instanceof ValueType.Nodes && unknownNodes != 0) {
+  private <T> T readValue(YamlValue value, ValueType<T> type) {
+    T result = value.getValue(type);
+    if (result instanceof Nodes nodes && nodes.minus(existingNodes).countNamed() > 0) {
       throw value.createError(
           "no node "
-              + NodeSet.formatNodes(unknownNodes)
+              + NodeSet.formatNodes(nodes.minus(existingNodes).named())
               + "; cluster.voters and cluster.spares give "
-              + NodeSet.formatNodes(existingNodes));
+              + existingNodes);
     }
     return result;
   }

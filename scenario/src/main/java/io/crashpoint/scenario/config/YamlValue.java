@@ -106,9 +106,9 @@ record YamlValue(String fileName, int line, String key, Node node) {
   }
 
   /** Returns the value as {@code type}; a set of nodes may be written as a list. */
-  long getValue(ValueType type) {
+  <T> T getValue(ValueType<T> type) {
     String text =
-        type instanceof ValueType.Nodes
+        type.equals(ValueType.NODES)
             ? getElements().stream().map(YamlValue::getText).collect(Collectors.joining(","))
             : getText();
     try {

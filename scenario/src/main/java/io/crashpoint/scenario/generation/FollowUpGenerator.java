@@ -1,16 +1,15 @@
 package io.crashpoint.scenario.generation;
 
-import static io.crashpoint.scenario.generation.StepList.ALL;
-import static io.crashpoint.scenario.generation.StepList.LEADER;
+import static io.crashpoint.scenario.step.Nodes.ALL;
+import static io.crashpoint.scenario.step.Nodes.LEADER;
 
-import io.crashpoint.scenario.step.Action;
 import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.trace.Digests;
-import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,32 +21,32 @@ import java.util.List;
 final class FollowUpGenerator {
   private final RandomStream random;
   private final StepList steps;
-  private final long node;
-  private final long peers;
+  private final Nodes node;
+  private final Nodes peers;
   private final boolean fullSize;
 
   FollowUpGenerator(Settings settings, long seed, Branch branch) {
     random =
         new RandomStream(Digests.combine(seed, branch.stepCount()), "follow-up", branch.variant());
     steps = new StepList(settings, random);
-    node = NodeSet.createSingleton(branch.node());
-    peers = settings.getInitialVoters() & ~node;
-    fullSize = settings.getLong(Setting.FULL_SIZE) != 0;
+    node = Nodes.createSingleton(branch.node());
+    peers = Nodes.createRange(settings.getInt(Setting.VOTERS)).minus(node);
+    fullSize = settings.getValue(Setting.FULL_SIZE);
   }
 
   List<Step> generateSteps() {
     // What the node recovered, its unsaved suffix too, matters before any leader has repaired it.
     switch (random.nextInt(8)) {
-      case 0 -> steps.addStep(Action.ELECT, node);
-      case 1 -> steps.addStep(Action.ELECT, ALL);
+      case 0 -> steps.addStep(new Step.Elect(node));
+      case 1 -> steps.addStep(new Step.Elect(ALL));
       case 2, 3 -> addTruncation();
       default -> {}
     }
     // Other isolated nodes stay behind, so that the recovered node can serve them later.
-    steps.addStep(Action.HEAL, node);
-    steps.addStepSometimes(75, Action.CATCH_UP, node);
-    steps.addStepSometimes(75, Action.WRITE, random.drawBetween(1, 6));
-    List<Runnable> episodes =
+    steps.addStep(new Step.Heal(node));
+    steps.addStepSometimes(75, new Step.CatchUp(node));
+    steps.addStepSometimes(75, new Step.Write(random.drawBetween(1, 6)));
+    List<Runnable> templates =
         new ArrayList<>(
             List.of(
                 this::addRestart,
@@ -58,28 +57,28 @@ final class FollowUpGenerator {
                 this::addTruncation,
                 this::addLongLog));
     for (int count = fullSize ? 1 : 1 + random.nextInt(3); count > 0; count--) {
-      episodes.remove(random.nextInt(episodes.size())).run();
+      templates.remove(random.nextInt(templates.size())).run();
     }
     addRestart();
     return steps.getSteps();
   }
 
   private void addRestart() {
-    steps.addCrash(node, FaultEffect.DEFAULT_DOWNTIME_MICROS);
+    steps.addCrash(node, FaultEffect.DEFAULT_DOWNTIME);
     steps.addWrites(4, true);
-    steps.addStep(Action.CATCH_UP, node);
+    steps.addStep(new Step.CatchUp(node));
   }
 
   /** The node appends entries that never commit, and a new leader replaces them. */
   private void addTruncation() {
-    steps.addStep(Action.HEAL, node);
-    steps.addStep(Action.ELECT, node);
-    steps.addStep(Action.ISOLATE, node);
-    steps.addStep(Action.BURST, random.drawBetween(1, 12), node);
-    steps.addStep(Action.ELECT, ALL);
+    steps.addStep(new Step.Heal(node));
+    steps.addStep(new Step.Elect(node));
+    steps.addStep(new Step.Isolate(node));
+    steps.addStep(new Step.Burst(random.drawBetween(1, 12), node));
+    steps.addStep(new Step.Elect(ALL));
     steps.addWrites(4, true);
-    steps.addStep(Action.HEAL, ALL);
-    steps.addStep(Action.CATCH_UP, node);
+    steps.addStep(new Step.Heal(ALL));
+    steps.addStep(new Step.CatchUp(node));
   }
 
   /**
@@ -92,28 +91,28 @@ final class FollowUpGenerator {
   }
 
   private void addSnapshot() {
-    steps.addStep(Action.SNAPSHOT, node);
+    steps.addStep(new Step.Snapshot(node));
     steps.addWrites(6, true);
   }
 
   private void addLeadership() {
-    steps.addStep(Action.ELECT, node);
-    if (peers != 0 && random.nextBoolean()) {
-      steps.addStep(Action.ISOLATE, random.drawNodes(peers, 1));
+    steps.addStep(new Step.Elect(node));
+    if (!peers.isEmpty() && random.nextBoolean()) {
+      steps.addStep(new Step.Isolate(random.drawNodes(peers, 1)));
       steps.addWrites(16, true);
-      steps.addStepSometimes(50, Action.SNAPSHOT, node);
+      steps.addStepSometimes(50, new Step.Snapshot(node));
     }
-    steps.addStep(Action.HEAL, ALL);
+    steps.addStep(new Step.Heal(ALL));
     steps.addWrites(4, true);
-    steps.addStep(Action.CATCH_UP, ALL);
+    steps.addStep(new Step.CatchUp(ALL));
   }
 
   private void addInstall() {
-    steps.addStep(Action.HEAL, ALL);
-    steps.addStep(Action.ISOLATE, node);
-    steps.addStep(Action.WRITE, random.drawBetween(4, 20));
-    steps.addStep(Action.SNAPSHOT, LEADER);
-    steps.addStep(Action.HEAL, node);
-    steps.addStep(Action.CATCH_UP, node);
+    steps.addStep(new Step.Heal(ALL));
+    steps.addStep(new Step.Isolate(node));
+    steps.addStep(new Step.Write(random.drawBetween(4, 20)));
+    steps.addStep(new Step.Snapshot(LEADER));
+    steps.addStep(new Step.Heal(node));
+    steps.addStep(new Step.CatchUp(node));
   }
 }

@@ -1,23 +1,29 @@
 package io.crashpoint.scenario.generation;
 
-import io.crashpoint.scenario.step.Action;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
-import io.crashpoint.scenario.step.Parameter;
+import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The edits that shrank a scenario.
  *
- * @param simplifiedSettings bit {@code i} sets the setting with ordinal {@code i} to its simplest
- *     value
- * @param simplifiedLibrary bit {@code i} sets library setting {@code i}, in name order, to its
+ * @param simplifiedSettings the settings that take their simplest value
+ * @param simplifiedLibrary the indexes, in name order, of the library settings that take their
  *     default
  * @param keptSteps the steps that remain, in order, before the final settle step
  */
-public record Reduction(long simplifiedSettings, long simplifiedLibrary, List<KeptStep> keptSteps) {
+public record Reduction(
+    Set<Setting<?>> simplifiedSettings, Set<Integer> simplifiedLibrary, List<KeptStep> keptSteps) {
   /** The highest level of simplification of a step. */
   public static final int MAX_LEVEL = 7;
 
@@ -30,31 +36,41 @@ public record Reduction(long simplifiedSettings, long simplifiedLibrary, List<Ke
       if (level == 0) {
         return step;
       }
-      if (step.action().getParameters().contains(Parameter.COUNT)) {
-        return step.withArgument(
-            Parameter.COUNT, Math.max(1, step.getArgument(Parameter.COUNT) >> level));
+      if (step instanceof Step.Counted counted) {
+        return counted.withCount(Math.max(1, counted.count() >> level));
       }
-      if (step.action() != Action.CRASH) {
-        return step;
+      if (step instanceof Step.Crash crash) {
+        return crash.withEffect(
+            new FaultEffect(
+                level >= 3 ? FaultKind.PROCESS_KILL : crash.kind(),
+                level >= 2 ? Loss.ALL : crash.loss(),
+                crash.downtime(),
+                Nodes.NONE));
       }
-      Step simplified = step.withArgument(Parameter.PEERS, 0);
-      if (level >= 2) {
-        simplified = simplified.withArgument(Parameter.LOSS, Parameter.LOSS.getDefaultValue());
-      }
-      return level >= 3
-          ? simplified.withArgument(Parameter.KIND, FaultKind.PROCESS_KILL.ordinal())
-          : simplified;
+      return step;
     }
   }
 
   /** Returns the reduction that changes nothing in {@code scenario}. */
   public static Reduction createIdentity(Scenario scenario) {
     return new Reduction(
-        0,
-        0,
+        Set.of(),
+        Set.of(),
         IntStream.range(0, scenario.steps().size() - 1)
             .mapToObj(index -> new KeptStep(index, 0))
             .toList());
+  }
+
+  /** Returns this reduction with {@code settings} and {@code library} simplified too. */
+  public Reduction withSimplified(Collection<Setting<?>> settings, Collection<Integer> library) {
+    return new Reduction(
+        createUnion(simplifiedSettings, settings),
+        createUnion(simplifiedLibrary, library),
+        keptSteps);
+  }
+
+  private static <T> Set<T> createUnion(Collection<T> first, Collection<T> second) {
+    return Stream.concat(first.stream(), second.stream()).collect(Collectors.toUnmodifiableSet());
   }
 
   public Reduction withKeptSteps(List<KeptStep> otherSteps) {

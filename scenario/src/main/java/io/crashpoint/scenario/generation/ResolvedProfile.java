@@ -2,15 +2,21 @@ package io.crashpoint.scenario.generation;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.scenario.config.ConfigException;
+import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Profile;
 import io.crashpoint.scenario.config.ScenarioWriter;
+import io.crashpoint.scenario.step.Durations;
 import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Step;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.Target;
 import io.crashpoint.trace.Digests;
-import java.util.Arrays;
+import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -19,19 +25,18 @@ import java.util.function.UnaryOperator;
 /**
  * A profile with every default filled in for one target.
  *
- * @param choices the choices of each setting, by ordinal
+ * @param choices the choices of each setting
  * @param tag 16 bits of a hash of all that affects the profile's scenarios
  */
 record ResolvedProfile(
     Profile profile,
-    List<List<Long>> choices,
+    Map<Setting<?>, List<?>> choices,
     SortedMap<String, List<String>> libraryChoices,
     int tag) {
   static ResolvedProfile resolve(Profile profile, Target target) {
-    List<List<Long>> choices =
-        Arrays.stream(Setting.values())
-            .map(setting -> resolveChoices(profile, setting, target))
-            .toList();
+    Map<Setting<?>, List<?>> choices = new LinkedHashMap<>();
+    Setting.listSettings()
+        .forEach(setting -> choices.put(setting, resolveChoices(profile, setting, target)));
     SortedMap<String, List<String>> libraryChoices = new TreeMap<>();
     target
         .getSettingChoices()
@@ -46,14 +51,30 @@ record ResolvedProfile(
                     findLibrarySetting(profile, key, libraryChoices.keySet()), values));
     String identity =
         List.of(
-                choices,
+                choices.values().stream()
+                    .map(
+                        values ->
+                            values.stream()
+                                .map(
+                                    value ->
+                                        value instanceof Duration duration
+                                            ? Durations.toMicros(duration)
+                                            : Option.encodeValue(value))
+                                .toList())
+                    .toList(),
                 libraryChoices,
-                String.valueOf(profile.steps()),
+                profile.steps() == null
+                    ? "null"
+                    : profile.steps().stream().map(Step::format).toList(),
                 profile.faults().stream().map(ScenarioWriter::formatFault).toList(),
                 String.valueOf(profile.scenarioSeed()))
             .toString();
     return new ResolvedProfile(
         profile, choices, libraryChoices, (int) Digests.combine(0, identity.hashCode()) & 0xffff);
+  }
+
+  List<?> getChoices(Setting<?> setting) {
+    return Objects.requireNonNull(choices.get(setting));
   }
 
   /** Configuration keys ignore letter case and word separators. */
@@ -73,15 +94,14 @@ record ResolvedProfile(
                         + String.join(", ", names)));
   }
 
-  private static List<Long> resolveChoices(Profile profile, Setting setting, Target target) {
+  private static List<?> resolveChoices(Profile profile, Setting<?> setting, Target target) {
     if (profile.steps() != null || profile.choices().containsKey(setting)) {
       return profile.getChoices(setting);
     }
     if (setting == Setting.DISK_MODEL) {
       return target.getDiskModels().stream()
-          .map(setting.getType()::parse)
-          .filter(
-              model -> model != DiskModel.PROCESS.ordinal() || target.getDiskModels().size() == 1)
+          .map(Setting.DISK_MODEL.getType()::parse)
+          .filter(model -> model != DiskModel.PROCESS || target.getDiskModels().size() == 1)
           .toList();
     }
     boolean unsupported =

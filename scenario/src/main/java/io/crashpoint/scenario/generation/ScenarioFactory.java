@@ -3,7 +3,6 @@ package io.crashpoint.scenario.generation;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.Profile;
-import io.crashpoint.scenario.step.Action;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Scenario;
@@ -22,7 +21,7 @@ import java.util.stream.Stream;
  * build.
  */
 public final class ScenarioFactory {
-  private static final Step SETTLE = Step.create(Action.SETTLE);
+  private static final Step SETTLE = new Step.Settle();
 
   private final List<ResolvedProfile> profiles;
   private final SortedMap<String, List<String>> declaredLibraryChoices;
@@ -66,7 +65,7 @@ public final class ScenarioFactory {
     long seed = Objects.requireNonNullElse(profile.scenarioSeed(), schedule.seed());
     RandomStream random = new RandomStream(seed, "settings", 0);
     Settings settings =
-        Settings.create(setting -> random.drawElement(resolved.choices().get(setting.ordinal())));
+        Settings.create(setting -> random.drawElement(resolved.getChoices(setting)));
     SortedMap<String, String> library = new TreeMap<>();
     resolved
         .libraryChoices()
@@ -96,7 +95,7 @@ public final class ScenarioFactory {
 
   private static void finishSteps(List<Step> steps, Profile profile) {
     if (profile.isFullSize()) {
-      steps.add(Step.create(Action.FILL));
+      steps.add(new Step.Fill());
     }
     if (steps.isEmpty() || !steps.get(steps.size() - 1).equals(SETTLE)) {
       steps.add(SETTLE);
@@ -107,10 +106,10 @@ public final class ScenarioFactory {
     Settings settings =
         Settings.create(
             setting ->
-                (isBitSet(reduction.simplifiedSettings(), setting.ordinal())
+                (reduction.simplifiedSettings().contains(setting)
                         ? Settings.SIMPLEST
                         : scenario.settings())
-                    .getLong(setting));
+                    .getValue(setting));
     SortedMap<String, String> library = new TreeMap<>();
     scenario
         .library()
@@ -118,7 +117,7 @@ public final class ScenarioFactory {
             (name, value) ->
                 library.put(
                     name,
-                    isBitSet(reduction.simplifiedLibrary(), library.size())
+                    reduction.simplifiedLibrary().contains(library.size())
                         ? Objects.requireNonNull(declaredLibraryChoices.get(name)).get(0)
                         : value));
     Stream<Step> kept =
@@ -131,9 +130,5 @@ public final class ScenarioFactory {
         library,
         Stream.concat(kept, Stream.of(SETTLE)).toList(),
         scenario.faults());
-  }
-
-  private static boolean isBitSet(long bits, int index) {
-    return index < Long.SIZE && (bits >>> index & 1) != 0;
   }
 }

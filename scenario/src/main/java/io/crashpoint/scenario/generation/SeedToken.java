@@ -5,10 +5,13 @@ import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.LossKind;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Durations;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.trace.Digests;
 import java.io.ByteArrayOutputStream;
 import java.nio.BufferUnderflowException;
@@ -17,6 +20,8 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -67,14 +72,15 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
           effect.loss().kind().ordinal(),
           Integer.toUnsignedLong(effect.loss().parameter()),
           effect.downtimeMicros(),
-          effect.peers());
+          effect.peers().encode());
     }
     Reduction reduction = schedule.reduction();
     if (reduction != null) {
       writeFields(
           output,
-          reduction.simplifiedSettings(),
-          reduction.simplifiedLibrary(),
+          encodeIndexes(
+              reduction.simplifiedSettings().stream().map(Setting.listSettings()::indexOf)),
+          encodeIndexes(reduction.simplifiedLibrary().stream()),
           reduction.keptSteps().size());
       reduction
           .keptSteps()
@@ -127,10 +133,22 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
     Reduction reduction =
         input.hasRemaining()
             ? new Reduction(
-                readLong(input), readLong(input), readList(input, () -> readKeptStep(input)))
+                decodeIndexes(readLong(input))
+                    .<Setting<?>>map(Setting.listSettings()::get)
+                    .collect(Collectors.toSet()),
+                decodeIndexes(readLong(input)).collect(Collectors.toSet()),
+                readList(input, () -> readKeptStep(input)))
             : null;
     return new SeedToken(
         buildTag, profileTag, new Schedule(profileIndex, seed, branches, faults, reduction));
+  }
+
+  private static long encodeIndexes(Stream<Integer> indexes) {
+    return indexes.mapToLong(index -> 1L << index).sum();
+  }
+
+  private static Stream<Integer> decodeIndexes(long bits) {
+    return IntStream.range(0, Long.SIZE).filter(index -> (bits >>> index & 1) != 0).boxed();
   }
 
   private static Fault readFault(ByteBuffer input) {
@@ -145,8 +163,8 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
         new FaultEffect(
             FaultKind.values()[readInt(input)],
             new Loss(LossKind.values()[readInt(input)], readInt(input)),
-            readLong(input),
-            readLong(input)));
+            Durations.fromMicros(readLong(input)),
+            Nodes.decode(readLong(input))));
   }
 
   private static Reduction.KeptStep readKeptStep(ByteBuffer input) {

@@ -1,27 +1,31 @@
 package io.crashpoint.scenario.generation;
 
-import static io.crashpoint.scenario.generation.StepList.ALL;
-import static io.crashpoint.scenario.generation.StepList.LEADER;
+import static io.crashpoint.scenario.step.Nodes.ALL;
+import static io.crashpoint.scenario.step.Nodes.LEADER;
 
-import io.crashpoint.scenario.step.Action;
 import io.crashpoint.scenario.step.ChangeStage;
 import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.step.PhaseFilter;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
 /**
- * Generates the steps of a fresh seed: episodes of each kind that the settings ask for, in random
- * order, with traffic between them. It knows the protocol, not any library or bug.
+ * Generates the steps of a fresh seed: step templates of each kind that the settings ask for, in
+ * random order, with traffic between them. It knows the protocol, not any library or bug.
  */
 final class StepGenerator {
   private static final int MIN_VOTER_COUNT = 3;
   private static final int MAX_VOTER_COUNT = 7;
+
+  private static final List<ChangeStage> UNFINISHED_STAGES =
+      List.of(ChangeStage.REQUESTED, ChangeStage.FIRST_APPENDED, ChangeStage.FIRST_COMMITTED);
 
   private final Settings settings;
   private final RandomStream random;
@@ -29,7 +33,7 @@ final class StepGenerator {
   private final boolean fullSize;
 
   /** The voters if every change so far took effect. */
-  private long voters;
+  private Nodes voters;
 
   private long remainingVoterChanges;
 
@@ -37,41 +41,42 @@ final class StepGenerator {
     this.settings = settings;
     random = new RandomStream(seed, "steps", 0);
     steps = new StepList(settings, random);
-    fullSize = settings.getLong(Setting.FULL_SIZE) != 0;
-    voters = settings.getInitialVoters();
+    fullSize = settings.getValue(Setting.FULL_SIZE);
+    voters = Nodes.createRange(settings.getInt(Setting.VOTERS));
     remainingVoterChanges = settings.getLong(Setting.VOTER_CHANGES);
   }
 
   List<Step> generateSteps() {
-    List<Runnable> episodes = new ArrayList<>();
-    episodes.addAll(Collections.nCopies(settings.getInt(Setting.INSTALLS), this::addInstall));
-    episodes.addAll(
+    List<Runnable> templates = new ArrayList<>();
+    templates.addAll(Collections.nCopies(settings.getInt(Setting.INSTALLS), this::addInstall));
+    templates.addAll(
         Collections.nCopies(settings.getInt(Setting.LEADER_CHANGES), this::addLeaderChange));
-    episodes.addAll(Collections.nCopies(settings.getInt(Setting.PARTITIONS), this::addPartition));
-    episodes.addAll(Collections.nCopies(settings.getInt(Setting.PAUSES), this::addPause));
-    episodes.addAll(
-        Collections.nCopies(settings.getInt(Setting.VOTER_CHANGES), () -> addVoterChange(0)));
-    episodes.addAll(Collections.nCopies(fullSize ? 0 : random.nextInt(3), this::addSnapshot));
+    templates.addAll(Collections.nCopies(settings.getInt(Setting.PARTITIONS), this::addPartition));
+    templates.addAll(Collections.nCopies(settings.getInt(Setting.PAUSES), this::addPause));
+    templates.addAll(
+        Collections.nCopies(
+            settings.getInt(Setting.VOTER_CHANGES), () -> addVoterChange(Nodes.NONE)));
+    templates.addAll(Collections.nCopies(fullSize ? 0 : random.nextInt(3), this::addSnapshot));
     if (settings.getLong(Setting.RANDOM_STEPS) > 0) {
-      episodes.add(this::addRandomSteps);
+      templates.add(this::addRandomSteps);
     }
     DiskLossGenerator diskLosses = new DiskLossGenerator(settings, random, steps);
     if (random.drawPercent(settings.getLong(Setting.LOST_DISK_PERCENT))) {
-      episodes.add(() -> diskLosses.addLostDisk(voters));
+      templates.add(() -> diskLosses.addLostDisk(voters));
     }
     if (random.drawPercent(settings.getLong(Setting.DISK_ROLLBACK_PERCENT))) {
-      episodes.add(() -> diskLosses.addRollback(voters));
+      templates.add(() -> diskLosses.addRollback(voters));
     }
-    long operationsPerGap = 2 * settings.getLong(Setting.WRITES) / (episodes.size() + 1);
-    steps.addStep(Action.ELECT, ALL);
+    long operationsPerGap = 2 * settings.getLong(Setting.WRITES) / (templates.size() + 1);
+    steps.addStep(new Step.Elect(ALL));
 
     UniformFaultGenerator faults =
-        new UniformFaultGenerator(settings, random, steps, episodes.size());
+        new UniformFaultGenerator(settings, random, steps, templates.size());
     faults.addFaults(0, voters);
     steps.addWrites(operationsPerGap, true);
-    for (int index = 1; !episodes.isEmpty(); index++) {
+    for (int index = 1; !templates.isEmpty(); index++) {
       faults.addFaults(index, voters);
-      episodes.remove(random.nextInt(episodes.size())).run();
+      templates.remove(random.nextInt(templates.size())).run();
       steps.addWrites(operationsPerGap, fullSize || random.drawPercent(70));
     }
     return steps.getSteps();
@@ -82,87 +87,92 @@ final class StepGenerator {
    * return one at a time.
    */
   private void addInstall() {
-    long first = drawVoter();
-    long second =
-        Long.bitCount(voters) >= 5 && steps.drawOption(fullSize ? 10 : 50)
-            ? random.drawNodes(voters & ~first, 1)
-            : 0;
+    Nodes first = drawVoter();
+    Nodes second =
+        voters.countNamed() >= 5 && steps.drawOption(fullSize ? 10 : 50)
+            ? random.drawNodes(voters.minus(first), 1)
+            : Nodes.NONE;
     boolean diverged = steps.drawOption(30);
     boolean down = steps.drawOption(fullSize ? 10 : 25);
-    steps.addStepSometimes(fullSize ? 0 : 30, Action.SNAPSHOT, first);
-    steps.addStepSometimes(diverged ? 100 : 0, Action.ELECT, first);
-    steps.addStep(Action.ISOLATE, first);
-    steps.addStepSometimes(diverged ? 100 : 0, Action.BURST, random.drawBetween(1, 30), first);
-    if (second != 0) {
-      steps.addStepSometimes(50, Action.WRITE, random.drawBetween(1, 5));
-      steps.addStep(Action.ISOLATE, second);
+    steps.addStepSometimes(fullSize ? 0 : 30, new Step.Snapshot(first));
+    steps.addStepSometimes(diverged ? 100 : 0, new Step.Elect(first));
+    steps.addStep(new Step.Isolate(first));
+    steps.addStepSometimes(diverged ? 100 : 0, new Step.Burst(random.drawBetween(1, 30), first));
+    if (!second.isEmpty()) {
+      steps.addStepSometimes(50, new Step.Write(random.drawBetween(1, 5)));
+      steps.addStep(new Step.Isolate(second));
     }
     if (down) {
       steps.addCrash(first, StepList.UNTIL_RESTART);
     }
-    steps.addStep(Action.WRITE, random.drawBetween(4, 24));
+    steps.addStep(new Step.Write(random.drawBetween(4, 24)));
     if (steps.drawOption(60) && remainingVoterChanges > 0) {
-      addVoterChange(first | second);
-      steps.addStepSometimes(70, Action.WRITE, random.drawBetween(1, 12));
+      addVoterChange(first.plus(second));
+      steps.addStepSometimes(70, new Step.Write(random.drawBetween(1, 12)));
     }
-    steps.addStep(Action.SNAPSHOT, fullSize || random.nextBoolean() ? LEADER : ALL);
-    steps.addStepSometimes(70, Action.WRITE, random.drawBetween(1, 10), random.nextInt(2));
+    steps.addStep(new Step.Snapshot(fullSize || random.nextBoolean() ? LEADER : ALL));
+    steps.addStepSometimes(70, new Step.Write(random.drawBetween(1, 10), random.nextInt(2) == 1));
     if (random.drawPercent(settings.getLong(Setting.INSTALL_CRASH_PERCENT))) {
       steps.addArmedFault(
           first,
-          steps.drawCrash(steps.drawDuration(), 0),
+          steps.drawCrash(steps.drawDuration(), Nodes.NONE),
           settings.getSnapshotChunkCount() + 8,
-          Phase.INSTALL.ordinal());
+          PhaseFilter.INSTALL);
     }
-    steps.addStepSometimes(down ? 100 : 0, Action.RESTART, first);
+    steps.addStepSometimes(down ? 100 : 0, new Step.Restart(first));
     if (!fullSize && steps.drawOption(25)) {
       // The node's own snapshot is still being written when the leader's arrives.
       steps.addStep(
-          Action.STALL_DISK,
-          first,
-          random.drawBetween(1, 12) * settings.getLong(Setting.HEARTBEAT_INTERVAL),
-          random.nextInt(4));
-      steps.addStep(Action.SNAPSHOT, first, 0);
+          new Step.StallDisk(
+              first,
+              settings.getValue(Setting.HEARTBEAT_INTERVAL).multipliedBy(random.drawBetween(1, 12)),
+              random.nextInt(4)));
+      steps.addStep(new Step.Snapshot(first, false));
     }
-    steps.addStep(Action.HEAL, first);
+    steps.addStep(new Step.Heal(first));
     if (!fullSize && steps.drawOption(25)) {
       steps.addStep(
-          Action.WAIT,
-          random.drawBetween(1, 2 * settings.getLong(Setting.HEARTBEAT_INTERVAL) / 1000) * 1000);
-      steps.addStep(
-          random.drawElement(List.of(Action.SNAPSHOT, Action.ELECT)),
-          random.nextBoolean() ? first : ALL);
+          new Step.Wait(
+              Duration.ofMillis(
+                  random.drawBetween(
+                      1,
+                      settings.getValue(Setting.HEARTBEAT_INTERVAL).multipliedBy(2).toMillis()))));
+      boolean snapshot = random.nextInt(2) == 0;
+      Nodes nodes = random.nextBoolean() ? first : ALL;
+      steps.addStep(snapshot ? new Step.Snapshot(nodes) : new Step.Elect(nodes));
     }
     if (!fullSize && steps.drawOption(15)) {
       addInterruptedTransfer(first);
     }
-    steps.addStep(Action.CATCH_UP, first);
-    if (second != 0) {
-      steps.addStepSometimes(70, Action.ELECT, first);
-      steps.addStep(Action.HEAL, second);
+    steps.addStep(new Step.CatchUp(first));
+    if (!second.isEmpty()) {
+      steps.addStepSometimes(70, new Step.Elect(first));
+      steps.addStep(new Step.Heal(second));
     }
     if (!fullSize && steps.drawOption(30)) {
       steps.addWrites(6, random.nextBoolean());
-      steps.addStep(Action.REDELIVER, first, random.nextInt(8));
+      steps.addStep(new Step.Redeliver(first, random.nextInt(8)));
     }
     if (!fullSize && steps.drawOption(25)) {
       // What the install left in memory shows in the node's next snapshot.
       steps.addWrites(4, true);
-      steps.addStep(Action.SNAPSHOT, first);
+      steps.addStep(new Step.Snapshot(first));
     }
   }
 
   /** A stalled disk holds the transfer open; it is cut off, and resumes with a newer snapshot. */
-  private void addInterruptedTransfer(long node) {
-    long stallMicros = random.drawBetween(2, 4) * settings.getLong(Setting.HEARTBEAT_INTERVAL);
-    steps.addStep(Action.STALL_DISK, node, stallMicros, random.nextInt(4));
-    steps.addStep(Action.WAIT, stallMicros);
-    steps.addStep(Action.ISOLATE, node);
-    steps.addStep(Action.WRITE, random.drawBetween(1, 12));
+  private void addInterruptedTransfer(Nodes node) {
+    Duration stall =
+        settings.getValue(Setting.HEARTBEAT_INTERVAL).multipliedBy(random.drawBetween(2, 4));
+    steps.addStep(new Step.StallDisk(node, stall, random.nextInt(4)));
+    steps.addStep(new Step.Wait(stall));
+    steps.addStep(new Step.Isolate(node));
+    steps.addStep(new Step.Write(random.drawBetween(1, 12)));
     steps.addStep(
-        Action.WAIT, random.drawBetween(1, 4) * settings.getLong(Setting.ELECTION_TIMEOUT));
-    steps.addStep(Action.SNAPSHOT, LEADER);
-    steps.addStep(Action.HEAL, node);
+        new Step.Wait(
+            settings.getValue(Setting.ELECTION_TIMEOUT).multipliedBy(random.drawBetween(1, 4))));
+    steps.addStep(new Step.Snapshot(LEADER));
+    steps.addStep(new Step.Heal(node));
   }
 
   /**
@@ -171,17 +181,17 @@ final class StepGenerator {
    */
   private void addLeaderChange() {
     switch (random.nextInt(8)) {
-      case 0 -> steps.addStep(Action.TRANSFER, drawVoter());
-      case 1 -> steps.addStep(Action.ELECT, drawVoter());
+      case 0 -> steps.addStep(new Step.Transfer(drawVoter()));
+      case 1 -> steps.addStep(new Step.Elect(drawVoter()));
       case 2 -> {
-        steps.addStep(Action.BURST, random.drawBetween(1, 8), LEADER);
+        steps.addStep(new Step.Burst(random.drawBetween(1, 8), LEADER));
         steps.addStep(
-            Action.WAIT,
-            random.drawBetween(
-                1,
-                2
-                    * (settings.getLong(Setting.NETWORK_DELAY)
-                        + settings.getLong(Setting.DISK_LATENCY))));
+            new Step.Wait(
+                random.drawMicros(
+                    settings
+                        .getValue(Setting.NETWORK_DELAY)
+                        .plus(settings.getValue(Setting.DISK_LATENCY))
+                        .multipliedBy(2))));
         steps.addCrash(LEADER, steps.drawDuration());
       }
       case 3 -> addReturningLeader();
@@ -198,158 +208,159 @@ final class StepGenerator {
    * deposed.
    */
   private void addReturningLeader() {
-    long node = drawVoter();
-    steps.addStep(Action.ELECT, node);
-    steps.addStep(Action.ISOLATE, node);
-    steps.addStep(Action.BURST, random.drawBetween(1, 6), node);
-    steps.addStep(Action.WAIT, 5 * settings.getLong(Setting.DISK_LATENCY));
-    steps.addCrash(node, FaultEffect.DEFAULT_DOWNTIME_MICROS);
-    steps.addStep(Action.HEAL, node);
-    steps.addStep(Action.ELECT, node);
+    Nodes node = drawVoter();
+    steps.addStep(new Step.Elect(node));
+    steps.addStep(new Step.Isolate(node));
+    steps.addStep(new Step.Burst(random.drawBetween(1, 6), node));
+    steps.addStep(new Step.Wait(settings.getValue(Setting.DISK_LATENCY).multipliedBy(5)));
+    steps.addCrash(node, FaultEffect.DEFAULT_DOWNTIME);
+    steps.addStep(new Step.Heal(node));
+    steps.addStep(new Step.Elect(node));
     addDeposedLeader();
   }
 
   private void addDeposedLeader() {
-    long follower = Long.bitCount(voters) >= 5 && random.nextBoolean() ? drawVoter() : 0;
+    Nodes follower = voters.countNamed() >= 5 && random.nextBoolean() ? drawVoter() : Nodes.NONE;
     if (!fullSize && steps.drawOption(30)) {
       steps.addStep(
-          Action.SNAPSHOT, random.drawNodes(voters, 1 + random.nextInt(Long.bitCount(voters))));
+          new Step.Snapshot(random.drawNodes(voters, 1 + random.nextInt(voters.countNamed()))));
       steps.addWrites(4, true);
     }
     // Storage work of the old term is still in flight when the new leader's entries arrive.
     steps.addStepSometimes(
-        35, Action.STALL_DISK, LEADER | follower, steps.drawElectionSpan(), random.nextInt(4));
-    steps.addStep(Action.ISOLATE, LEADER | follower);
-    steps.addStep(Action.BURST, random.drawBetween(1, random.nextBoolean() ? 4 : 30), LEADER);
+        35, new Step.StallDisk(LEADER.plus(follower), steps.drawElectionSpan(), random.nextInt(4)));
+    steps.addStep(new Step.Isolate(LEADER.plus(follower)));
+    steps.addStep(new Step.Burst(random.drawBetween(1, random.nextBoolean() ? 4 : 30), LEADER));
     if (settings.getLong(Setting.VOTER_CHANGES) > 0 && steps.drawOption(40)) {
-      steps.addStep(Action.CHANGE_VOTERS, drawNewVoters(0), ChangeStage.FIRST_APPENDED.ordinal());
-      steps.addStepSometimes(fullSize ? 0 : 50, Action.SNAPSHOT, LEADER);
+      steps.addStep(new Step.ChangeVoters(drawNewVoters(Nodes.NONE), ChangeStage.FIRST_APPENDED));
+      steps.addStepSometimes(fullSize ? 0 : 50, new Step.Snapshot(LEADER));
     }
     if (steps.drawOption(25)) {
-      steps.addStep(Action.WAIT, 5 * settings.getLong(Setting.DISK_LATENCY));
+      steps.addStep(new Step.Wait(settings.getValue(Setting.DISK_LATENCY).multipliedBy(5)));
       steps.addCrash(LEADER, steps.drawDuration());
     }
-    steps.addStep(Action.ELECT, ALL);
-    steps.addStepSometimes(70, Action.WRITE, random.drawBetween(1, 12));
-    steps.addStepSometimes(25, Action.ELECT, ALL);
+    steps.addStep(new Step.Elect(ALL));
+    steps.addStepSometimes(70, new Step.Write(random.drawBetween(1, 12)));
+    steps.addStepSometimes(25, new Step.Elect(ALL));
     steps.addStepSometimes(
-        20, Action.STALL_DISK, drawVoter(), steps.drawDuration(), random.nextInt(4));
-    steps.addStep(Action.HEAL, ALL);
+        20, new Step.StallDisk(drawVoter(), steps.drawDuration(), random.nextInt(4)));
+    steps.addStep(new Step.Heal(ALL));
   }
 
   private void addRandomSteps() {
     for (int index = 0; index < settings.getInt(Setting.RANDOM_STEPS); index++) {
-      long node = random.drawPercent(30) ? LEADER : drawVoter();
+      Nodes node = random.drawPercent(30) ? LEADER : drawVoter();
       switch (random.nextInt(16)) {
-        case 0, 1 -> steps.addStep(Action.ISOLATE, node);
-        case 2, 3, 4 -> steps.addStep(Action.HEAL, random.drawPercent(60) ? ALL : node);
+        case 0, 1 -> steps.addStep(new Step.Isolate(node));
+        case 2, 3, 4 -> steps.addStep(new Step.Heal(random.drawPercent(60) ? ALL : node));
         case 5, 6 -> steps.addWrites(8, random.nextBoolean());
-        case 7 -> steps.addStep(Action.BURST, random.drawBetween(1, 10), LEADER);
-        case 8, 9 -> steps.addStep(Action.SNAPSHOT, node, random.nextInt(2));
-        case 10 -> steps.addStep(Action.ELECT, random.nextBoolean() ? ALL : node);
+        case 7 -> steps.addStep(new Step.Burst(random.drawBetween(1, 10), LEADER));
+        case 8, 9 -> steps.addStep(new Step.Snapshot(node, random.nextInt(2) == 1));
+        case 10 -> steps.addStep(new Step.Elect(random.nextBoolean() ? ALL : node));
         case 11 -> steps.addCrash(node, steps.drawDuration());
         case 12 ->
             steps.addStep(
-                Action.STALL_DISK,
-                node,
-                random.nextBoolean() ? steps.drawElectionSpan() : steps.drawDuration(),
-                random.nextInt(4));
-        case 13 -> steps.addStep(Action.WAIT, steps.drawDuration());
-        case 14 -> steps.addStep(Action.REDELIVER, node, random.nextInt(16));
+                new Step.StallDisk(
+                    node,
+                    random.nextBoolean() ? steps.drawElectionSpan() : steps.drawDuration(),
+                    random.nextInt(4)));
+        case 13 -> steps.addStep(new Step.Wait(steps.drawDuration()));
+        case 14 -> steps.addStep(new Step.Redeliver(node, random.nextInt(16)));
         default -> {
           if (settings.getLong(Setting.VOTER_CHANGES) > 0) {
-            voters = drawNewVoters(0);
-            steps.addStep(
-                Action.CHANGE_VOTERS, voters, random.nextInt(ChangeStage.COMMITTED.ordinal()));
+            voters = drawNewVoters(Nodes.NONE);
+            steps.addStep(new Step.ChangeVoters(voters, random.drawElement(UNFINISHED_STAGES)));
           }
         }
       }
     }
-    steps.addStep(Action.HEAL, ALL);
+    steps.addStep(new Step.Heal(ALL));
   }
 
   private void addPartition() {
-    long nodes =
-        random.drawNodes(voters, 1 + random.nextInt(Math.max(1, Long.bitCount(voters) / 2)))
-            | (random.drawPercent(20) ? LEADER : 0);
+    Nodes nodes =
+        random
+            .drawNodes(voters, 1 + random.nextInt(Math.max(1, voters.countNamed() / 2)))
+            .plus(random.drawPercent(20) ? LEADER : Nodes.NONE);
     switch (random.nextInt(4)) {
-      case 0 -> steps.addStep(Action.BLOCK, nodes, ALL);
-      case 1 -> steps.addStep(Action.BLOCK, ALL, nodes);
-      case 2 -> steps.addStep(Action.BLOCK, LEADER, nodes);
-      default -> steps.addStep(Action.ISOLATE, nodes);
+      case 0 -> steps.addStep(new Step.Block(nodes, ALL));
+      case 1 -> steps.addStep(new Step.Block(ALL, nodes));
+      case 2 -> steps.addStep(new Step.Block(LEADER, nodes));
+      default -> steps.addStep(new Step.Isolate(nodes));
     }
     steps.addWrites(12, false);
-    steps.addStep(Action.WAIT, steps.drawDuration());
-    steps.addStepSometimes(fullSize ? 100 : 85, Action.HEAL, ALL);
+    steps.addStep(new Step.Wait(steps.drawDuration()));
+    steps.addStepSometimes(fullSize ? 100 : 85, new Step.Heal(ALL));
     steps.addStepSometimes(
-        fullSize ? 0 : 30, Action.REDELIVER, drawVoter(), random.drawBetween(1, 24));
+        fullSize ? 0 : 30, new Step.Redeliver(drawVoter(), random.drawBetween(1, 24)));
   }
 
   private void addPause() {
-    long node = random.nextBoolean() ? LEADER : drawVoter();
+    Nodes node = random.nextBoolean() ? LEADER : drawVoter();
     if (random.nextBoolean()) {
-      steps.addStep(Action.PAUSE, node, steps.drawDuration());
+      steps.addStep(new Step.Pause(node, steps.drawDuration()));
     } else {
-      steps.addStep(Action.STALL_DISK, node, steps.drawDuration(), random.nextInt(4));
+      steps.addStep(new Step.StallDisk(node, steps.drawDuration(), random.nextInt(4)));
     }
   }
 
   private void addSnapshot() {
-    steps.addStepSometimes(70, Action.WRITE, random.drawBetween(2, 10), 0);
-    steps.addStep(Action.WAIT, random.drawBetween(1, 4 * settings.getLong(Setting.DISK_LATENCY)));
-    steps.addStep(Action.SNAPSHOT, random.nextBoolean() ? ALL : drawVoter(), random.nextInt(2));
+    steps.addStepSometimes(70, new Step.Write(random.drawBetween(2, 10), false));
+    steps.addStep(
+        new Step.Wait(random.drawMicros(settings.getValue(Setting.DISK_LATENCY).multipliedBy(4))));
+    steps.addStep(
+        new Step.Snapshot(random.nextBoolean() ? ALL : drawVoter(), random.nextInt(2) == 1));
   }
 
   /**
    * Changes the voters but retains {@code retained}; a change that is left unfinished meets a
    * snapshot, an election or a restart.
    */
-  private void addVoterChange(long retained) {
+  private void addVoterChange(Nodes retained) {
     if (remainingVoterChanges == 0) {
       return;
     }
     remainingVoterChanges--;
     voters = drawNewVoters(retained);
-    steps.addStepSometimes(20, Action.ELECT, ALL);
+    steps.addStepSometimes(20, new Step.Elect(ALL));
     if (random.nextBoolean()) {
-      steps.addStep(Action.CHANGE_VOTERS, voters, random.nextInt(ChangeStage.COMMITTED.ordinal()));
+      steps.addStep(new Step.ChangeVoters(voters, random.drawElement(UNFINISHED_STAGES)));
       switch (random.nextInt(4)) {
-        case 0 -> steps.addStep(Action.SNAPSHOT, fullSize ? LEADER : ALL);
-        case 1 -> steps.addStep(Action.ELECT, ALL);
+        case 0 -> steps.addStep(new Step.Snapshot(fullSize ? LEADER : ALL));
+        case 1 -> steps.addStep(new Step.Elect(ALL));
         case 2 -> steps.addCrash(random.nextBoolean() ? LEADER : drawVoter(), steps.drawDuration());
         default -> voters = drawNewVoters(retained);
       }
     }
     steps.addStep(
-        Action.CHANGE_VOTERS,
-        voters,
-        (random.drawPercent(80) ? ChangeStage.COMMITTED : ChangeStage.REQUESTED).ordinal());
+        new Step.ChangeVoters(
+            voters, (random.drawPercent(80) ? ChangeStage.COMMITTED : ChangeStage.REQUESTED)));
   }
 
   /**
    * Returns the voters after adding, removing or replacing one or two; a removed node may be added
    * again later.
    */
-  private long drawNewVoters(long retained) {
-    long others = ((1L << settings.getNodeCount()) - 1) & ~voters;
+  private Nodes drawNewVoters(Nodes retained) {
+    Nodes others = Nodes.createRange(settings.getNodeCount()).minus(voters);
     int count = random.drawPercent(75) ? 1 : 2;
     int kind = random.nextInt(4);
-    long added = kind == 0 ? 0 : random.drawNodes(others, count);
-    long removed = kind == 1 ? 0 : random.drawNodes(voters & ~retained, count);
-    long changed = (voters | added) & ~removed;
-    int size = Long.bitCount(changed);
-    if (changed != voters
+    Nodes added = kind == 0 ? Nodes.NONE : random.drawNodes(others, count);
+    Nodes removed = kind == 1 ? Nodes.NONE : random.drawNodes(voters.minus(retained), count);
+    Nodes changed = voters.plus(added).minus(removed);
+    int size = changed.countNamed();
+    if (!changed.equals(voters)
         && size >= Math.min(MIN_VOTER_COUNT, settings.getInt(Setting.VOTERS))
         && size <= MAX_VOTER_COUNT) {
       return changed;
     }
-    long replacement = random.drawNodes(others, 1);
-    return replacement == 0
+    Nodes replacement = random.drawNodes(others, 1);
+    return replacement.isEmpty()
         ? voters
-        : (voters | replacement) & ~random.drawNodes(voters & ~retained, 1);
+        : voters.plus(replacement).minus(random.drawNodes(voters.minus(retained), 1));
   }
 
-  private long drawVoter() {
+  private Nodes drawVoter() {
     return random.drawNodes(voters, 1);
   }
 }

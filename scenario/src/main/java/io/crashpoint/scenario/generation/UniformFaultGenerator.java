@@ -1,11 +1,12 @@
 package io.crashpoint.scenario.generation;
 
-import static io.crashpoint.scenario.generation.StepList.ALL;
+import static io.crashpoint.scenario.step.Nodes.ALL;
 
 import io.crashpoint.disk.Loss;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
-import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.step.PhaseFilter;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
@@ -13,7 +14,7 @@ import java.util.List;
 
 /**
  * Generates the crashes, I/O errors and slow calls of a fresh seed. A run's parts are its start and
- * each episode.
+ * each step template.
  */
 final class UniformFaultGenerator {
   private final Settings settings;
@@ -25,23 +26,23 @@ final class UniformFaultGenerator {
   private final int[] slowCallCounts;
   private final long callCount;
 
-  UniformFaultGenerator(Settings settings, RandomStream random, StepList steps, int episodeCount) {
+  UniformFaultGenerator(Settings settings, RandomStream random, StepList steps, int templateCount) {
     this.settings = settings;
     this.random = random;
     this.steps = steps;
-    fullSize = settings.getLong(Setting.FULL_SIZE) != 0;
-    int partCount = episodeCount + 1;
+    fullSize = settings.getValue(Setting.FULL_SIZE);
+    int partCount = templateCount + 1;
     crashCounts = distributeFaults(Setting.CRASHES, partCount);
     errorCounts = distributeFaults(Setting.IO_ERRORS, partCount);
     slowCallCounts = distributeFaults(Setting.SLOW_CALLS, partCount);
-    callCount = estimateCallCount(episodeCount) / (fullSize ? 1 : partCount);
+    callCount = estimateCallCount(templateCount) / (fullSize ? 1 : partCount);
   }
 
   /**
    * Returns how many of the faults that {@code setting} counts are armed in each part of the run.
    * The estimate of a full-size run's calls is good enough to arm all at its start.
    */
-  private int[] distributeFaults(Setting setting, int partCount) {
+  private int[] distributeFaults(Setting<Long> setting, int partCount) {
     int[] counts = new int[partCount];
     for (int index = 0; index < settings.getInt(setting); index++) {
       counts[fullSize ? 0 : random.nextInt(partCount)]++;
@@ -50,10 +51,10 @@ final class UniformFaultGenerator {
   }
 
   /** Returns an estimate of the run's mutating storage calls. */
-  private long estimateCallCount(int episodeCount) {
+  private long estimateCallCount(int templateCount) {
     long callsPerNode =
         2 * settings.getLong(Setting.WRITES) / (long) Math.sqrt(settings.getInt(Setting.CLIENTS))
-            + (fullSize ? 25L : 50L) * episodeCount
+            + (fullSize ? 25L : 50L) * templateCount
             + 10;
     return callsPerNode * settings.getLong(Setting.VOTERS);
   }
@@ -61,30 +62,32 @@ final class UniformFaultGenerator {
   /**
    * Arms the faults of part {@code partIndex}, at calls drawn uniformly from its estimated calls.
    */
-  void addFaults(int partIndex, long voters) {
+  void addFaults(int partIndex, Nodes voters) {
     for (int index = 0; index < crashCounts[partIndex]; index++) {
-      long group =
+      Nodes group =
           random.nextBoolean()
               ? ALL
-              : random.drawNodes(voters, Math.max(1, (Long.bitCount(voters) - 3) / 2));
-      long peers = random.drawPercent(settings.getLong(Setting.GROUP_CRASH_PERCENT)) ? group : 0;
-      steps.addArmedFault(ALL, steps.drawCrash(steps.drawDuration(), peers), callCount, Phase.ANY);
+              : random.drawNodes(voters, Math.max(1, (voters.countNamed() - 3) / 2));
+      Nodes peers =
+          random.drawPercent(settings.getLong(Setting.GROUP_CRASH_PERCENT)) ? group : Nodes.NONE;
+      steps.addArmedFault(
+          ALL, steps.drawCrash(steps.drawDuration(), peers), callCount, PhaseFilter.ANY);
       if (random.drawPercent(settings.getLong(Setting.RECOVERY_CRASH_PERCENT))) {
         steps.addArmedFault(
-            ALL, steps.drawCrash(steps.drawDuration(), 0), 8, Phase.RECOVERY.ordinal());
+            ALL, steps.drawCrash(steps.drawDuration(), Nodes.NONE), 8, PhaseFilter.RECOVERY);
       }
     }
     for (int index = 0; index < errorCounts[partIndex]; index++) {
       FaultKind kind =
           random.drawElement(List.of(FaultKind.EIO, FaultKind.ENOSPC, FaultKind.SHORT_WRITE));
-      steps.addArmedFault(ALL, FaultEffect.create(kind, Loss.ALL), callCount, Phase.ANY);
+      steps.addArmedFault(ALL, FaultEffect.create(kind, Loss.ALL), callCount, PhaseFilter.ANY);
     }
     for (int index = 0; index < slowCallCounts[partIndex]; index++) {
       steps.addArmedFault(
           ALL,
-          FaultEffect.drawSlowCall(random, settings.getLong(Setting.ELECTION_TIMEOUT)),
+          FaultEffect.drawSlowCall(random, settings.getValue(Setting.ELECTION_TIMEOUT)),
           callCount,
-          Phase.ANY);
+          PhaseFilter.ANY);
     }
   }
 }

@@ -15,40 +15,61 @@ import static io.crashpoint.scenario.step.Parameter.PHASE;
 import static io.crashpoint.scenario.step.Parameter.TO;
 import static io.crashpoint.scenario.step.Parameter.UNTIL;
 
+import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 
-/** What a step does. A step whose wait times out ends, and the scenario goes on. */
+/** The spelling and the meaning of each kind of {@link Step}. */
 public enum Action {
   WRITE(
+      Step.Write.class,
       "Clients make `count` operations. With `wait: false` they overlap the following steps.",
       COUNT,
       Parameter.WAIT),
-  BURST("Sends `count` writes to each of `nodes` at once, and does not wait.", COUNT, NODES),
-  WAIT("Lets `duration` pass.", DURATION),
+  BURST(
+      Step.Burst.class,
+      "Sends `count` writes to each of `nodes` at once, and does not wait.",
+      COUNT,
+      NODES),
+  WAIT(Step.Wait.class, "Lets `duration` pass.", DURATION),
   CATCH_UP(
+      Step.CatchUp.class,
       "Waits until those of `nodes` that are members and can reach the leader have applied every saved command.",
       NODES),
   ELECT(
+      Step.Elect.class,
       "Drops the leader's messages and other nodes' vote requests until one of `nodes` leads.",
       NODES),
-  TRANSFER("Asks the leader to hand over to the first of `nodes`.", NODES),
-  CHANGE_VOTERS("Changes the voters to `to`, and waits `until` that stage.", TO, UNTIL),
-  SNAPSHOT("Asks `nodes` for a snapshot.", NODES, Parameter.WAIT),
-  ISOLATE("Cuts `nodes` off from all others, in both directions.", NODES),
-  BLOCK("Drops messages that go `from` some nodes `to` others.", FROM, TO),
-  HEAL("Restores the links of `nodes`, except those to other isolated nodes.", NODES),
+  TRANSFER(Step.Transfer.class, "Asks the leader to hand over to the first of `nodes`.", NODES),
+  CHANGE_VOTERS(
+      Step.ChangeVoters.class,
+      "Changes the voters to `to`, and waits `until` that stage.",
+      TO,
+      UNTIL),
+  SNAPSHOT(Step.Snapshot.class, "Asks `nodes` for a snapshot.", NODES, Parameter.WAIT),
+  ISOLATE(Step.Isolate.class, "Cuts `nodes` off from all others, in both directions.", NODES),
+  BLOCK(Step.Block.class, "Drops messages that go `from` some nodes `to` others.", FROM, TO),
+  HEAL(
+      Step.Heal.class,
+      "Restores the links of `nodes`, except those to other isolated nodes.",
+      NODES),
   REDELIVER(
+      Step.Redeliver.class,
       "Delivers the last snapshot transfer and the last `count` other messages to `nodes` again.",
       NODES,
       COUNT),
-  PAUSE("Stops `nodes` for `duration`.", NODES, DURATION),
+  PAUSE(Step.Pause.class, "Stops `nodes` for `duration`.", NODES, DURATION),
   STALL_DISK(
+      Step.StallDisk.class,
       "Stops background executor number `executor` of `nodes` (0 for all) for `duration`.",
       NODES,
       DURATION,
       EXECUTOR),
   CRASH(
+      Step.Crash.class,
       "Crashes `nodes` now. With `at_call`, the fault is injected at that storage call of any of them, counted from now in `phase`; `kind` may then be an I/O error, or a `slow-call` that takes `downtime` and pauses `peers` for two thirds of it. Only calls that change the disk count, except for `eio`.",
       NODES,
       KIND,
@@ -58,25 +79,34 @@ public enum Action {
       AT_CALL,
       PHASE,
       Parameter.OPTIONAL),
-  RESTART("Restarts those of `nodes` that are down.", NODES),
+  RESTART(Step.Restart.class, "Restarts those of `nodes` that are down.", NODES),
   LOSE_DISK(
+      Step.LoseDisk.class,
       "Restarts the first of `nodes` with an empty disk, or with the `older_copy` from its previous start. At most one disk is lost in a run.",
       NODES,
       OLDER_COPY,
       Parameter.OPTIONAL),
-  FILL("Adds what is missing for a full-size run: writes, snapshots, an install and a crash."),
-  SETTLE("Ends all faults; every member must then catch up. Each scenario ends with this step."),
+  FILL(
+      Step.Fill.class,
+      "Adds what is missing for a full-size run: writes, snapshots, an install and a crash."),
+  SETTLE(
+      Step.Settle.class,
+      "Ends all faults; every member must then catch up. Each scenario ends with this step."),
   ROLL_BACK_DISK(
+      Step.RollBackDisk.class,
       "Restarts the first of `nodes` with its disk as of its latest start, once every other node can [detect that](disk-models.md#lost-disks). It counts as the run's lost disk.",
       NODES,
       Parameter.OPTIONAL);
 
+  private final Class<? extends Step> stepClass;
   private final String description;
 
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
-  private final List<Parameter> parameters;
+  private final List<Parameter<?>> parameters;
 
-  Action(String description, Parameter... parameters) {
+  /** The {@code parameters} are those of the components of {@code stepClass}, in order. */
+  Action(Class<? extends Step> stepClass, String description, Parameter<?>... parameters) {
+    this.stepClass = stepClass;
     this.description = description;
     this.parameters = List.of(parameters);
   }
@@ -90,7 +120,71 @@ public enum Action {
   }
 
   /** Returns the parameters. The first may be written without its key. */
-  public List<Parameter> getParameters() {
+  public List<Parameter<?>> getParameters() {
     return parameters;
+  }
+
+  public static Action findAction(Step step) {
+    return Arrays.stream(values())
+        .filter(action -> action.stepClass.isInstance(step))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns the step with {@code arguments}; the other parameters have their defaults. */
+  public Step createStep(Map<Parameter<?>, Object> arguments) {
+    Class<?>[] types =
+        Arrays.stream(stepClass.getRecordComponents())
+            .map(RecordComponent::getType)
+            .toArray(Class<?>[]::new);
+    Object[] values =
+        parameters.stream()
+            .map(parameter -> arguments.getOrDefault(parameter, parameter.defaultValue()))
+            .toArray();
+    try {
+      return stepClass.getConstructor(types).newInstance(values);
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError("cannot construct " + stepClass, exception);
+    }
+  }
+
+  /** Returns the YAML form of the argument of {@code step} for {@code parameter}. */
+  @SuppressWarnings("unchecked") // A parameter has the type of its record component.
+  public <T> String formatArgument(Step step, Parameter<T> parameter) {
+    return parameter.formatValue((T) getArgument(step, parameter));
+  }
+
+  /** Returns whether {@code step} has the default value of {@code parameter}. */
+  public boolean hasDefault(Step step, Parameter<?> parameter) {
+    return getArgument(step, parameter).equals(parameter.defaultValue());
+  }
+
+  /** Returns the argument of {@code step} for {@code parameter}. */
+  public Object getArgument(Step step, Parameter<?> parameter) {
+    try {
+      return stepClass
+          .getRecordComponents()[parameters.indexOf(parameter)]
+          .getAccessor()
+          .invoke(step);
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError("cannot read " + parameter.key() + " of " + step, exception);
+    }
+  }
+
+  String formatStep(Step step) {
+    if (parameters.isEmpty()) {
+      return getKey();
+    }
+    List<Parameter<?>> shown =
+        parameters.stream()
+            .filter(
+                parameter -> parameter.equals(parameters.get(0)) || !hasDefault(step, parameter))
+            .toList();
+    if (shown.size() == 1) {
+      return getKey() + ": " + formatArgument(step, shown.get(0));
+    }
+    return shown.stream()
+        .map(parameter -> parameter.key() + ": " + formatArgument(step, parameter))
+        .collect(Collectors.joining(", ", getKey() + ": {", "}"));
   }
 }

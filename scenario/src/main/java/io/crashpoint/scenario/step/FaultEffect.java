@@ -1,37 +1,61 @@
 package io.crashpoint.scenario.step;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import io.crashpoint.disk.Loss;
+import java.time.Duration;
 
 /**
  * What a fault does.
  *
  * @param loss what a power loss does to unsynced data
- * @param downtimeMicros the time until a crashed or stopped node restarts, or a slow call returns
- * @param peers the {@link NodeSet} or selector of other nodes that crash at the same instant; a
- *     slow call pauses them for two thirds of its time
+ * @param downtime the time until a crashed or stopped node restarts, or a slow call returns
+ * @param peers the other nodes that crash at the same instant; a slow call pauses them for two
+ *     thirds of its time
  */
-public record FaultEffect(FaultKind kind, Loss loss, long downtimeMicros, long peers) {
-  public static final long DEFAULT_DOWNTIME_MICROS = 20 * ValueType.MILLISECOND;
+public record FaultEffect(FaultKind kind, Loss loss, Duration downtime, Nodes peers) {
+  public static final Duration DEFAULT_DOWNTIME = Duration.ofMillis(20);
+
+  /** The form that ledgers store. */
+  record Stored(FaultKind kind, Loss loss, long downtimeMicros, Nodes peers) {}
 
   public static FaultEffect create(FaultKind kind, Loss loss) {
-    return new FaultEffect(kind, loss, DEFAULT_DOWNTIME_MICROS, 0);
+    return new FaultEffect(kind, loss, DEFAULT_DOWNTIME, Nodes.NONE);
   }
 
   /** Returns a slow call that outlasts an election, and usually causes one. */
-  public static FaultEffect drawSlowCall(RandomStream random, long electionTimeoutMicros) {
+  public static FaultEffect drawSlowCall(RandomStream random, Duration electionTimeout) {
     return new FaultEffect(
         FaultKind.SLOW_CALL,
         Loss.ALL,
-        random.drawBetween(3, 6) * electionTimeoutMicros,
-        random.drawPercent(70) ? ValueType.Nodes.LEADER : 0);
+        electionTimeout.multipliedBy(random.drawBetween(3, 6)),
+        random.drawPercent(70) ? Nodes.LEADER : Nodes.NONE);
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static FaultEffect decode(Stored stored) {
+    return new FaultEffect(
+        stored.kind(),
+        stored.loss(),
+        Durations.fromMicros(stored.downtimeMicros()),
+        stored.peers());
+  }
+
+  @JsonValue
+  Stored encode() {
+    return new Stored(kind, loss, downtimeMicros(), peers);
+  }
+
+  public long downtimeMicros() {
+    return Durations.toMicros(downtime);
   }
 
   @Override
   public String toString() {
     if (kind == FaultKind.SLOW_CALL) {
       return "slow-call ("
-          + ValueType.DURATION.format(downtimeMicros)
-          + (peers == 0 ? "" : ", pausing " + new ValueType.Nodes().format(peers))
+          + ValueType.DURATION.format(downtime)
+          + (peers.isEmpty() ? "" : ", pausing " + peers)
           + ")";
     }
     return ValueType.formatName(kind)

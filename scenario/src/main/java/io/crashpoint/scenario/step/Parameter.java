@@ -1,45 +1,44 @@
 package io.crashpoint.scenario.step;
 
-import java.util.Locale;
+import io.crashpoint.disk.Loss;
+import java.time.Duration;
 
-/** A parameter of a step or of an addressed fault. Its key is its name in lower case. */
-public enum Parameter {
-  NODES(new ValueType.Nodes(), "all"),
-  FROM(new ValueType.Nodes(), "all"),
-  TO(new ValueType.Nodes(), "all"),
-  PEERS(new ValueType.Nodes(), "none"),
-  COUNT(ValueType.createInteger(0, 10_000_000), "1"),
-  DURATION(ValueType.DURATION, "100ms"),
-  WAIT(ValueType.BOOLEAN, "true"),
-  UNTIL(ValueType.createEnum(ChangeStage.values()), "committed"),
-  EXECUTOR(ValueType.createInteger(0, 100), "0"),
-  KIND(ValueType.createEnum(FaultKind.values()), "power-loss"),
-  LOSS(new ValueType.DiskLoss(), "all"),
-  DOWNTIME(ValueType.DURATION, "20ms"),
-  PHASE(Phase.FILTER_TYPE, "any"),
-  AT_CALL(ValueType.createInteger(0, 1_000_000_000), "0"),
-  OLDER_COPY(ValueType.BOOLEAN, "false"),
-  OPTIONAL(ValueType.BOOLEAN, "false");
+/** A parameter of a step or of an addressed fault, as a configuration file spells it. */
+public record Parameter<T>(String key, ValueType<T> type, T defaultValue) {
+  public static final Parameter<Nodes> NODES = new Parameter<>("nodes", ValueType.NODES, Nodes.ALL);
+  public static final Parameter<Nodes> FROM = new Parameter<>("from", ValueType.NODES, Nodes.ALL);
+  public static final Parameter<Nodes> TO = new Parameter<>("to", ValueType.NODES, Nodes.ALL);
+  public static final Parameter<Nodes> PEERS =
+      new Parameter<>("peers", ValueType.NODES, Nodes.NONE);
+  public static final Parameter<Long> COUNT =
+      new Parameter<>("count", ValueType.createInteger(0, 10_000_000), 1L);
+  public static final Parameter<Duration> DURATION =
+      new Parameter<>("duration", ValueType.DURATION, Duration.ofMillis(100));
+  public static final Parameter<Boolean> WAIT = new Parameter<>("wait", ValueType.BOOLEAN, true);
+  public static final Parameter<ChangeStage> UNTIL =
+      new Parameter<>("until", ValueType.createEnum(ChangeStage.values()), ChangeStage.COMMITTED);
+  public static final Parameter<Long> EXECUTOR =
+      new Parameter<>("executor", ValueType.createInteger(0, 100), 0L);
+  public static final Parameter<FaultKind> KIND =
+      new Parameter<>("kind", ValueType.createEnum(FaultKind.values()), FaultKind.POWER_LOSS);
+  public static final Parameter<Loss> LOSS = new Parameter<>("loss", ValueType.LOSS, Loss.ALL);
+  public static final Parameter<Duration> DOWNTIME =
+      new Parameter<>("downtime", ValueType.DURATION, FaultEffect.DEFAULT_DOWNTIME);
+  public static final Parameter<PhaseFilter> PHASE =
+      new Parameter<>("phase", ValueType.createEnum(PhaseFilter.values()), PhaseFilter.ANY);
+  public static final Parameter<Long> AT_CALL =
+      new Parameter<>("at_call", ValueType.createInteger(0, 1_000_000_000), 0L);
+  public static final Parameter<Boolean> OLDER_COPY =
+      new Parameter<>("older_copy", ValueType.BOOLEAN, false);
+  public static final Parameter<Boolean> OPTIONAL =
+      new Parameter<>("optional", ValueType.BOOLEAN, false);
 
-  @SuppressWarnings("ImmutableEnumChecker") // Every ValueType is a record of immutable lists.
-  private final ValueType type;
-
-  private final long defaultValue;
-
-  Parameter(ValueType type, String defaultText) {
-    this.type = type;
-    this.defaultValue = type.parse(defaultText);
-  }
-
-  public String getKey() {
-    return name().toLowerCase(Locale.ROOT);
-  }
-
-  public ValueType getType() {
-    return type;
-  }
-
-  public long getDefaultValue() {
-    return defaultValue;
+  /** Returns the YAML form of {@code value}. */
+  public String formatValue(T value) {
+    String text = type.format(value);
+    if (text.contains(":")) {
+      return '"' + text + '"';
+    }
+    return text.contains(",") ? "[" + text.replace(",", ", ") + "]" : text;
   }
 }

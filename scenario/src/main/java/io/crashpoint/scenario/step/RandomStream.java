@@ -2,6 +2,7 @@ package io.crashpoint.scenario.step;
 
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.NodeSet;
+import java.time.Duration;
 import java.util.List;
 import org.apache.commons.rng.core.source64.SplitMix64;
 
@@ -30,6 +31,16 @@ public final class RandomStream extends SplitMix64 {
 
   public <T> T drawElement(List<T> choices) {
     return choices.get(nextInt(choices.size()));
+  }
+
+  /** Returns a duration in whole microseconds, from 1 through {@code maximum}. */
+  public Duration drawMicros(Duration maximum) {
+    return Durations.fromMicros(drawBetween(1, Durations.toMicros(maximum)));
+  }
+
+  /** Returns up to {@code count} of the named {@code nodes}. */
+  public Nodes drawNodes(Nodes nodes, int count) {
+    return Nodes.createNamed(drawNodes(nodes.named(), count));
   }
 
   /** Returns up to {@code count} members of the {@link NodeSet} {@code nodes}. */

@@ -20,8 +20,7 @@ public record Scenario(
   /** Returns the number of client operations and redeliveries that the steps ask for. */
   public long countOperations() {
     return steps.stream()
-        .filter(step -> step.action().getParameters().contains(Parameter.COUNT))
-        .mapToLong(step -> step.getArgument(Parameter.COUNT))
+        .mapToLong(step -> step instanceof Step.Counted counted ? counted.count() : 0)
         .sum();
   }
 

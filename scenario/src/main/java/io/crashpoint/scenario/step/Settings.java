@@ -1,41 +1,50 @@
 package io.crashpoint.scenario.step;
 
 import io.crashpoint.disk.DiskModel;
-import java.util.List;
-import java.util.function.ToLongFunction;
+import java.time.Duration;
+import java.util.function.Function;
 
 /** One value for every {@link Setting}. Immutable. */
 public final class Settings {
-  private static final List<Setting> ALL = List.of(Setting.values());
-
   /** The simplest value of every setting. */
   public static final Settings SIMPLEST =
       create(setting -> setting.getDefaultChoices(Setting.Defaults.SIMPLEST).get(0));
 
-  private final long[] values;
+  private final Object[] values;
 
-  private Settings(long[] values) {
+  private Settings(Object[] values) {
     this.values = values;
   }
 
-  public static Settings create(ToLongFunction<Setting> valueOfSetting) {
-    long[] values = new long[ALL.size()];
-    for (Setting setting : ALL) {
-      values[setting.ordinal()] = valueOfSetting.applyAsLong(setting);
-    }
-    return new Settings(values);
+  /** Calls {@code valueOfSetting} for each setting in order; it returns a value of that type. */
+  public static Settings create(Function<Setting<?>, Object> valueOfSetting) {
+    return new Settings(Setting.listSettings().stream().map(valueOfSetting).toArray());
   }
 
-  public long getLong(Setting setting) {
-    return values[setting.ordinal()];
+  @SuppressWarnings("unchecked") // See create.
+  public <T> T getValue(Setting<T> setting) {
+    return (T) values[setting.getIndex()];
   }
 
-  public int getInt(Setting setting) {
+  public long getLong(Setting<Long> setting) {
+    return getValue(setting);
+  }
+
+  public int getInt(Setting<Long> setting) {
     return Math.toIntExact(getLong(setting));
   }
 
+  public long getMicros(Setting<Duration> setting) {
+    return Durations.toMicros(getValue(setting));
+  }
+
+  /** Returns the value of {@code setting} as a configuration file spells it. */
+  public <T> String formatValue(Setting<T> setting) {
+    return setting.getType().format(getValue(setting));
+  }
+
   public DiskModel getDiskModel() {
-    return DiskModel.values()[getInt(Setting.DISK_MODEL)];
+    return getValue(Setting.DISK_MODEL);
   }
 
   public int getNodeCount() {
@@ -52,8 +61,8 @@ public final class Settings {
     return getLong(Setting.SNAPSHOT_BYTES) / getLong(Setting.SNAPSHOT_CHUNK_BYTES) + 1;
   }
 
-  public Settings withValue(Setting setting, long value) {
-    return create(other -> other == setting ? value : getLong(other));
+  public <T> Settings withValue(Setting<T> setting, T value) {
+    return create(other -> other == setting ? value : getValue(other));
   }
 
   /**

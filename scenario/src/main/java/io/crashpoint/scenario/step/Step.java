@@ -1,106 +1,206 @@
 package io.crashpoint.scenario.step;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
-import java.util.stream.Collectors;
+import io.crashpoint.disk.Loss;
+import java.time.Duration;
 
 /**
- * One step of a scenario.
- *
- * @param arguments a value for each of the action's parameters, in their order
+ * One step of a scenario. {@link Action} gives each record its spelling in a file and its meaning.
+ * A new step is a record here, a constant there, and a case in the simulator's step runner.
  */
-public record Step(Action action, List<Long> arguments) {
-  /**
-   * Returns a step whose first parameters have {@code leadingArguments}, and the rest their
-   * defaults.
-   */
-  public static Step create(Action action, long... leadingArguments) {
-    List<Parameter> parameters = action.getParameters();
-    List<Long> arguments = new ArrayList<>(parameters.size());
-    for (int index = 0; index < parameters.size(); index++) {
-      arguments.add(
-          index < leadingArguments.length
-              ? leadingArguments[index]
-              : parameters.get(index).getDefaultValue());
-    }
-    return new Step(action, Collections.unmodifiableList(arguments));
-  }
-
-  /** Returns a crash step with {@code effect}. */
-  public static Step createCrash(long nodes, FaultEffect effect) {
-    return create(
-        Action.CRASH,
-        nodes,
-        effect.kind().ordinal(),
-        ValueType.DiskLoss.encode(effect.loss()),
-        effect.downtimeMicros(),
-        effect.peers());
-  }
-
-  public long getArgument(Parameter parameter) {
-    return arguments.get(action.getParameters().indexOf(parameter));
-  }
-
-  public Step withArgument(Parameter parameter, long value) {
-    List<Long> changed = new ArrayList<>(arguments);
-    changed.set(action.getParameters().indexOf(parameter), value);
-    return new Step(action, Collections.unmodifiableList(changed));
-  }
-
-  /** Returns whether this step injects its fault at a later storage call. */
-  public boolean isArmedFault() {
-    return action == Action.CRASH && getArgument(Parameter.AT_CALL) > 0;
+public sealed interface Step {
+  /** Returns the step as a configuration file holds it, without default arguments. */
+  default String format() {
+    return Action.findAction(this).formatStep(this);
   }
 
   /** Returns whether a run in which this step injects no fault is inconclusive. */
-  public boolean isFaultRequired() {
-    int index = action.getParameters().indexOf(Parameter.OPTIONAL);
-    return index >= 0 && arguments.get(index) == 0;
+  default boolean isFaultRequired() {
+    return this instanceof Injecting step && !step.optional();
   }
 
   /** Returns this step with its fault, if it has one, marked as optional. */
-  public Step withOptionalFault() {
-    return isFaultRequired() ? withArgument(Parameter.OPTIONAL, 1) : this;
+  default Step withOptionalFault() {
+    return this;
   }
 
-  /** Returns the effect of a crash step. */
-  public FaultEffect getFaultEffect() {
-    return new FaultEffect(
-        FaultKind.values()[(int) getArgument(Parameter.KIND)],
-        ValueType.DiskLoss.decode(getArgument(Parameter.LOSS)),
-        getArgument(Parameter.DOWNTIME),
-        getArgument(Parameter.PEERS));
+  /** Returns whether this step injects its fault at a later storage call. */
+  default boolean isArmedFault() {
+    return this instanceof Crash crash && crash.atCall() > 0;
   }
 
-  /** Returns the step as a configuration file holds it, without default arguments. */
-  @Override
-  public String toString() {
-    List<Parameter> parameters = action.getParameters();
-    if (parameters.isEmpty()) {
-      return action.getKey();
-    }
-    List<Parameter> shown =
-        parameters.stream()
-            .filter(
-                parameter ->
-                    parameter == parameters.get(0)
-                        || getArgument(parameter) != parameter.getDefaultValue())
-            .toList();
-    if (shown.size() == 1) {
-      return action.getKey() + ": " + formatArgument(shown.get(0));
-    }
-    return shown.stream()
-        .map(parameter -> parameter.getKey() + ": " + formatArgument(parameter))
-        .collect(Collectors.joining(", ", action.getKey() + ": {", "}"));
+  /** A step that acts on a set of nodes. */
+  sealed interface Targeted extends Step {
+    Nodes nodes();
   }
 
-  /** Returns the YAML form of an argument. */
-  public String formatArgument(Parameter parameter) {
-    String text = parameter.getType().format(getArgument(parameter));
-    if (text.contains(":")) {
-      return '"' + text + '"';
-    }
-    return text.contains(",") ? "[" + text.replace(",", ", ") + "]" : text;
+  /** A step that repeats an operation. */
+  sealed interface Counted extends Step {
+    long count();
+
+    Counted withCount(long otherCount);
   }
+
+  /** A step that stops some work of its nodes for a duration, while later steps run. */
+  sealed interface Suspending extends Targeted {
+    Duration duration();
+  }
+
+  /** A step that injects a fault. */
+  sealed interface Injecting extends Targeted {
+    /** Returns whether the run may pass without the fault. */
+    boolean optional();
+
+    @Override
+    Injecting withOptionalFault();
+  }
+
+  /** See {@link Action#WRITE}. */
+  record Write(long count, boolean awaited) implements Counted {
+    public Write(long count) {
+      this(count, true);
+    }
+
+    @Override
+    public Write withCount(long otherCount) {
+      return new Write(otherCount, awaited);
+    }
+  }
+
+  /** See {@link Action#BURST}. */
+  record Burst(long count, Nodes nodes) implements Counted, Targeted {
+    @Override
+    public Burst withCount(long otherCount) {
+      return new Burst(otherCount, nodes);
+    }
+  }
+
+  /** See {@link Action#WAIT}. */
+  record Wait(Duration duration) implements Step {}
+
+  /** See {@link Action#CATCH_UP}. */
+  record CatchUp(Nodes nodes) implements Targeted {}
+
+  /** See {@link Action#ELECT}. */
+  record Elect(Nodes nodes) implements Targeted {}
+
+  /** See {@link Action#TRANSFER}. */
+  record Transfer(Nodes nodes) implements Targeted {}
+
+  /** See {@link Action#CHANGE_VOTERS}. */
+  record ChangeVoters(Nodes to, ChangeStage until) implements Step {}
+
+  /** See {@link Action#SNAPSHOT}. */
+  record Snapshot(Nodes nodes, boolean awaited) implements Targeted {
+    public Snapshot(Nodes nodes) {
+      this(nodes, true);
+    }
+  }
+
+  /** See {@link Action#ISOLATE}. */
+  record Isolate(Nodes nodes) implements Targeted {}
+
+  /** See {@link Action#BLOCK}. */
+  record Block(Nodes from, Nodes to) implements Step {}
+
+  /** See {@link Action#HEAL}. */
+  record Heal(Nodes nodes) implements Targeted {}
+
+  /** See {@link Action#REDELIVER}. */
+  record Redeliver(Nodes nodes, long count) implements Counted, Targeted {
+    @Override
+    public Redeliver withCount(long otherCount) {
+      return new Redeliver(nodes, otherCount);
+    }
+  }
+
+  /** See {@link Action#PAUSE}. */
+  record Pause(Nodes nodes, Duration duration) implements Suspending {}
+
+  /** See {@link Action#STALL_DISK}. */
+  record StallDisk(Nodes nodes, Duration duration, long executor) implements Suspending {}
+
+  /** See {@link Action#CRASH}. */
+  record Crash(
+      Nodes nodes,
+      FaultKind kind,
+      Loss loss,
+      Duration downtime,
+      Nodes peers,
+      long atCall,
+      PhaseFilter phase,
+      boolean optional)
+      implements Injecting {
+    /** Returns a step that injects {@code effect} at once. */
+    public static Crash createImmediate(Nodes nodes, FaultEffect effect) {
+      return createArmed(nodes, effect, 0, PhaseFilter.ANY);
+    }
+
+    /** Returns a step that injects {@code effect} at call {@code atCall} in {@code phase}. */
+    public static Crash createArmed(
+        Nodes nodes, FaultEffect effect, long atCall, PhaseFilter phase) {
+      return new Crash(
+          nodes,
+          effect.kind(),
+          effect.loss(),
+          effect.downtime(),
+          effect.peers(),
+          atCall,
+          phase,
+          false);
+    }
+
+    public FaultEffect getEffect() {
+      return new FaultEffect(kind, loss, downtime, peers);
+    }
+
+    public Crash withEffect(FaultEffect effect) {
+      return new Crash(
+          nodes,
+          effect.kind(),
+          effect.loss(),
+          effect.downtime(),
+          effect.peers(),
+          atCall,
+          phase,
+          optional);
+    }
+
+    @Override
+    public Crash withOptionalFault() {
+      return new Crash(nodes, kind, loss, downtime, peers, atCall, phase, true);
+    }
+  }
+
+  /** See {@link Action#RESTART}. */
+  record Restart(Nodes nodes) implements Targeted {}
+
+  /** See {@link Action#LOSE_DISK}. */
+  record LoseDisk(Nodes nodes, boolean olderCopy, boolean optional) implements Injecting {
+    public LoseDisk(Nodes nodes) {
+      this(nodes, false, false);
+    }
+
+    @Override
+    public LoseDisk withOptionalFault() {
+      return new LoseDisk(nodes, olderCopy, true);
+    }
+  }
+
+  /** See {@link Action#ROLL_BACK_DISK}. */
+  record RollBackDisk(Nodes nodes, boolean optional) implements Injecting {
+    public RollBackDisk(Nodes nodes) {
+      this(nodes, false);
+    }
+
+    @Override
+    public RollBackDisk withOptionalFault() {
+      return new RollBackDisk(nodes, true);
+    }
+  }
+
+  /** See {@link Action#FILL}. */
+  record Fill() implements Step {}
+
+  /** See {@link Action#SETTLE}. */
+  record Settle() implements Step {}
 }

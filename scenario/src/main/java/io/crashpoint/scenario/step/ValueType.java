@@ -1,73 +1,62 @@
 package io.crashpoint.scenario.step;
 
 import io.crashpoint.disk.Loss;
-import io.crashpoint.disk.LossKind;
-import io.crashpoint.trace.NodeSet;
-import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.function.Function;
 
-/** The syntax and range of a setting or step parameter. Every value is held as a {@code long}. */
-public sealed interface ValueType {
+/** The syntax and range of a setting or step parameter whose values have the type {@code T}. */
+public sealed interface ValueType<T> permits Quantity, ValueType.Names, ValueType.Text {
+  /** A millisecond in microseconds. */
   long MILLISECOND = 1_000;
+
+  /** A second in microseconds. */
   long SECOND = 1_000_000;
 
-  ValueType PERCENT = createInteger(0, 100);
-  ValueType BOOLEAN = new Names(List.of("false", "true"));
-
-  /** Held in microseconds. */
-  ValueType DURATION = createDuration(0, 3_600 * SECOND);
+  ValueType<Long> PERCENT = createInteger(0, 100);
+  ValueType<Boolean> BOOLEAN = new Names<>(List.of("false", "true"), List.of(false, true));
+  ValueType<Duration> DURATION = createDuration(Duration.ZERO, Duration.ofHours(1));
+  ValueType<Nodes> NODES = new Text<>("node names (A, B, ...), leader or all", Nodes::parse);
+  ValueType<Loss> LOSS =
+      new Text<>("a class of loss, such as all, none or journal-prefix:2", Loss::parse);
 
   /**
    * Returns the value that {@code text} denotes.
    *
    * @throws IllegalArgumentException with a message that says what is expected
    */
-  long parse(String text);
+  T parse(String text);
 
-  String format(long value);
+  /** Inverts {@link #parse}. */
+  String format(T value);
 
   /** Returns a phrase that says which values are valid. */
   String describe();
 
-  static ValueType createInteger(long minimum, long maximum) {
-    return new Quantity("an integer", List.of(new Unit("", 1)), minimum, maximum);
+  static ValueType<Long> createInteger(long minimum, long maximum) {
+    return Quantity.createNumber("an integer", List.of(new Quantity.Unit("", 1)), minimum, maximum);
   }
 
-  static ValueType createDuration(long minimumMicros, long maximumMicros) {
-    List<Unit> units =
-        List.of(
-            new Unit("h", 3_600 * SECOND),
-            new Unit("m", 60 * SECOND),
-            new Unit("s", SECOND),
-            new Unit("ms", MILLISECOND),
-            new Unit("us", 1));
-    return new Quantity("a duration", units, minimumMicros, maximumMicros);
+  static ValueType<Long> createSize(long minimumBytes, long maximumBytes) {
+    return Quantity.createNumber("a size", Quantity.SIZE_UNITS, minimumBytes, maximumBytes);
   }
 
-  static ValueType createSize(long minimumBytes, long maximumBytes) {
-    List<Unit> units =
-        List.of(
-            new Unit("GB", 1_000_000_000),
-            new Unit("GiB", 1 << 30),
-            new Unit("MB", 1_000_000),
-            new Unit("MiB", 1 << 20),
-            new Unit("KB", 1_000),
-            new Unit("KiB", 1 << 10),
-            new Unit("", 1),
-            new Unit("B", 1));
-    return new Quantity("a size", units, minimumBytes, maximumBytes);
+  static ValueType<Duration> createDuration(Duration minimum, Duration maximum) {
+    return new Quantity<>(
+        "a duration",
+        Quantity.DURATION_UNITS,
+        Durations.toMicros(minimum),
+        Durations.toMicros(maximum),
+        Durations::fromMicros,
+        Durations::toMicros);
   }
 
-  /**
-   * Returns the type whose values are the ordinals of {@code constants}, spelled as {@link
-   * #formatName} does.
-   */
-  static ValueType createEnum(Enum<?>[] constants) {
-    return new Names(Arrays.stream(constants).map(ValueType::formatName).toList());
+  /** Returns the type of {@code constants}, spelled as {@link #formatName} does. */
+  static <E extends Enum<E>> ValueType<E> createEnum(E[] constants) {
+    return new Names<>(
+        Arrays.stream(constants).map(ValueType::formatName).toList(), List.of(constants));
   }
 
   /** Returns the spelling of an enum value in files and reports: power-loss for POWER_LOSS. */
@@ -75,70 +64,25 @@ public sealed interface ValueType {
     return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
-  private static IllegalArgumentException createError(ValueType type, String text) {
-    return new IllegalArgumentException(
-        "expected " + type.describe() + ", but found '" + text + "'");
+  /** Returns the error for a {@code text} that denotes no value of this type. */
+  default IllegalArgumentException createError(String text) {
+    return new IllegalArgumentException("expected " + describe() + ", but found '" + text + "'");
   }
 
-  /** A suffix and its multiplier. */
-  record Unit(String suffix, long factor) {}
-
-  /** A number with a unit; {@code units} are in the order of preference for formatting. */
-  record Quantity(String noun, List<Unit> units, long minimum, long maximum) implements ValueType {
-    private static final Pattern SYNTAX =
-        Pattern.compile("(-?[0-9][0-9_]{0,25}(?:\\.[0-9]{1,9})?) ?([a-zA-Z%]*)");
-
+  /** One of {@code values}, each spelled as the element of {@code names} at its index. */
+  record Names<T>(List<String> names, List<T> values) implements ValueType<T> {
     @Override
-    public long parse(String text) {
-      Matcher matcher = SYNTAX.matcher(text.strip());
-      if (matcher.matches()) {
-        BigDecimal number = new BigDecimal(matcher.group(1).replace("_", ""));
-        for (Unit unit : units) {
-          BigDecimal value = number.multiply(BigDecimal.valueOf(unit.factor()));
-          if ((unit.suffix().equalsIgnoreCase(matcher.group(2))
-                  || (number.signum() == 0 && matcher.group(2).isEmpty()))
-              && value.stripTrailingZeros().scale() <= 0
-              && value.compareTo(BigDecimal.valueOf(minimum)) >= 0
-              && value.compareTo(BigDecimal.valueOf(maximum)) <= 0) {
-            return value.longValueExact();
-          }
-        }
-      }
-      throw createError(this, text);
-    }
-
-    @Override
-    public String format(long value) {
-      Unit unit =
-          units.stream()
-              .filter(candidate -> value % candidate.factor() == 0)
-              .findFirst()
-              .orElseThrow();
-      return value == 0 ? "0" : value / unit.factor() + unit.suffix();
-    }
-
-    @Override
-    public String describe() {
-      return minimum == Long.MIN_VALUE
-          ? noun
-          : noun + " from " + format(minimum) + " to " + format(maximum);
-    }
-  }
-
-  /** One of {@code names}, held as its index. */
-  record Names(List<String> names) implements ValueType {
-    @Override
-    public long parse(String text) {
+    public T parse(String text) {
       int index = names.indexOf(text.strip().toLowerCase(Locale.ROOT).replace('_', '-'));
       if (index < 0) {
-        throw createError(this, text);
+        throw createError(text);
       }
-      return index;
+      return values.get(index);
     }
 
     @Override
-    public String format(long value) {
-      return names.get((int) value);
+    public String format(T value) {
+      return names.get(values.indexOf(value));
     }
 
     @Override
@@ -147,70 +91,21 @@ public sealed interface ValueType {
     }
   }
 
-  /** A {@link NodeSet}, plus bits for selectors that are resolved when a step runs. */
-  record Nodes() implements ValueType {
-    /** Selects the leader with the highest term, if there is one. */
-    public static final long LEADER = 1L << 32;
-
-    /** Selects every node that has been started. */
-    public static final long ALL = 1L << 33;
-
+  /** A value whose {@code toString} is the inverse of {@code parser}. */
+  record Text<T>(String description, Function<String, T> parser) implements ValueType<T> {
     @Override
-    public long parse(String text) {
-      long nodes = 0;
-      for (String name : text.split(",", -1)) {
-        nodes |=
-            switch (name.strip().toLowerCase(Locale.ROOT)) {
-              case "leader" -> LEADER;
-              case "all" -> ALL;
-              case "none" -> 0L;
-              default -> NodeSet.createSingleton(NodeSet.parseNode(name.strip()));
-            };
-      }
-      return nodes;
+    public T parse(String text) {
+      return parser.apply(text.strip());
     }
 
     @Override
-    public String format(long value) {
-      if ((value & ALL) != 0) {
-        return "all";
-      }
-      String names = NodeSet.formatNodes(value & ~LEADER);
-      if ((value & LEADER) != 0) {
-        return names.isEmpty() ? "leader" : "leader," + names;
-      }
-      return names.isEmpty() ? "none" : names;
+    public String format(T value) {
+      return value.toString();
     }
 
     @Override
     public String describe() {
-      return "node names (A, B, ...), leader or all";
-    }
-  }
-
-  /** A {@link Loss}: its kind in the high half and its parameter in the low half. */
-  record DiskLoss() implements ValueType {
-    public static long encode(Loss loss) {
-      return (long) loss.kind().ordinal() << 32 | Integer.toUnsignedLong(loss.parameter());
-    }
-
-    public static Loss decode(long value) {
-      return new Loss(LossKind.values()[(int) (value >>> 32)], (int) value);
-    }
-
-    @Override
-    public long parse(String text) {
-      return encode(Loss.parse(text.strip().toLowerCase(Locale.ROOT)));
-    }
-
-    @Override
-    public String format(long value) {
-      return decode(value).toString();
-    }
-
-    @Override
-    public String describe() {
-      return "a class of loss, such as all, none or journal-prefix:2";
+      return description;
     }
   }
 }

@@ -3,7 +3,6 @@ package io.crashpoint.scenario.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crashpoint.scenario.step.Action;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
@@ -94,8 +93,7 @@ class ConfigReaderTest {
   void findingFileKeepsAnyMessage() {
     String message = "a \"quoted\" \\ <b>\n\u001b[31m \u0085 \u2028 \u007f \ud83d\ude00: #end";
     Scenario scenario =
-        new Scenario(
-            7, Settings.SIMPLEST, new TreeMap<>(), List.of(Step.create(Action.SETTLE)), List.of());
+        new Scenario(7, Settings.SIMPLEST, new TreeMap<>(), List.of(new Step.Settle()), List.of());
     String text =
         ScenarioWriter.formatScenario("raft", scenario, new TreeMap<>(Map.of("message", message)));
     assertThat(ConfigReader.parse("finding.yaml", text).finding())

@@ -43,14 +43,14 @@ class ConfigReferenceTest {
                         List.of(
                             quoteCode(option.getKey()),
                             option.getType().describe(),
-                            option.getType().format(option.getDefaultValue()),
+                            option.getDefaultText(),
                             option.getDescription())));
     text =
         replaceTable(
             text,
             "settings",
             "Key | Values | Scripted | Generated | Full-size | Meaning",
-            Arrays.stream(Setting.values())
+            Setting.listSettings().stream()
                 .map(
                     setting ->
                         List.of(
@@ -71,7 +71,7 @@ class ConfigReferenceTest {
                         List.of(
                             quoteCode(action.getKey()),
                             action.getParameters().stream()
-                                .map(parameter -> quoteCode(parameter.getKey()))
+                                .map(parameter -> quoteCode(parameter.key()))
                                 .collect(Collectors.joining(", ")),
                             action.getDescription())));
     text =
@@ -79,13 +79,15 @@ class ConfigReferenceTest {
             text,
             "parameters",
             "Parameter | Values | Default",
-            Arrays.stream(Parameter.values())
+            Arrays.stream(Action.values())
+                .flatMap(action -> action.getParameters().stream())
+                .distinct()
                 .map(
                     parameter ->
                         List.of(
-                            quoteCode(parameter.getKey()),
-                            parameter.getType().describe(),
-                            parameter.getType().format(parameter.getDefaultValue()))));
+                            quoteCode(parameter.key()),
+                            parameter.type().describe(),
+                            formatDefault(parameter))));
     text =
         replaceSection(
             text,
@@ -137,7 +139,11 @@ class ConfigReferenceTest {
     return schema.validate(new ObjectMapper().writeValueAsString(document), InputFormat.JSON);
   }
 
-  private static String formatDefaults(Setting setting, Setting.Defaults kind) {
+  private static <T> String formatDefault(Parameter<T> parameter) {
+    return parameter.type().format(parameter.defaultValue());
+  }
+
+  private static <T> String formatDefaults(Setting<T> setting, Setting.Defaults kind) {
     return setting.getDefaultChoices(kind).stream()
         .map(setting.getType()::format)
         .collect(Collectors.joining(", "));

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.scenario.step.Action;
 import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.scenario.step.Quantity;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.ValueType;
 import java.io.IOException;
@@ -69,7 +70,7 @@ final class ConfigSchema {
           option.getKey(),
           describeType(option.getType()).put("description", option.getDescription()));
     }
-    for (Setting setting : Setting.values()) {
+    for (Setting<?> setting : Setting.listSettings()) {
       ObjectNode choices = describeType(setting.getType());
       if (setting != Setting.FULL_SIZE) {
         choices =
@@ -96,11 +97,11 @@ final class ConfigSchema {
             .getParameters()
             .forEach(
                 parameter ->
-                    putProperty(arguments, parameter.getKey(), describeType(parameter.getType())));
+                    putProperty(arguments, parameter.key(), describeType(parameter.type())));
         putProperty(
             schema.withObject("/$defs/step/anyOf/1"),
             action.getKey(),
-            combineTypes(describeType(action.getParameters().get(0).getType()), arguments)
+            combineTypes(describeType(action.getParameters().get(0).type()), arguments)
                 .put("description", action.getDescription()));
       }
     }
@@ -108,7 +109,7 @@ final class ConfigSchema {
     putProperty(fault, "phase", describeType(ValueType.createEnum(Phase.values())));
     putProperty(fault, "call", describeType(ValueType.createEnum(CallKind.values())));
     StepReader.EFFECT_PARAMETERS.forEach(
-        parameter -> putProperty(fault, parameter.getKey(), describeType(parameter.getType())));
+        parameter -> putProperty(fault, parameter.key(), describeType(parameter.type())));
     return schema.toPrettyString() + "\n";
   }
 
@@ -123,24 +124,24 @@ final class ConfigSchema {
     }
   }
 
-  private static ObjectNode describeType(ValueType type) {
+  private static ObjectNode describeType(ValueType<?> type) {
     ObjectNode node = JSON.createObjectNode();
     if (type.equals(ValueType.BOOLEAN)) {
       node.put("type", "boolean");
-    } else if (type instanceof ValueType.Names names) {
+    } else if (type instanceof ValueType.Names<?> names) {
       names.names().forEach(node.putArray("enum")::add);
-    } else if (type instanceof ValueType.Quantity quantity && quantity.units().size() == 1) {
+    } else if (type instanceof Quantity<?> quantity && quantity.units().size() == 1) {
       node.put("type", "integer")
           .put("minimum", quantity.minimum())
           .put("maximum", quantity.maximum());
-    } else if (type instanceof ValueType.Quantity quantity) {
+    } else if (type instanceof Quantity<?> quantity) {
       node.putArray("type").add("integer").add("string");
       node.put(
           "pattern",
           quantity.units().stream()
-              .map(ValueType.Unit::suffix)
+              .map(Quantity.Unit::suffix)
               .collect(Collectors.joining("|", "^[0-9_.]+ ?(", ")$")));
-    } else if (type instanceof ValueType.Nodes) {
+    } else if (type.equals(ValueType.NODES)) {
       node.putArray("type").add("string").add("array");
     } else {
       node.put("type", "string");

@@ -11,10 +11,13 @@ import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Phase;
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.step.Setting;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class SeedTokenTest {
@@ -24,14 +27,16 @@ class SeedTokenTest {
           new FaultEffect(
               FaultKind.POWER_LOSS,
               new Loss(LossKind.JOURNAL_PREFIX, 2),
-              20_000,
-              ValueType.Nodes.ALL));
+              Duration.ofMillis(20),
+              Nodes.ALL));
   private static final Schedule SCHEDULE =
       Schedule.createFresh(3, -7)
           .withFault(FAULT, new Branch(9, 1, 1234))
           .withReduction(
               new Reduction(
-                  5, 1, List.of(new Reduction.KeptStep(0, 0), new Reduction.KeptStep(40, 7))));
+                  Set.of(Setting.FULL_SIZE, Setting.SPARES),
+                  Set.of(0),
+                  List.of(new Reduction.KeptStep(0, 0), new Reduction.KeptStep(40, 7))));
   private static final SeedToken TOKEN = new SeedToken(0xabcdef, 0x1234, SCHEDULE);
 
   @Test

@@ -2,8 +2,8 @@ package io.crashpoint.simulator.cluster;
 
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.simulator.fault.FaultInjector;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.network.Network;
@@ -46,18 +46,15 @@ public final class Cluster {
   }
 
   /** Returns the {@link NodeSet} that {@code selector} denotes now. */
-  public long resolveNodes(long selector) {
-    long resolved = selector & ((1L << nodes.size()) - 1);
-    if ((selector & ValueType.Nodes.ALL) != 0) {
-      resolved = (1L << nodes.size()) - 1;
-    }
-    return (selector & ValueType.Nodes.LEADER) != 0 && leader != null
+  public long resolveNodes(Nodes selector) {
+    long resolved = (selector.all() ? -1L : selector.named()) & ((1L << nodes.size()) - 1);
+    return selector.leader() && leader != null
         ? resolved | NodeSet.createSingleton(leader.getId())
         : resolved;
   }
 
   /** Returns the nodes that {@code selector} denotes now and that have been started. */
-  public List<ClusterNode> selectNodes(long selector) {
+  public List<ClusterNode> selectNodes(Nodes selector) {
     long resolved = resolveNodes(selector);
     List<ClusterNode> selected = new ArrayList<>(nodes.size());
     for (ClusterNode node : nodes) {
@@ -89,7 +86,7 @@ public final class Cluster {
     return slowCallEndMicros;
   }
 
-  public void crashNodes(long selector, FaultEffect effect) {
+  public void crashNodes(Nodes selector, FaultEffect effect) {
     selectNodes(selector).forEach(node -> node.crash(effect, null, -1));
   }
 

@@ -7,6 +7,7 @@ import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Durations;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.RandomStream;
@@ -156,7 +157,8 @@ public final class ClusterNode implements IncarnationHost {
     // A node that stopped on damaged data needs an operator.
     retired = corrupted && !ioFault;
     scheduleRestart(
-        state.createImage(DiskModel.PROCESS, Loss.NONE), FaultEffect.DEFAULT_DOWNTIME_MICROS);
+        state.createImage(DiskModel.PROCESS, Loss.NONE),
+        Durations.toMicros(FaultEffect.DEFAULT_DOWNTIME));
   }
 
   @Override
@@ -217,7 +219,7 @@ public final class ClusterNode implements IncarnationHost {
   public long drawStall() {
     return !cluster.isSettling()
             && stalls.drawPercent(context.getSetting(Setting.DISK_STALL_PERCENT))
-        ? stalls.nextLong(context.getSetting(Setting.DISK_STALL))
+        ? stalls.nextLong(context.getMicros(Setting.DISK_STALL))
         : 0;
   }
 

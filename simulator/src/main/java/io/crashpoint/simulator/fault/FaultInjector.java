@@ -5,7 +5,6 @@ import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
-import io.crashpoint.scenario.step.Parameter;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.trace.NodeSet;
@@ -23,17 +22,17 @@ public final class FaultInjector {
 
   private static final class Countdown {
     final long nodes;
-    final long phase;
+
     final Injection injection;
-    final Step step;
+    final Step.Crash step;
     long remainingCalls;
 
-    Countdown(long nodes, Step step, int stepIndex) {
+    Countdown(long nodes, Step.Crash step, int stepIndex) {
       this.nodes = nodes;
       this.step = step;
-      phase = step.getArgument(Parameter.PHASE);
-      injection = new Injection(step.getFaultEffect(), stepIndex);
-      remainingCalls = step.getArgument(Parameter.AT_CALL);
+
+      injection = new Injection(step.getEffect(), stepIndex);
+      remainingCalls = step.atCall();
     }
   }
 
@@ -47,7 +46,7 @@ public final class FaultInjector {
   }
 
   /** Arms the crash {@code step} for the {@link NodeSet} {@code nodes}. */
-  public void armStep(long nodes, Step step, int stepIndex) {
+  public void armStep(long nodes, Step.Crash step, int stepIndex) {
     countdowns.add(new Countdown(nodes, step, stepIndex));
   }
 
@@ -58,7 +57,7 @@ public final class FaultInjector {
   public void disarmSteps() {
     for (Countdown countdown : countdowns) {
       if (countdown.step.isFaultRequired()) {
-        long callCount = countdown.step.getArgument(Parameter.AT_CALL) - countdown.remainingCalls;
+        long callCount = countdown.step.atCall() - countdown.remainingCalls;
         recordSkippedStep(
             countdown.step,
             countdown.injection.armingStep(),
@@ -73,7 +72,8 @@ public final class FaultInjector {
   /** Records that {@code step} injected no fault; ignores an optional step. */
   public void recordSkippedStep(Step step, int stepIndex, String reason) {
     if (firstSkippedStep == null && step.isFaultRequired()) {
-      firstSkippedStep = "step " + (stepIndex + 1) + " (" + step + ") injected no fault: " + reason;
+      firstSkippedStep =
+          "step " + (stepIndex + 1) + " (" + step.format() + ") injected no fault: " + reason;
     }
   }
 
@@ -133,7 +133,7 @@ public final class FaultInjector {
       // A crash before a read repeats the disk of the crash before the next mutation.
       if ((address.call().isMutation() || countdown.injection.effect().kind() == FaultKind.EIO)
           && NodeSet.contains(countdown.nodes, address.node())
-          && address.phase().matchesFilter(countdown.phase)
+          && countdown.step.phase().matchesPhase(address.phase())
           && --countdown.remainingCalls <= 0
           && due == null
           && isApplicable(countdown.injection.effect(), address)) {

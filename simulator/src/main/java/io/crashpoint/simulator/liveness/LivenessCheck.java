@@ -1,9 +1,10 @@
 package io.crashpoint.simulator.liveness;
 
 import io.crashpoint.model.TraceValidator;
-import io.crashpoint.scenario.step.Action;
-import io.crashpoint.scenario.step.Parameter;
+import io.crashpoint.scenario.step.Durations;
+import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Step;
 import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
@@ -59,11 +60,14 @@ public final class LivenessCheck {
     cluster.setSettling(true);
     cluster.getFaultInjector().disarmSteps();
     clients.dropBacklog();
-    cluster.getNetwork().healNodes(cluster.resolveNodes(ValueType.Nodes.ALL));
+    cluster.getNetwork().healNodes(cluster.resolveNodes(Nodes.ALL));
     long blockedMicros =
         context.scenario().steps().stream()
-            .filter(step -> step.action() == Action.PAUSE || step.action() == Action.STALL_DISK)
-            .mapToLong(step -> step.getArgument(Parameter.DURATION))
+            .mapToLong(
+                step ->
+                    step instanceof Step.Suspending suspending
+                        ? Durations.toMicros(suspending.duration())
+                        : 0)
             .max()
             .orElse(0);
     // Damaged data may legally keep a node down, and with it a quorum, so progress is then awaited
@@ -95,7 +99,7 @@ public final class LivenessCheck {
    * queued.
    */
   private long getBacklogMicros() {
-    return SYNCS_PER_ENTRY * validator.getSavedIndex() * context.getSetting(Setting.DISK_LATENCY);
+    return SYNCS_PER_ENTRY * validator.getSavedIndex() * context.getMicros(Setting.DISK_LATENCY);
   }
 
   /** Restarts nodes that are down and runs {@code action}, each heartbeat interval. */
@@ -104,10 +108,10 @@ public final class LivenessCheck {
         .queue()
         .repeatUntil(
             () -> {
-              cluster.selectNodes(ValueType.Nodes.ALL).forEach(ClusterNode::start);
+              cluster.selectNodes(Nodes.ALL).forEach(ClusterNode::start);
               action.run();
             },
-            context.getSetting(Setting.HEARTBEAT_INTERVAL),
+            context.getMicros(Setting.HEARTBEAT_INTERVAL),
             condition,
             timeoutMicros);
   }
@@ -166,9 +170,7 @@ public final class LivenessCheck {
   /** Returns the largest minority of {@code voters} without {@code node} and the leader. */
   private long selectMinority(long voters, ClusterNode node) {
     long minority =
-        voters
-            & ~NodeSet.createSingleton(node.getId())
-            & ~cluster.resolveNodes(ValueType.Nodes.LEADER);
+        voters & ~NodeSet.createSingleton(node.getId()) & ~cluster.resolveNodes(Nodes.LEADER);
     while (Long.bitCount(minority) > (Long.bitCount(voters) - 1) / 2) {
       minority ^= Long.lowestOneBit(minority);
     }

@@ -63,7 +63,7 @@ public final class Network {
     if (drawFault(random, Setting.LOSS_PERCENT)) {
       return;
     }
-    long delay = context.getSetting(Setting.NETWORK_DELAY);
+    long delay = context.getMicros(Setting.NETWORK_DELAY);
     long arrival = departureMicros + delay / 2 + random.nextLong(delay) + 1;
     Runnable deliver = () -> deliverPacket(packet);
     if (drawFault(random, Setting.REORDER_PERCENT)) {
@@ -92,7 +92,7 @@ public final class Network {
       delay +=
           1
               + (packet.message().kind() == Message.Kind.SNAPSHOT_CHUNK
-                  ? context.getSetting(Setting.DISK_LATENCY)
+                  ? context.getMicros(Setting.DISK_LATENCY)
                   : 0);
       context.queue().scheduleAfter(delay, () -> delivery.accept(packet));
     }
@@ -136,7 +136,7 @@ public final class Network {
     reliable = value;
   }
 
-  private boolean drawFault(RandomStream random, Setting percent) {
+  private boolean drawFault(RandomStream random, Setting<Long> percent) {
     return !reliable && random.drawPercent(context.getSetting(percent));
   }
 
@@ -145,8 +145,8 @@ public final class Network {
     return random.nextLong(
         random.drawPercent(80)
             ? 4
-                * (context.getSetting(Setting.NETWORK_DELAY)
-                    + context.getSetting(Setting.DISK_LATENCY))
+                * (context.getMicros(Setting.NETWORK_DELAY)
+                    + context.getMicros(Setting.DISK_LATENCY))
             : context.getElectionTimeouts(3));
   }
 

@@ -10,7 +10,6 @@ import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
-import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.NodeEnvironment;
@@ -81,8 +80,8 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
     Settings values = context.scenario().settings();
     settings =
         new NodeSettings(
-            values.getLong(Setting.ELECTION_TIMEOUT) / ValueType.MILLISECOND,
-            values.getLong(Setting.HEARTBEAT_INTERVAL) / ValueType.MILLISECOND,
+            values.getValue(Setting.ELECTION_TIMEOUT).toMillis(),
+            values.getValue(Setting.HEARTBEAT_INTERVAL).toMillis(),
             values.getInt(Setting.SNAPSHOT_CHUNK_BYTES),
             values.getInt(Setting.SNAPSHOT_INTERVAL),
             context.scenario().library());
@@ -91,7 +90,7 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
             context.queue(),
             clock,
             context.createRandom("timing", index),
-            context.getSetting(Setting.DISK_LATENCY),
+            context.getMicros(Setting.DISK_LATENCY),
             this);
   }
 

@@ -13,7 +13,7 @@ record NodeClock(long offsetMillis, long ratePercent) {
   static NodeClock drawClock(RunContext context, int nodeId) {
     RandomStream random = context.createRandom("clock", nodeId);
     long skewPercent = context.getSetting(Setting.CLOCK_SKEW_PERCENT);
-    long maxOffsetMillis = context.getSetting(Setting.CLOCK_OFFSET) / ValueType.MILLISECOND;
+    long maxOffsetMillis = context.getMicros(Setting.CLOCK_OFFSET) / ValueType.MILLISECOND;
     return new NodeClock(
         ORIGIN_MILLIS + random.drawBetween(0, maxOffsetMillis),
         100 + random.drawBetween(-skewPercent, skewPercent));

@@ -7,6 +7,7 @@ import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.trace.Configuration;
+import java.time.Duration;
 
 /** What all incarnations of one run, or of one probe, share. */
 public record RunContext(
@@ -30,7 +31,11 @@ public record RunContext(
     }
   }
 
-  public long getSetting(Setting setting) {
+  public long getMicros(Setting<Duration> setting) {
+    return scenario.settings().getMicros(setting);
+  }
+
+  public long getSetting(Setting<Long> setting) {
     return scenario.settings().getLong(setting);
   }
 
@@ -40,7 +45,7 @@ public record RunContext(
 
   /** Returns {@code count} election timeouts in microseconds. */
   public long getElectionTimeouts(long count) {
-    return count * getSetting(Setting.ELECTION_TIMEOUT);
+    return count * getMicros(Setting.ELECTION_TIMEOUT);
   }
 
   /**
@@ -50,13 +55,13 @@ public record RunContext(
   public long getSnapshotTimeMicros() {
     long blockCount =
         scenario.settings().getSnapshotChunkCount() + getSetting(Setting.SNAPSHOT_BYTES) / 65_536;
-    return 10 * blockCount * (getSetting(Setting.NETWORK_DELAY) + getSetting(Setting.DISK_LATENCY));
+    return 10 * blockCount * (getMicros(Setting.NETWORK_DELAY) + getMicros(Setting.DISK_LATENCY));
   }
 
   /** Returns the virtual time within which a cluster without faults must recover and catch up. */
   public long getLivenessBoundMicros() {
     return getElectionTimeouts(300)
-        + getSetting(Setting.DISK_STALL)
+        + getMicros(Setting.DISK_STALL)
         + scenario.settings().getNodeCount() * getSnapshotTimeMicros();
   }
 }

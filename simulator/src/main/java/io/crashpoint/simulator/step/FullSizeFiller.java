@@ -1,9 +1,11 @@
 package io.crashpoint.simulator.step;
 
-import io.crashpoint.scenario.step.Action;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Step;
-import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.recording.RunStatistics;
 import io.crashpoint.simulator.run.RunContext;
@@ -33,49 +35,53 @@ final class FullSizeFiller {
 
   void fillRun() {
     RandomStream random = context.createRandom("fill", 0);
-    runStep(Action.HEAL);
-    runStep(Action.RESTART);
+    runStep(new Step.Heal(Nodes.ALL));
+    runStep(new Step.Restart(Nodes.ALL));
     for (int attempt = 0;
         statistics.getInstallCount() == 0 && attempt < MAX_ATTEMPT_COUNT;
         attempt++) {
-      long node = drawFollower(random);
-      runStep(Action.ISOLATE, node);
-      runStep(Action.WRITE, (long) BATCH_OPERATION_COUNT << attempt);
+      Nodes node = drawFollower(random);
+      runStep(new Step.Isolate(node));
+      runStep(new Step.Write((long) BATCH_OPERATION_COUNT << attempt));
       // The returning node may depose the leader, whose successor must have compacted too.
       runStep(
-          Action.SNAPSHOT,
-          attempt == 0 ? ValueType.Nodes.LEADER : cluster.getSavedVoters() & ~node);
-      runStep(Action.HEAL);
-      runStep(Action.CATCH_UP, node);
+          new Step.Snapshot(
+              attempt == 0
+                  ? Nodes.LEADER
+                  : Nodes.createNamed(cluster.getSavedVoters()).minus(node)));
+      runStep(new Step.Heal(Nodes.ALL));
+      runStep(new Step.CatchUp(node));
     }
     for (int attempt = 0;
         statistics.getSavedSnapshotCount() < RunStatistics.FULL_SIZE_SNAPSHOT_COUNT
             && attempt < 4 * MAX_ATTEMPT_COUNT;
         attempt++) {
-      runStep(Action.WRITE, BATCH_OPERATION_COUNT);
-      runStep(Action.SNAPSHOT, drawFollower(random));
+      runStep(new Step.Write(BATCH_OPERATION_COUNT));
+      runStep(new Step.Snapshot(drawFollower(random)));
     }
     for (int attempt = 0;
         statistics.getCrashCount() == 0 && attempt < MAX_ATTEMPT_COUNT;
         attempt++) {
-      runStep(Action.CRASH, drawFollower(random));
+      runStep(
+          Step.Crash.createImmediate(
+              drawFollower(random), FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL)));
     }
     for (int batch = 0;
         !statistics.hasFullSizeTraffic() && batch < MAX_TRAFFIC_BATCH_COUNT;
         batch++) {
-      runStep(Action.WRITE, BATCH_OPERATION_COUNT);
+      runStep(new Step.Write(BATCH_OPERATION_COUNT));
     }
   }
 
-  private long drawFollower(RandomStream random) {
+  private Nodes drawFollower(RandomStream random) {
     long voters = cluster.getSavedVoters();
-    long followers = voters & ~cluster.resolveNodes(ValueType.Nodes.LEADER);
-    return random.drawNodes(followers == 0 ? voters : followers, 1);
+    long followers = voters & ~cluster.resolveNodes(Nodes.LEADER);
+    return random.drawNodes(Nodes.createNamed(followers == 0 ? voters : followers), 1);
   }
 
-  private void runStep(Action action, long... arguments) {
+  private void runStep(Step step) {
     if (!context.queue().isHalted()) {
-      runner.accept(Step.create(action, arguments));
+      runner.accept(step);
     }
   }
 }

@@ -2,18 +2,18 @@ package io.crashpoint.simulator.step;
 
 import io.crashpoint.model.TraceValidator;
 import io.crashpoint.scenario.config.Situation;
-import io.crashpoint.scenario.step.Action;
 import io.crashpoint.scenario.step.ChangeStage;
-import io.crashpoint.scenario.step.Parameter;
+import io.crashpoint.scenario.step.Durations;
+import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
-import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.RollbackGuard;
 import io.crashpoint.simulator.fault.FaultInjector;
 import io.crashpoint.simulator.liveness.LivenessCheck;
 import io.crashpoint.simulator.network.Network;
+import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.simulator.run.RunContext;
@@ -23,11 +23,12 @@ import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.NodeSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** Runs the steps of a scenario on a cluster. Every wait has a timeout in virtual time. */
 public final class StepRunner {
-  private static final long ALL = ValueType.Nodes.ALL;
+
   private static final long MAX_WAIT_MICROS = Long.MAX_VALUE / 4;
 
   private final RunContext context;
@@ -49,74 +50,83 @@ public final class StepRunner {
     this.recorder = recorder;
     queue = context.queue();
     validator = recorder.getValidator();
-    heartbeatMicros = context.getSetting(Setting.HEARTBEAT_INTERVAL);
+    heartbeatMicros = context.getMicros(Setting.HEARTBEAT_INTERVAL);
   }
 
   public void runStep(Step step, int stepIndex) {
-    long selector =
-        step.action().getParameters().contains(Parameter.NODES)
-            ? step.getArgument(Parameter.NODES)
-            : 0;
-    if ((selector & ValueType.Nodes.LEADER) != 0) {
-      waitForLeader();
-    }
-    long nodes = cluster.resolveNodes(selector);
-    List<ClusterNode> selected = cluster.selectNodes(selector);
-    Network network = cluster.getNetwork();
-    switch (step.action()) {
-      case WRITE ->
-          runWrites(step.getArgument(Parameter.COUNT), step.getArgument(Parameter.WAIT) != 0);
-      case BURST ->
-          selected.forEach(
-              node ->
-                  LongStream.range(0, step.getArgument(Parameter.COUNT))
-                      .forEach(index -> clients.callOnce(node, false)));
-      case WAIT -> queue.runUntil(() -> false, step.getArgument(Parameter.DURATION));
-      case CATCH_UP -> waitForCatchUp(selected);
-      case ELECT -> electLeader(nodes, (selector & ALL) != 0);
-      case TRANSFER -> transferLeadership(nodes);
-      case CHANGE_VOTERS ->
-          changeVoters(
-              excludeRemovedNodes(step.getArgument(Parameter.TO)),
-              ChangeStage.values()[(int) step.getArgument(Parameter.UNTIL)]);
-      case SNAPSHOT -> takeSnapshots(selected, step.getArgument(Parameter.WAIT) != 0);
-      case ISOLATE -> network.isolateNodes(nodes);
-      case BLOCK ->
-          network.blockLinks(
-              cluster.resolveNodes(step.getArgument(Parameter.FROM)),
-              cluster.resolveNodes(step.getArgument(Parameter.TO)));
-      case HEAL -> network.healNodes(nodes);
-      case REDELIVER ->
-          selected.forEach(
-              node ->
-                  network.redeliverPackets(node.getId(), step.getArgument(Parameter.COUNT), true));
-      case PAUSE ->
-          selected.forEach(
-              node ->
-                  node.withIncarnation(
-                      incarnation -> incarnation.getScheduler().pauseUntil(getEndMicros(step))));
-      case STALL_DISK ->
-          selected.forEach(
-              node ->
-                  node.withIncarnation(
-                      incarnation ->
-                          incarnation
-                              .getScheduler()
-                              .stallExecutors(
-                                  step.getArgument(Parameter.EXECUTOR), getEndMicros(step))));
-      case CRASH -> injectFault(nodes, step, stepIndex);
-      case RESTART -> selected.forEach(ClusterNode::start);
-      case LOSE_DISK, ROLL_BACK_DISK -> loseDisk(selected, step, stepIndex);
-      case FILL ->
-          new FullSizeFiller(
-                  context, cluster, recorder.getStatistics(), filler -> runStep(filler, stepIndex))
-              .fillRun();
-      case SETTLE -> new LivenessCheck(context, cluster, clients, validator).checkLiveness();
+    if (step instanceof Step.Targeted targeted) {
+      if (targeted.nodes().leader()) {
+        waitForLeader();
+      }
+      runTargetedStep(targeted, stepIndex);
+    } else if (step instanceof Step.Write write) {
+      runWrites(write.count(), write.awaited());
+    } else if (step instanceof Step.Wait wait) {
+      queue.runUntil(() -> false, Durations.toMicros(wait.duration()));
+    } else if (step instanceof Step.ChangeVoters change) {
+      changeVoters(excludeRemovedNodes(change.to().named()), change.until());
+    } else if (step instanceof Step.Block block) {
+      cluster
+          .getNetwork()
+          .blockLinks(cluster.resolveNodes(block.from()), cluster.resolveNodes(block.to()));
+    } else if (step instanceof Step.Fill) {
+      new FullSizeFiller(
+              context, cluster, recorder.getStatistics(), filler -> runStep(filler, stepIndex))
+          .fillRun();
+    } else if (step instanceof Step.Settle) {
+      new LivenessCheck(context, cluster, clients, validator).checkLiveness();
+    } else {
+      throw new IllegalArgumentException("no case for step " + step.format());
     }
   }
 
-  private long getEndMicros(Step step) {
-    return queue.getNowMicros() + step.getArgument(Parameter.DURATION);
+  private void runTargetedStep(Step.Targeted step, int stepIndex) {
+    long nodes = cluster.resolveNodes(step.nodes());
+    List<ClusterNode> selected = cluster.selectNodes(step.nodes());
+    Network network = cluster.getNetwork();
+    if (step instanceof Step.Burst burst) {
+      selected.forEach(
+          node ->
+              LongStream.range(0, burst.count()).forEach(index -> clients.callOnce(node, false)));
+    } else if (step instanceof Step.CatchUp) {
+      waitForCatchUp(selected);
+    } else if (step instanceof Step.Elect) {
+      electLeader(nodes, step.nodes().all());
+    } else if (step instanceof Step.Transfer) {
+      transferLeadership(nodes);
+    } else if (step instanceof Step.Snapshot snapshot) {
+      takeSnapshots(selected, snapshot.awaited());
+    } else if (step instanceof Step.Isolate) {
+      network.isolateNodes(nodes);
+    } else if (step instanceof Step.Heal) {
+      network.healNodes(nodes);
+    } else if (step instanceof Step.Redeliver redeliver) {
+      selected.forEach(node -> network.redeliverPackets(node.getId(), redeliver.count(), true));
+    } else if (step instanceof Step.Pause pause) {
+      forEachIncarnation(
+          selected, incarnation -> incarnation.getScheduler().pauseUntil(getEndMicros(pause)));
+    } else if (step instanceof Step.StallDisk stall) {
+      forEachIncarnation(
+          selected,
+          incarnation ->
+              incarnation.getScheduler().stallExecutors(stall.executor(), getEndMicros(stall)));
+    } else if (step instanceof Step.Crash crash) {
+      injectFault(nodes, crash, stepIndex);
+    } else if (step instanceof Step.Restart) {
+      selected.forEach(ClusterNode::start);
+    } else if (step instanceof Step.LoseDisk || step instanceof Step.RollBackDisk) {
+      loseDisk(selected, step, stepIndex);
+    } else {
+      throw new IllegalArgumentException("no case for step " + step.format());
+    }
+  }
+
+  private static void forEachIncarnation(List<ClusterNode> nodes, Consumer<Incarnation> action) {
+    nodes.forEach(node -> node.withIncarnation(action));
+  }
+
+  private long getEndMicros(Step.Suspending step) {
+    return queue.getNowMicros() + Durations.toMicros(step.duration());
   }
 
   private void waitForLeader() {
@@ -253,7 +263,7 @@ public final class StepRunner {
    */
   private void takeSnapshots(List<ClusterNode> nodes, boolean wait) {
     if (wait) {
-      queue.runUntil(() -> false, 3 * context.getSetting(Setting.DISK_LATENCY));
+      queue.runUntil(() -> false, 3 * context.getMicros(Setting.DISK_LATENCY));
     }
     long[] previousCounts = nodes.stream().mapToLong(ClusterNode::getSavedSnapshotCount).toArray();
     nodes.forEach(node -> node.submitCall(TargetNode::requestSnapshot));
@@ -267,14 +277,14 @@ public final class StepRunner {
     }
   }
 
-  private void injectFault(long nodes, Step step, int stepIndex) {
+  private void injectFault(long nodes, Step.Crash step, int stepIndex) {
     if (!step.isArmedFault()) {
-      if (!isAnyNodeRunning(nodes)) {
+      if (!isAnyNodeRunning(step.nodes())) {
         cluster
             .getFaultInjector()
             .recordSkippedStep(step, stepIndex, "none of its nodes was running");
       }
-      cluster.crashNodes(nodes | step.getArgument(Parameter.PEERS), step.getFaultEffect());
+      cluster.crashNodes(step.nodes().plus(step.peers()), step.getEffect());
     } else {
       cluster.getFaultInjector().armStep(nodes, step, stepIndex);
     }
@@ -292,10 +302,10 @@ public final class StepRunner {
       injector.recordSkippedStep(step, stepIndex, "at most one disk is lost in a run");
     } else if (context.getSetting(Setting.VOTERS) < 3) {
       injector.recordSkippedStep(step, stepIndex, "cluster.voters is less than 3");
-    } else if (step.action() == Action.LOSE_DISK) {
+    } else if (step instanceof Step.LoseDisk loss) {
       diskLost = true;
       recorder.getStatistics().noteSituation(Situation.LOST_DISK, true);
-      nodes.get(0).loseDisk(step.getArgument(Parameter.OLDER_COPY) != 0);
+      nodes.get(0).loseDisk(loss.olderCopy());
     } else if (queue.runUntil(
         () -> isRollbackDetectable(nodes.get(0)), context.getElectionTimeouts(2))) {
       diskLost = true;
@@ -321,7 +331,7 @@ public final class StepRunner {
         || queue.runUntil(() -> !guard.isRollbackPending(), context.getElectionTimeouts(8));
   }
 
-  private boolean isAnyNodeRunning(long nodes) {
+  private boolean isAnyNodeRunning(Nodes nodes) {
     for (ClusterNode node : cluster.selectNodes(nodes)) {
       if (node.isRunning()) {
         return true;

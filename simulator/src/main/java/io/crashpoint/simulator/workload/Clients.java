@@ -103,7 +103,7 @@ public final class Clients {
       callOnce(cluster.drawOtherNode(random), true);
     }
     if (leader == null) {
-      queue.scheduleAfter(context.getSetting(Setting.HEARTBEAT_INTERVAL), this::runClient);
+      queue.scheduleAfter(context.getMicros(Setting.HEARTBEAT_INTERVAL), this::runClient);
       return;
     }
     Operation operation = new Operation();
@@ -128,8 +128,8 @@ public final class Clients {
           .queue()
           .scheduleAfter(
               success
-                  ? random.nextLong(context.getSetting(Setting.NETWORK_DELAY) + 1)
-                  : context.getSetting(Setting.HEARTBEAT_INTERVAL) / 2,
+                  ? random.nextLong(context.getMicros(Setting.NETWORK_DELAY) + 1)
+                  : context.getMicros(Setting.HEARTBEAT_INTERVAL) / 2,
               Clients.this::runClient);
     }
   }

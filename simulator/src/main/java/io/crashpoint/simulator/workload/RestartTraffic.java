@@ -31,7 +31,7 @@ public final class RestartTraffic {
       context
           .queue()
           .scheduleAfter(
-              random.nextLong(context.getSetting(Setting.DISK_LATENCY)),
+              random.nextLong(context.getMicros(Setting.DISK_LATENCY)),
               () -> {
                 clients.callOnce(node, true);
                 network.redeliverPackets(node.getId(), count, false);
