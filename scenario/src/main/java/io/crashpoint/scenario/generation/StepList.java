@@ -13,7 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A growing list of steps with the random draws that both generators share. */
+/** A growing list of steps with the random draws that the generators share. */
 final class StepList {
   /** Longer than any scenario: the node stays down until a step restarts it. */
   static final Duration UNTIL_RESTART = Duration.ofHours(1);

@@ -1,0 +1,123 @@
+package io.crashpoint.scenario.generation;
+
+import static io.crashpoint.scenario.step.Nodes.ALL;
+import static io.crashpoint.scenario.step.Nodes.LEADER;
+
+import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.step.PhaseFilter;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Settings;
+import io.crashpoint.scenario.step.Step;
+import java.time.Duration;
+
+/** Generates the step template in which a node installs a snapshot. */
+final class InstallGenerator {
+  private final Settings settings;
+  private final RandomStream random;
+  private final StepList steps;
+  private final VoterChangeGenerator voterChanges;
+  private final boolean fullSize;
+
+  InstallGenerator(
+      Settings settings, RandomStream random, StepList steps, VoterChangeGenerator voterChanges) {
+    this.settings = settings;
+    this.random = random;
+    this.steps = steps;
+    this.voterChanges = voterChanges;
+    fullSize = settings.getValue(Setting.FULL_SIZE);
+  }
+
+  /**
+   * One or two nodes fall behind, perhaps across a voter change; the others compact; the nodes
+   * return one at a time.
+   */
+  void addInstall() {
+    Nodes first = voterChanges.drawVoter();
+    Nodes second =
+        voterChanges.getVoters().countNamed() >= 5 && steps.drawOption(fullSize ? 10 : 50)
+            ? random.drawNodes(voterChanges.getVoters().minus(first), 1)
+            : Nodes.NONE;
+    boolean diverged = steps.drawOption(30);
+    boolean down = steps.drawOption(fullSize ? 10 : 25);
+    steps.addStepSometimes(fullSize ? 0 : 30, new Step.Snapshot(first));
+    steps.addStepSometimes(diverged ? 100 : 0, new Step.Elect(first));
+    steps.addStep(new Step.Isolate(first));
+    steps.addStepSometimes(diverged ? 100 : 0, new Step.Burst(random.drawBetween(1, 30), first));
+    if (!second.isEmpty()) {
+      steps.addStepSometimes(50, new Step.Write(random.drawBetween(1, 5)));
+      steps.addStep(new Step.Isolate(second));
+    }
+    if (down) {
+      steps.addCrash(first, StepList.UNTIL_RESTART);
+    }
+    steps.addStep(new Step.Write(random.drawBetween(4, 24)));
+    if (steps.drawOption(60) && voterChanges.hasRemainingChange()) {
+      voterChanges.addVoterChange(first.plus(second));
+      steps.addStepSometimes(70, new Step.Write(random.drawBetween(1, 12)));
+    }
+    steps.addStep(new Step.Snapshot(fullSize || random.nextBoolean() ? LEADER : ALL));
+    steps.addStepSometimes(70, new Step.Write(random.drawBetween(1, 10), random.nextInt(2) == 1));
+    if (random.drawPercent(settings.getLong(Setting.INSTALL_CRASH_PERCENT))) {
+      steps.addArmedFault(
+          first,
+          steps.drawCrash(steps.drawDuration(), Nodes.NONE),
+          settings.getSnapshotChunkCount() + 8,
+          PhaseFilter.INSTALL);
+    }
+    steps.addStepSometimes(down ? 100 : 0, new Step.Restart(first));
+    if (!fullSize && steps.drawOption(25)) {
+      // The node's own snapshot is still being written when the leader's arrives.
+      steps.addStep(
+          new Step.StallDisk(
+              first,
+              settings.getValue(Setting.HEARTBEAT_INTERVAL).multipliedBy(random.drawBetween(1, 12)),
+              random.nextInt(4)));
+      steps.addStep(new Step.Snapshot(first, false));
+    }
+    steps.addStep(new Step.Heal(first));
+    if (!fullSize && steps.drawOption(25)) {
+      steps.addStep(
+          new Step.Wait(
+              Duration.ofMillis(
+                  random.drawBetween(
+                      1,
+                      settings.getValue(Setting.HEARTBEAT_INTERVAL).multipliedBy(2).toMillis()))));
+      boolean snapshot = random.nextInt(2) == 0;
+      Nodes nodes = random.nextBoolean() ? first : ALL;
+      steps.addStep(snapshot ? new Step.Snapshot(nodes) : new Step.Elect(nodes));
+    }
+    if (!fullSize && steps.drawOption(15)) {
+      addInterruptedTransfer(first);
+    }
+    steps.addStep(new Step.CatchUp(first));
+    if (!second.isEmpty()) {
+      steps.addStepSometimes(70, new Step.Elect(first));
+      steps.addStep(new Step.Heal(second));
+    }
+    if (!fullSize && steps.drawOption(30)) {
+      steps.addWrites(6, random.nextBoolean());
+      steps.addStep(new Step.Redeliver(first, random.nextInt(8)));
+    }
+    if (!fullSize && steps.drawOption(25)) {
+      // What the install left in memory shows in the node's next snapshot.
+      steps.addWrites(4, true);
+      steps.addStep(new Step.Snapshot(first));
+    }
+  }
+
+  /** A stalled disk holds the transfer open; it is cut off, and resumes with a newer snapshot. */
+  private void addInterruptedTransfer(Nodes node) {
+    Duration stall =
+        settings.getValue(Setting.HEARTBEAT_INTERVAL).multipliedBy(random.drawBetween(2, 4));
+    steps.addStep(new Step.StallDisk(node, stall, random.nextInt(4)));
+    steps.addStep(new Step.Wait(stall));
+    steps.addStep(new Step.Isolate(node));
+    steps.addStep(new Step.Write(random.drawBetween(1, 12)));
+    steps.addStep(
+        new Step.Wait(
+            settings.getValue(Setting.ELECTION_TIMEOUT).multipliedBy(random.drawBetween(1, 4))));
+    steps.addStep(new Step.Snapshot(LEADER));
+    steps.addStep(new Step.Heal(node));
+  }
+}

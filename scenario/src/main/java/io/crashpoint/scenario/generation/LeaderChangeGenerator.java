@@ -1,0 +1,110 @@
+package io.crashpoint.scenario.generation;
+
+import static io.crashpoint.scenario.step.Nodes.ALL;
+import static io.crashpoint.scenario.step.Nodes.LEADER;
+
+import io.crashpoint.scenario.step.ChangeStage;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Settings;
+import io.crashpoint.scenario.step.Step;
+
+/** Generates the step templates that replace the leader. */
+final class LeaderChangeGenerator {
+  private final Settings settings;
+  private final RandomStream random;
+  private final StepList steps;
+  private final VoterChangeGenerator voterChanges;
+  private final boolean fullSize;
+
+  LeaderChangeGenerator(
+      Settings settings, RandomStream random, StepList steps, VoterChangeGenerator voterChanges) {
+    this.settings = settings;
+    this.random = random;
+    this.steps = steps;
+    this.voterChanges = voterChanges;
+    fullSize = settings.getValue(Setting.FULL_SIZE);
+  }
+
+  /**
+   * The leader hands over, crashes, or is cut off with entries that reach at most a minority;
+   * sometimes several times in a row.
+   */
+  void addLeaderChange() {
+    switch (random.nextInt(8)) {
+      case 0 -> steps.addStep(new Step.Transfer(voterChanges.drawVoter()));
+      case 1 -> steps.addStep(new Step.Elect(voterChanges.drawVoter()));
+      case 2 -> {
+        steps.addStep(new Step.Burst(random.drawBetween(1, 8), LEADER));
+        steps.addStep(
+            new Step.Wait(
+                random.drawMicros(
+                    settings
+                        .getValue(Setting.NETWORK_DELAY)
+                        .plus(settings.getValue(Setting.DISK_LATENCY))
+                        .multipliedBy(2))));
+        steps.addCrash(LEADER, steps.drawDuration());
+      }
+      case 3 -> addReturningLeader();
+      default -> {
+        do {
+          addDeposedLeader();
+        } while (random.drawPercent(30));
+      }
+    }
+  }
+
+  /**
+   * A leader that was cut off restarts, wins again with its uncommitted suffix, extends it and is
+   * deposed.
+   */
+  private void addReturningLeader() {
+    Nodes node = voterChanges.drawVoter();
+    steps.addStep(new Step.Elect(node));
+    steps.addStep(new Step.Isolate(node));
+    steps.addStep(new Step.Burst(random.drawBetween(1, 6), node));
+    steps.addStep(new Step.Wait(settings.getValue(Setting.DISK_LATENCY).multipliedBy(5)));
+    steps.addCrash(node, FaultEffect.DEFAULT_DOWNTIME);
+    steps.addStep(new Step.Heal(node));
+    steps.addStep(new Step.Elect(node));
+    addDeposedLeader();
+  }
+
+  private void addDeposedLeader() {
+    Nodes follower =
+        voterChanges.getVoters().countNamed() >= 5 && random.nextBoolean()
+            ? voterChanges.drawVoter()
+            : Nodes.NONE;
+    if (!fullSize && steps.drawOption(30)) {
+      steps.addStep(
+          new Step.Snapshot(
+              random.drawNodes(
+                  voterChanges.getVoters(),
+                  1 + random.nextInt(voterChanges.getVoters().countNamed()))));
+      steps.addWrites(4, true);
+    }
+    // Storage work of the old term is still in flight when the new leader's entries arrive.
+    steps.addStepSometimes(
+        35, new Step.StallDisk(LEADER.plus(follower), steps.drawElectionSpan(), random.nextInt(4)));
+    steps.addStep(new Step.Isolate(LEADER.plus(follower)));
+    steps.addStep(new Step.Burst(random.drawBetween(1, random.nextBoolean() ? 4 : 30), LEADER));
+    if (settings.getLong(Setting.VOTER_CHANGES) > 0 && steps.drawOption(40)) {
+      steps.addStep(
+          new Step.ChangeVoters(
+              voterChanges.drawNewVoters(Nodes.NONE), ChangeStage.FIRST_APPENDED));
+      steps.addStepSometimes(fullSize ? 0 : 50, new Step.Snapshot(LEADER));
+    }
+    if (steps.drawOption(25)) {
+      steps.addStep(new Step.Wait(settings.getValue(Setting.DISK_LATENCY).multipliedBy(5)));
+      steps.addCrash(LEADER, steps.drawDuration());
+    }
+    steps.addStep(new Step.Elect(ALL));
+    steps.addStepSometimes(70, new Step.Write(random.drawBetween(1, 12)));
+    steps.addStepSometimes(25, new Step.Elect(ALL));
+    steps.addStepSometimes(
+        20, new Step.StallDisk(voterChanges.drawVoter(), steps.drawDuration(), random.nextInt(4)));
+    steps.addStep(new Step.Heal(ALL));
+  }
+}

@@ -1,0 +1,106 @@
+package io.crashpoint.scenario.generation;
+
+import static io.crashpoint.scenario.step.Nodes.ALL;
+import static io.crashpoint.scenario.step.Nodes.LEADER;
+
+import io.crashpoint.scenario.step.ChangeStage;
+import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Settings;
+import io.crashpoint.scenario.step.Step;
+import java.util.List;
+
+/** Generates the step template that changes the voters, and tracks them for the other templates. */
+final class VoterChangeGenerator {
+  private static final int MIN_VOTER_COUNT = 3;
+  private static final int MAX_VOTER_COUNT = 7;
+
+  private static final List<ChangeStage> UNFINISHED_STAGES =
+      List.of(ChangeStage.REQUESTED, ChangeStage.FIRST_APPENDED, ChangeStage.FIRST_COMMITTED);
+
+  private final Settings settings;
+  private final RandomStream random;
+  private final StepList steps;
+  private final boolean fullSize;
+
+  /** The voters if every change so far took effect. */
+  private Nodes voters;
+
+  private long remainingVoterChanges;
+
+  VoterChangeGenerator(Settings settings, RandomStream random, StepList steps) {
+    this.settings = settings;
+    this.random = random;
+    this.steps = steps;
+    fullSize = settings.getValue(Setting.FULL_SIZE);
+    voters = Nodes.createRange(settings.getInt(Setting.VOTERS));
+    remainingVoterChanges = settings.getLong(Setting.VOTER_CHANGES);
+  }
+
+  Nodes getVoters() {
+    return voters;
+  }
+
+  boolean hasRemainingChange() {
+    return remainingVoterChanges > 0;
+  }
+
+  /** Adds a change that retains {@code retained}, and does not wait for its commit. */
+  void addUnfinishedChange(Nodes retained) {
+    voters = drawNewVoters(retained);
+    steps.addStep(new Step.ChangeVoters(voters, random.drawElement(UNFINISHED_STAGES)));
+  }
+
+  /**
+   * Changes the voters but retains {@code retained}; a change that is left unfinished meets a
+   * snapshot, an election or a restart.
+   */
+  void addVoterChange(Nodes retained) {
+    if (remainingVoterChanges == 0) {
+      return;
+    }
+    remainingVoterChanges--;
+    voters = drawNewVoters(retained);
+    steps.addStepSometimes(20, new Step.Elect(ALL));
+    if (random.nextBoolean()) {
+      steps.addStep(new Step.ChangeVoters(voters, random.drawElement(UNFINISHED_STAGES)));
+      switch (random.nextInt(4)) {
+        case 0 -> steps.addStep(new Step.Snapshot(fullSize ? LEADER : ALL));
+        case 1 -> steps.addStep(new Step.Elect(ALL));
+        case 2 -> steps.addCrash(random.nextBoolean() ? LEADER : drawVoter(), steps.drawDuration());
+        default -> voters = drawNewVoters(retained);
+      }
+    }
+    steps.addStep(
+        new Step.ChangeVoters(
+            voters, (random.drawPercent(80) ? ChangeStage.COMMITTED : ChangeStage.REQUESTED)));
+  }
+
+  /**
+   * Returns the voters after adding, removing or replacing one or two; a removed node may be added
+   * again later.
+   */
+  Nodes drawNewVoters(Nodes retained) {
+    Nodes others = Nodes.createRange(settings.getNodeCount()).minus(voters);
+    int count = random.drawPercent(75) ? 1 : 2;
+    int kind = random.nextInt(4);
+    Nodes added = kind == 0 ? Nodes.NONE : random.drawNodes(others, count);
+    Nodes removed = kind == 1 ? Nodes.NONE : random.drawNodes(voters.minus(retained), count);
+    Nodes changed = voters.plus(added).minus(removed);
+    int size = changed.countNamed();
+    if (!changed.equals(voters)
+        && size >= Math.min(MIN_VOTER_COUNT, settings.getInt(Setting.VOTERS))
+        && size <= MAX_VOTER_COUNT) {
+      return changed;
+    }
+    Nodes replacement = random.drawNodes(others, 1);
+    return replacement.isEmpty()
+        ? voters
+        : voters.plus(replacement).minus(random.drawNodes(voters.minus(retained), 1));
+  }
+
+  Nodes drawVoter() {
+    return random.drawNodes(voters, 1);
+  }
+}
