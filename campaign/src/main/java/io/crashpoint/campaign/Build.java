@@ -1,6 +1,7 @@
 package io.crashpoint.campaign;
 
 import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.report.evidence.Evidence;
@@ -48,7 +49,9 @@ public record Build(TargetBundle bundle, String id, LoadedTarget target) impleme
   }
 
   public Evidence collectEvidence(Scenario scenario, EventSink sink) {
-    return Evidence.collectEvidence(target, bundle.libraryJars(), scenario, sink);
+    return WatchedTask.callWatched(
+        "the run with scenario seed " + scenario.seed(),
+        () -> Evidence.collectEvidence(target, bundle.libraryJars(), scenario, sink));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.crashpoint.campaign;
 
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
@@ -131,7 +132,12 @@ final class CampaignReview {
   private void rerunFindings(List<FindingFile> files) throws InterruptedException {
     List<FindingConfirmer.PendingGroup> pendingGroups = new ArrayList<>();
     for (Future<FindingRerun.Result> future :
-        Parallel.mapElements(files, threadCount, file -> FindingRerun.rerunFinding(build, file))) {
+        Parallel.mapElements(
+            files,
+            threadCount,
+            file ->
+                WatchedTask.callWatched(
+                    "the rerun of " + file.id(), () -> FindingRerun.rerunFinding(build, file)))) {
       try {
         FindingRerun.Result result = future.get();
         if (!result.errors().isEmpty()) {

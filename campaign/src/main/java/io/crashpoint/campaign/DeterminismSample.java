@@ -1,6 +1,7 @@
 package io.crashpoint.campaign;
 
 import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.Check;
@@ -56,7 +57,10 @@ final class DeterminismSample {
             result -> {
               Scenario scenario =
                   factory.createScenario(factory.getSchedule(SeedToken.parse(result.seed())));
-              return Simulation.runScenario(executor.getTarget(), scenario, RunListener.NONE)
+              return WatchedTask.callWatched(
+                      "the repeated run",
+                      () ->
+                          Simulation.runScenario(executor.getTarget(), scenario, RunListener.NONE))
                   .traceDigest();
             });
     List<String> differences = new ArrayList<>();

@@ -2,6 +2,7 @@ package io.crashpoint.campaign;
 
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.finding.Finding;
 import io.crashpoint.explorer.finding.FindingGroup;
@@ -74,13 +75,21 @@ final class FindingConfirmer {
     }
   }
 
-  private ReportedFinding confirmGroup(PendingGroup pending)
-      throws IOException, InterruptedException {
+  private record ShrunkFinding(Finding finding, double cpuSeconds) {}
+
+  private ShrunkFinding shrinkGroup(PendingGroup pending) {
     long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     Finding finding =
         Shrinker.shrinkGroup(new RunExecutor(pending.campaign(), build.target()), pending.group());
-    double shrinkSeconds =
-        (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos) / 1e9;
+    return new ShrunkFinding(
+        finding,
+        (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos) / 1e9);
+  }
+
+  private ReportedFinding confirmGroup(PendingGroup pending)
+      throws IOException, InterruptedException {
+    ShrunkFinding shrunk = WatchedTask.callWatched("shrinking", () -> shrinkGroup(pending));
+    Finding finding = shrunk.finding();
     Path file = Files.createDirectories(findingsDirectory).resolve(finding.group().id() + ".yaml");
     if (!pending.isMain()) {
       finding = replaceSeed(finding, pending.campaign());
@@ -99,7 +108,7 @@ final class FindingConfirmer {
           file,
           pending.isMain() ? commands.configFile() : file,
           commands.formatFileCommand(file),
-          shrinkSeconds);
+          shrunk.cpuSeconds());
     } finally {
       Files.deleteIfExists(unconfirmed);
     }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crashpoint.campaign.Build;
 import io.crashpoint.campaign.ProcessClock;
 import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.model.Violation;
 import io.crashpoint.report.Formats;
@@ -138,11 +139,7 @@ final class ReplayCommand implements Callable<Integer> {
       String command =
           isFile ? commands.formatFileCommand(Path.of(source)) : commands.formatSeedCommand(source);
       // The evidence describes the first violation, so its consequences come from a second run.
-      List<Violation> later =
-          keepGoing
-              ? Simulation.runScenario(build.target(), scenario, RunListener.NONE, true)
-                  .laterViolations()
-              : List.of();
+      List<Violation> later = keepGoing ? listLaterViolations(build, scenario) : List.of();
       specification
           .commandLine()
           .getOut()
@@ -162,6 +159,13 @@ final class ReplayCommand implements Callable<Integer> {
       }
       return ExitStatus.convertVerdict(evidence.outcome().verdict());
     }
+  }
+
+  private List<Violation> listLaterViolations(Build build, Scenario scenario) {
+    return WatchedTask.callWatched(
+            "the run of " + source + " after its first violation",
+            () -> Simulation.runScenario(build.target(), scenario, RunListener.NONE, true))
+        .laterViolations();
   }
 
   private Evidence runScenario(Build build, Scenario scenario) throws IOException {

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -52,14 +53,20 @@ public final class WatchedTask<T> extends FutureTask<T> {
    * @throws BlockedRunException if it blocks or does not end
    */
   public static <T> T callWatched(String description, Supplier<T> task) {
-    WatchedTask<T> watched = new WatchedTask<>(() -> description, task);
-    createThread(watched).start();
+    return callWatched(runnable -> createThread(runnable).start(), () -> description, task);
+  }
+
+  /** Does the same on a thread of {@code threads}, which must start it at once. */
+  public static <T> T callWatched(
+      Executor threads, Supplier<String> description, Supplier<T> task) {
+    WatchedTask<T> watched = new WatchedTask<>(description, task);
+    threads.execute(watched);
     try {
       watched.waitWhile(() -> true);
       return watched.get();
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
-      throw new IllegalStateException(description + " was interrupted", exception);
+      throw new IllegalStateException(description.get() + " was interrupted", exception);
     } catch (ExecutionException exception) {
       if (exception.getCause() instanceof Error error) {
         throw error;

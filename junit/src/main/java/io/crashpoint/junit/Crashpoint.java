@@ -3,6 +3,7 @@ package io.crashpoint.junit;
 import io.crashpoint.campaign.Build;
 import io.crashpoint.campaign.CampaignPipeline;
 import io.crashpoint.campaign.CampaignRequest;
+import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.explorer.verification.CheckResult;
 import io.crashpoint.explorer.verification.TargetVerifier;
@@ -97,8 +98,8 @@ public final class Crashpoint implements AutoCloseable {
   }
 
   /**
-   * Runs a finding or scenario file on the calling thread, with no wall-clock timeout. It passes
-   * once the bug is fixed.
+   * Runs a finding or scenario file on one thread; time at a breakpoint counts toward no timeout.
+   * It passes once the bug is fixed.
    */
   public RunOutcome replayFinding(Path file) {
     RunOutcome outcome = runFile(file);
@@ -117,7 +118,10 @@ public final class Crashpoint implements AutoCloseable {
       throw new IllegalArgumentException(
           file + " holds a campaign, not one scenario; use checkCampaign");
     }
-    return Simulation.runScenario(build.target(), build.createScenario(config), RunListener.NONE);
+    return WatchedTask.callWatched(
+        "the run of " + file,
+        () ->
+            Simulation.runScenario(build.target(), build.createScenario(config), RunListener.NONE));
   }
 
   @Override

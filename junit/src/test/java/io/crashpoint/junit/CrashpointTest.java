@@ -158,6 +158,32 @@ class CrashpointTest {
   }
 
   @Nested
+  @CrashpointTarget(adapter = FaultyAdapters.Blocking.class, library = RaftNode.class)
+  class WithABlockingCall {
+    private static final String STACK_PATTERN = "(?s)is blocked.*Blocking.startNode";
+
+    @Test
+    void verificationNamesTheCall(Crashpoint crashpoint) {
+      assertFailure(crashpoint, "replication: .*" + STACK_PATTERN);
+    }
+
+    @Test
+    void theCampaignNamesTheSeedAndTheCall(Crashpoint crashpoint) {
+      assertThatThrownBy(() -> crashpoint.checkCampaign(1_000))
+          .isInstanceOf(IllegalStateException.class)
+          .hasMessageFindingMatch("the run of seed \\S+ " + STACK_PATTERN);
+    }
+
+    @Test
+    void aReplayNamesTheCall(Crashpoint crashpoint) throws IOException {
+      Path file = writeFile("scenario_seed: 1\nsteps: [{write: 1}]");
+      assertThatThrownBy(() -> crashpoint.replayFinding(file))
+          .isInstanceOf(IllegalStateException.class)
+          .hasMessageFindingMatch(STACK_PATTERN);
+    }
+  }
+
+  @Nested
   @CrashpointTarget(adapter = FaultyAdapters.OwnThread.class, library = RaftNode.class)
   class WithAThread {
     @Test

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** The adapter of the Raft library, each with one mistake that an adapter's author may make. */
 public final class FaultyAdapters {
@@ -85,6 +86,13 @@ public final class FaultyAdapters {
     public TargetNode startNode(NodeEnvironment environment) throws IOException {
       new Thread(() -> {}).start();
       return super.startNode(environment);
+    }
+  }
+
+  public static final class Blocking extends Base {
+    @Override
+    public TargetNode startNode(NodeEnvironment environment) {
+      return new CompletableFuture<TargetNode>().join();
     }
   }
 

@@ -1,11 +1,13 @@
 package io.crashpoint.explorer.execution;
 
 import io.crashpoint.disk.device.PagePool;
+import io.crashpoint.explorer.BlockedRunException;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.explorer.probe.ConfirmationRun;
 import io.crashpoint.explorer.probe.UnconfirmedViolation;
@@ -26,6 +28,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 
 /** Executes the runs of one campaign. Many threads may share it. */
@@ -91,6 +94,21 @@ public final class RunExecutor {
     } finally {
       pagePool.releaseAll();
       idlePagePools.push(pagePool);
+    }
+  }
+
+  /** Executes the run on one of {@code threads}; it also gives an error result if it blocks. */
+  public RunResult executeWatchedRun(RunTask task, CoverageMap coverage, Executor threads) {
+    try {
+      return WatchedTask.callWatched(
+          threads,
+          () -> "the run of seed " + factory.formatSeed(task.schedule()),
+          () -> executeRun(task, coverage));
+    } catch (BlockedRunException exception) {
+      return RunResult.createError(
+          task.runId(),
+          factory.formatSeed(task.schedule()),
+          String.valueOf(exception.getMessage()));
     }
   }
 

@@ -1,69 +1,31 @@
 package io.crashpoint.explorer.plan;
 
+import static io.crashpoint.explorer.TestResults.createResult;
+import static io.crashpoint.explorer.TestResults.runCampaign;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crashpoint.disk.CallKind;
-import io.crashpoint.disk.Loss;
-import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.CorpusCandidate;
-import io.crashpoint.explorer.CrashPointCounts;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.Signature;
+import io.crashpoint.explorer.TestResults;
 import io.crashpoint.model.Verdict;
-import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
-import io.crashpoint.scenario.step.CallAddress;
-import io.crashpoint.scenario.step.Fault;
-import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Phase;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class PlannerTest {
   private static Planner createPlanner(String config) {
-    return new Planner(new Campaign("raft", "build", ConfigReader.parse("test", config)));
+    return new Planner(TestResults.createCampaign(config));
   }
 
-  private static RunResult createResult(RunTask task, Verdict verdict, long... signatures) {
-    Fault fault =
-        new Fault(
-            new CallAddress(0, 1, Phase.FOLLOWER, "log", CallKind.SYNC, 1),
-            FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL));
-    List<CorpusCandidate> candidates =
-        signatures.length == 0
-            ? List.of()
-            : List.of(new CorpusCandidate(new Signature(signatures[0], signatures[1]), fault, 0));
-    return new RunResult(
-        task.runId(),
-        "seed",
-        verdict,
-        task.runId(),
-        1,
-        false,
-        null,
-        "",
-        "",
-        -1L, // Every situation.
-        CrashPointCounts.ZERO,
-        new long[0],
-        candidates,
-        null,
-        0);
-  }
-
-  private static List<RunTask> runCampaign(Planner planner, Function<RunTask, RunResult> executor) {
-    List<RunTask> tasks = new ArrayList<>();
-    while (!planner.isFinished()) {
-      List<RunTask> round = planner.getOpenRounds().get(0).tasks();
-      tasks.addAll(round);
-      planner.closeRound(round.stream().map(executor).toList());
-    }
-    return tasks;
+  private static RunResult createPass(RunTask task, long classHash, long stateHash) {
+    CorpusCandidate candidate =
+        new CorpusCandidate(
+            new Signature(classHash, stateHash), TestResults.createCrash(0, Phase.FOLLOWER), 0);
+    return createResult(task, Verdict.PASS, List.of(), List.of(candidate));
   }
 
   @Test
@@ -72,9 +34,7 @@ class PlannerTest {
         createPlanner(
             "runs: 1000\nsearch: {guided_percent: 50}\nprofiles: [{name: a, weight: 9}, {name: b}]");
     List<RunTask> tasks =
-        runCampaign(
-            planner,
-            task -> createResult(task, Verdict.PASS, task.runId() % 7, task.runId() + 100));
+        runCampaign(planner, task -> createPass(task, task.runId() % 7, task.runId() + 100));
     assertThat(tasks.stream().map(RunTask::schedule)).hasSize(1000).doesNotHaveDuplicates();
     assertThat(planner.getTotals().getProfileRunCount(1)).isEqualTo(100);
     assertThat(planner.getTotals().getGuidedCount()).isBetween(300L, 600L);
@@ -84,7 +44,7 @@ class PlannerTest {
   @Test
   void givesARepeatedSignatureOneRun() {
     Planner planner = createPlanner("runs: 500");
-    runCampaign(planner, task -> createResult(task, Verdict.PASS, 5, 6));
+    runCampaign(planner, task -> createPass(task, 5, 6));
     assertThat(planner.getTotals().getGuidedCount()).isEqualTo(1);
     assertThat(planner.getTotals().getRecoveredStateCount()).isEqualTo(1);
   }
@@ -94,8 +54,7 @@ class PlannerTest {
     List<RunTask> tasks =
         runCampaign(
             createPlanner("runs: 400"),
-            task ->
-                createResult(task, Verdict.PASS, task.runId() == 200 ? 77 : 5, task.runId() + 100));
+            task -> createPass(task, task.runId() == 200 ? 77 : 5, task.runId() + 100));
     int round = tasks.get(200).round() + (int) Option.ROUND_LAG.getDefaultValue();
     assertThat(
             tasks.stream()

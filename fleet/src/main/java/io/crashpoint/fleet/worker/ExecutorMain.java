@@ -44,7 +44,7 @@ public final class ExecutorMain {
 
   record Response(long id, RunResult result) {}
 
-  private record LoadedCampaign(RunExecutor executor, CoverageMap knowledge) {}
+  private record LoadedCampaign(RunExecutor executor, CoverageMap coverage) {}
 
   private final Path artifactDirectory;
   private final DataOutputStream output =
@@ -96,13 +96,15 @@ public final class ExecutorMain {
         campaigns.put(request.keys().campaignId(), loadCampaign(request.specification()));
       }
       LoadedCampaign campaign = Objects.requireNonNull(campaigns.get(request.keys().campaignId()));
-      request.keys().addTo(campaign.knowledge());
+      request.keys().addTo(campaign.coverage());
       pool.execute(
           () ->
               sendResponse(
                   new Response(
                       request.id(),
-                      campaign.executor().executeRun(request.task(), campaign.knowledge()))));
+                      campaign
+                          .executor()
+                          .executeWatchedRun(request.task(), campaign.coverage(), pool))));
     }
   }
 

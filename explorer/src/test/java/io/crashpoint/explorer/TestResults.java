@@ -1,0 +1,66 @@
+package io.crashpoint.explorer;
+
+import io.crashpoint.disk.CallKind;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.explorer.plan.Planner;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Phase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** Builds campaigns and results for tests that execute no run. */
+public final class TestResults {
+  private TestResults() {}
+
+  public static Campaign createCampaign(String config) {
+    return new Campaign("raft", "build", ConfigReader.parse("test", config));
+  }
+
+  public static Fault createCrash(int node, Phase phase) {
+    return new Fault(
+        new CallAddress(node, 1, phase, "log", CallKind.SYNC, 1),
+        FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL));
+  }
+
+  /** Returns a result that reached every situation. */
+  public static RunResult createResult(
+      RunTask task, Verdict verdict, List<Feature> features, List<CorpusCandidate> candidates) {
+    return new RunResult(
+        task.runId(),
+        "seed" + task.runId(),
+        verdict,
+        task.runId(),
+        1,
+        false,
+        null,
+        "",
+        "",
+        -1L,
+        CrashPointCounts.ZERO,
+        features.stream().mapToLong(Feature::toKey).toArray(),
+        candidates,
+        null,
+        0);
+  }
+
+  public static RunResult createResult(RunTask task, Verdict verdict) {
+    return createResult(task, verdict, List.of(), List.of());
+  }
+
+  /** Closes every round of {@code planner}, and returns the tasks in order. */
+  public static List<RunTask> runCampaign(Planner planner, Function<RunTask, RunResult> executor) {
+    List<RunTask> tasks = new ArrayList<>();
+    while (!planner.isFinished()) {
+      List<RunTask> round = planner.getOpenRounds().get(0).tasks();
+      tasks.addAll(round);
+      planner.closeRound(round.stream().map(executor).toList());
+    }
+    return tasks;
+  }
+}

@@ -1,0 +1,88 @@
+package io.crashpoint.explorer.plan;
+
+import static io.crashpoint.explorer.TestResults.createCampaign;
+import static io.crashpoint.explorer.TestResults.createCrash;
+import static io.crashpoint.explorer.TestResults.createResult;
+import static io.crashpoint.explorer.TestResults.runCampaign;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.explorer.CorpusCandidate;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.scenario.step.Phase;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SweepTotalsTest {
+  private static final int NODE_B = 1;
+
+  /** Runs a sweep whose first profile has one crash point, on follower B. */
+  private static CampaignTotals runSweep(String config, Verdict firstVerdict) {
+    Planner planner = new Planner(createCampaign(config));
+    List<CorpusCandidate> candidates =
+        List.of(CorpusCandidate.createRequired(createCrash(NODE_B, Phase.FOLLOWER), 0));
+    runCampaign(
+        planner,
+        task ->
+            task.runId() == 0
+                ? createResult(
+                    task,
+                    firstVerdict,
+                    List.of(),
+                    firstVerdict == Verdict.ERROR ? List.of() : candidates)
+                : createResult(task, Verdict.PASS));
+    return planner.getTotals();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"B", "all"})
+  void passesIfEachNamedNodeHasACrashPoint(String nodes) {
+    CampaignTotals totals =
+        runSweep("sweep: {nodes: " + nodes + "}\nsteps: [settle]", Verdict.PASS);
+    assertThat(totals.getVerdict()).isEqualTo(Verdict.PASS);
+    assertThat(totals.getSweepRows()).singleElement().extracting(SweepRow::runCount).isEqualTo(1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "[B, C] | for node C",
+        "[A, B, C] | for node A or node C",
+        "[B, leader] | for the leader"
+      })
+  void namesEachNodeWithoutACrashPoint(String nodes, String expectedEnding) {
+    CampaignTotals totals =
+        runSweep("sweep: {nodes: " + nodes + "}\nsteps: [settle]", Verdict.PASS);
+    assertThat(totals.getVerdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(totals.listGaps())
+        .singleElement()
+        .asString()
+        .contains("no crash point")
+        .endsWith(expectedEnding);
+  }
+
+  @Test
+  void namesAProfileWithoutACrashPoint() {
+    CampaignTotals totals =
+        runSweep(
+            "sweep: {nodes: all}\nsteps: [settle]\nprofiles: [{name: first}, {name: second}]",
+            Verdict.PASS);
+    assertThat(totals.listGaps())
+        .containsExactly("the sweep found no crash point in profile 'second'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ERROR", "VIOLATION"})
+  void isIncompleteIfTheRunThatListsTheCrashPointsEndsEarly(Verdict verdict) {
+    CampaignTotals totals = runSweep("sweep: {nodes: B}\nsteps: [settle]", verdict);
+    assertThat(totals.getVerdict()).isEqualTo(verdict);
+    assertThat(totals.listGaps())
+        .singleElement()
+        .asString()
+        .contains("did not pass")
+        .doesNotContain("no crash point");
+  }
+}
