@@ -51,14 +51,18 @@ public final class Prober {
   private final LoadedTarget target;
   private final Scenario scenario;
   private final boolean reuseRecoveries;
+  private final boolean capturePoints;
   private final ArrayDeque<CachedRecovery> cache = new ArrayDeque<>();
   private long recoveryCount;
   private long reuseCount;
 
-  public Prober(LoadedTarget target, Scenario scenario, boolean reuseRecoveries) {
+  /** Without {@code capturePoints}, every {@link Probe#points} is empty. */
+  public Prober(
+      LoadedTarget target, Scenario scenario, boolean reuseRecoveries, boolean capturePoints) {
     this.target = target;
     this.scenario = scenario;
     this.reuseRecoveries = reuseRecoveries;
+    this.capturePoints = capturePoints;
   }
 
   public Probe probeCrash(CapturedCrashPoint point, FaultEffect effect) {
@@ -112,7 +116,7 @@ public final class Prober {
     }
     recoveryCount++;
     IsolatedNode.Recovery recovery =
-        IsolatedNode.probeRecovery(target, scenario, node, image, point.roles());
+        IsolatedNode.probeRecovery(target, scenario, node, image, point.roles(), capturePoints);
     if (reuseRecoveries) {
       if (cache.size() == CACHED_RECOVERY_COUNT) {
         cache.removeLast();

@@ -104,7 +104,6 @@ final class StepRelativeRun implements RunListener {
       return null;
     }
     pendingFaults.remove(due);
-
     return due.fault.effect();
   }
 

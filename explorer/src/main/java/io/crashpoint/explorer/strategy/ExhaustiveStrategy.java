@@ -94,7 +94,6 @@ final class ExhaustiveStrategy implements SearchStrategy {
 
   @Override
   public void onFault(InjectedFault fault) {
-
     lastFaultInjected |=
         !faults.isEmpty() && faults.get(faults.size() - 1).address().equals(fault.address());
   }

@@ -69,7 +69,11 @@ final class RecoveredStateStrategy implements SearchStrategy {
         SearchBudget.createBudget(target.getTarget(), config, task.schedule(), scenario.settings());
     evaluator =
         new ProbeEvaluator(
-            new Prober(target, scenario, config.isEnabled(Option.EXACT_SKIPS)),
+            new Prober(
+                target,
+                scenario,
+                config.isEnabled(Option.EXACT_SKIPS),
+                budget.secondCrashBudget() > 0),
             model,
             features,
             new KnownFeatures(knownBefore),
@@ -139,7 +143,6 @@ final class RecoveredStateStrategy implements SearchStrategy {
 
   @Override
   public void onFault(InjectedFault fault) {
-
     errorTracker.noteFault(fault);
   }
 

@@ -36,6 +36,7 @@ public final class IsolatedNode implements IncarnationHost {
   private final FileRoles roles;
   private final SortedSet<Long> repairs = new TreeSet<>();
   private final List<RecoveryPoint> points = new ArrayList<>();
+  private boolean capturePoints;
   private long previousCallHash;
   private @Nullable RecoveredState state;
   private Event.@Nullable Failed failure;
@@ -48,7 +49,8 @@ public final class IsolatedNode implements IncarnationHost {
    * @param repairHash a hash of the kinds and file roles of the recovery's mutating storage calls
    * @param readSet all that the recovery read
    * @param files the files that it left
-   * @param points its own crash points: one before each mutating call, then its end
+   * @param points its own crash points, if they were captured: one before each mutating call, then
+   *     its end
    */
   public record Recovery(
       @Nullable RecoveredState state,
@@ -103,8 +105,22 @@ public final class IsolatedNode implements IncarnationHost {
    */
   public static Recovery probeRecovery(
       LoadedTarget target, Scenario scenario, int node, DiskImage image, FileRoles roles) {
+    return probeRecovery(target, scenario, node, image, roles, false);
+  }
+
+  /**
+   * With {@code capturePoints}, it also captures the disk at each of the recovery's crash points.
+   */
+  public static Recovery probeRecovery(
+      LoadedTarget target,
+      Scenario scenario,
+      int node,
+      DiskImage image,
+      FileRoles roles,
+      boolean capturePoints) {
     RunContext context = RunContext.create(target, scenario, new PagePool(0));
     IsolatedNode probe = new IsolatedNode(context, node, image, roles);
+    probe.capturePoints = capturePoints;
     probe.incarnation.startNode();
     if (!context
         .queue()
@@ -147,7 +163,7 @@ public final class IsolatedNode implements IncarnationHost {
   }
 
   private void capturePoint(long callHash) {
-    if (state == null) {
+    if (capturePoints && state == null) {
       SimulatedDisk disk = incarnation.getDisk();
       long shape = disk.getUnsyncedShape(roles.getHashFunction());
       points.add(
