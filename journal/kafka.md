@@ -24,7 +24,7 @@ The adapter changes the default of `segment.index.bytes` instead.
 **Bootstrap servers.** An adapter does not know the cluster's size, and the first voters may all
 leave. One address resolves to the first voters or to any node that has called, like a DNS name.
 
-Three of the first alarms were the adapter's:
+Three of the first alarms were put down to the adapter, the second one wrongly (`adapter-corrections.md`):
 
 - `lastFetchedEpoch` already counts a new leader's epoch before its first record, so the previous
   term of that record was wrong in 56 of 60 runs.

@@ -60,7 +60,8 @@ class KafkaIT {
     "k16-snapshot-drops-voters, uses the voters none",
     "k17-truncation-leaves-hole, recovered a log that holds index",
     "k18-failed-listing-hides-log, but it had acknowledged",
-    "k19-truncated-epoch-returns, and reports its end as"
+    "k19-truncated-epoch-returns, and reports its end as",
+    "k20-snapshot-error-cannot-be-sent, unalignedRecords"
   })
   void showsEachBug(String name, String text) {
     ScenarioFactory factory =

@@ -12,10 +12,18 @@ record LogScheduler(TaskExecutor executor) implements Scheduler {
   public @Nullable ScheduledFuture<?> schedule(
       String name, Runnable task, long delayMillis, long periodMillis) {
     if (periodMillis < 0) {
-      executor.schedule(task, delayMillis);
+      executor.schedule(() -> runTask(task), delayMillis);
     }
     // The log uses a future only when it is closed, and a simulated node never is.
     return null;
+  }
+
+  private static void runTask(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException ignored) {
+      // KafkaScheduler only logs it. Stopping the node would hide what follows the failure.
+    }
   }
 
   @Override

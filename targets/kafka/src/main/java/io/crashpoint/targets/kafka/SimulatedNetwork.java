@@ -3,7 +3,6 @@ package io.crashpoint.targets.kafka;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.trace.NodeSet;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.util.concurrent.CompletableFuture;
@@ -130,8 +129,23 @@ final class SimulatedNetwork implements NetworkChannel {
             Time.SYSTEM.milliseconds()));
   }
 
+  /** A {@code response} that cannot be serialized throws, and is reported as a failure. */
   private void sendResponse(int receiver, Request request, ApiMessage response) {
-    // A real server sends these bytes straight from the file.
+    try {
+      loadFileRecords(response);
+    } catch (IOException exception) {
+      // The server closes the connection and carries on, so the request times out.
+      return;
+    }
+    beforeSend.run();
+    environment.sendMessage(
+        receiver,
+        new Response(request, encode(response)),
+        MessageDecoder.decodeResponse(request.header.data(), response));
+  }
+
+  /** A real server sends these bytes straight from the file. */
+  private static void loadFileRecords(ApiMessage response) throws IOException {
     if (response instanceof FetchResponseData fetch) {
       FetchResponseData.PartitionData partition = fetch.responses().get(0).partitions().get(0);
       if (partition.records() instanceof FileRecords file) {
@@ -142,29 +156,18 @@ final class SimulatedNetwork implements NetworkChannel {
           fetch.topics().get(0).partitions().get(0);
       if (partition.unalignedRecords() instanceof UnalignedFileRecords file) {
         partition.setUnalignedRecords(readRecords(file, "position"));
-      } else if (partition.unalignedRecords() == null) {
-        // An error response leaves this field null, which the wire format cannot express.
-        partition.setUnalignedRecords(MemoryRecords.EMPTY);
       }
     }
-    beforeSend.run();
-    environment.sendMessage(
-        receiver,
-        new Response(request, encode(response)),
-        MessageDecoder.decodeResponse(request.header.data(), response));
   }
 
   /** Reads a slice of a file, whose {@code channel} field and {@code offsetField} are private. */
-  private static MemoryRecords readRecords(BaseRecords slice, String offsetField) {
+  private static MemoryRecords readRecords(BaseRecords slice, String offsetField)
+      throws IOException {
     FileChannel channel =
         (FileChannel) KafkaSettings.readPrivateField(slice.getClass(), "channel", slice);
     Number offset = (Number) KafkaSettings.readPrivateField(slice.getClass(), offsetField, slice);
     ByteBuffer buffer = ByteBuffer.allocate(slice.sizeInBytes());
-    try {
-      Utils.readFullyOrFail(channel, buffer, offset.longValue(), "records");
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
+    Utils.readFullyOrFail(channel, buffer, offset.longValue(), "records");
     return MemoryRecords.readableRecords(buffer.flip());
   }
 

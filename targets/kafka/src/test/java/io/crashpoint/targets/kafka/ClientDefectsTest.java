@@ -21,6 +21,7 @@ import org.apache.kafka.common.message.VoteRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.raft.Endpoints;
 import org.apache.kafka.raft.RaftUtil;
@@ -247,6 +248,30 @@ class ClientDefectsTest {
     node.restartClient();
     assertThat(node.client.latestSnapshotId()).contains(new OffsetAndEpoch(25, 1));
     assertThat(node.client.logEndOffset()).as("the divergent log is kept").isEqualTo(1);
+  }
+
+  @Test
+  void k20FetchSnapshotErrorCannotBeSerialized() throws IOException {
+    node = new RealClient(directory, VOTERS);
+    followLeader(A, 1);
+
+    ApiMessage response =
+        node.receiveRequest(
+                RaftUtil.singletonFetchSnapshotRequest(
+                    CLUSTER_ID,
+                    Replicas.getKey(C),
+                    PARTITION,
+                    1,
+                    new OffsetAndEpoch(5, 1),
+                    1024,
+                    0))
+            .toCompletableFuture()
+            .join()
+            .data();
+
+    assertThatThrownBy(() -> MessageUtil.toByteBufferAccessor(response, VERSION))
+        .isInstanceOf(NullPointerException.class)
+        .hasMessageContaining("unalignedRecords");
   }
 
   @Test

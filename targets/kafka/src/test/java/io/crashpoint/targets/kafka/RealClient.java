@@ -99,11 +99,17 @@ final class RealClient implements NetworkChannel {
     }
   }
 
-  void receiveRequest(ApiMessage data) {
-    client.handle(
-        new RaftRequest.Inbound(
-            Replicas.LISTENER, 0, data.highestSupportedVersion(), data, disk.time.milliseconds()));
+  CompletionStage<RaftResponse.Outbound> receiveRequest(ApiMessage data) {
+    var response =
+        client.handle(
+            new RaftRequest.Inbound(
+                Replicas.LISTENER,
+                0,
+                data.highestSupportedVersion(),
+                data,
+                disk.time.milliseconds()));
     pollClient();
+    return response;
   }
 
   /** Returns the last request that the client sent. */

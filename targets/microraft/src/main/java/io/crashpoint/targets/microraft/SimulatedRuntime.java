@@ -9,8 +9,8 @@ import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * MicroRaft's executor, transport and clock. The library counts heartbeats in whole seconds, so its
@@ -49,12 +49,13 @@ final class SimulatedRuntime extends Clock implements RaftNodeExecutor, Transpor
     reporter.reportChanges();
   }
 
-  /** The library passes a null receiver when it acknowledges an install and knows no leader. */
+  /**
+   * The library passes a null receiver when it acknowledges an install and knows no leader. That
+   * throws, as in any transport, and the library decides what follows.
+   */
   @Override
-  public void send(@Nullable RaftEndpoint receiver, RaftMessage message) {
-    if (receiver == null) {
-      return;
-    }
+  public void send(RaftEndpoint receiver, RaftMessage message) {
+    Objects.requireNonNull(receiver, "receiver");
     reporter.reportChanges();
     environment.sendMessage(
         Endpoint.toNodeId(receiver), message, TraceConversions.convertMessage(message));
