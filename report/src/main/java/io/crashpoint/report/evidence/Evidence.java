@@ -77,6 +77,6 @@ public record Evidence(
 
   /** Returns the scenario's steps as a finding file spells them. */
   public List<String> formatSteps() {
-    return scenario.steps().stream().map(Step::toString).toList();
+    return scenario.steps().stream().map(Step::format).toList();
   }
 }
