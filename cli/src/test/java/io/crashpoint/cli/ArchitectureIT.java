@@ -16,9 +16,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** Checks the arrows between modules in the installed jars. Arrows are transitive. */
+/**
+ * Checks the packages and the arrows between modules in the installed jars. Arrows are transitive.
+ */
 class ArchitectureIT {
   private static final Map<String, List<String>> ARROWS =
       Map.ofEntries(
@@ -42,9 +45,12 @@ class ArchitectureIT {
           Map.entry("campaign", List.of("report")),
           Map.entry("cli", List.of("fleet", "campaign")));
 
-  @Test
-  void modulesDependOnlyOnWhatTheirArrowsAllow() throws IOException {
-    JavaClasses classes;
+  private static final int MAX_PACKAGE_SIZE = 25;
+
+  private static JavaClasses classes;
+
+  @BeforeAll
+  static void importClasses() throws IOException {
     try (Stream<Path> files = Files.walk(Path.of(System.getProperty("crashpoint.home")))) {
       classes =
           new ClassFileImporter()
@@ -54,6 +60,22 @@ class ArchitectureIT {
                       .map(jar -> Location.of(URI.create("jar:" + jar.toUri() + "!/")))
                       .toList());
     }
+  }
+
+  @Test
+  void noPackageHasTooManyClasses() {
+    Map<String, Long> classCounts =
+        classes.stream()
+            .filter(type -> type.isTopLevelClass() && !type.getSimpleName().equals("package-info"))
+            .collect(Collectors.groupingBy(JavaClass::getPackageName, Collectors.counting()));
+    assertThat(classCounts)
+        .containsKey("io.crashpoint.campaign")
+        .allSatisfy(
+            (name, count) -> assertThat(count).as(name).isLessThanOrEqualTo(MAX_PACKAGE_SIZE));
+  }
+
+  @Test
+  void modulesDependOnlyOnWhatTheirArrowsAllow() {
     assertThat(
             classes.stream()
                 .map(JavaClass::getPackageName)
