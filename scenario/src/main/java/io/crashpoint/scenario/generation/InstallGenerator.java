@@ -72,7 +72,7 @@ final class InstallGenerator {
           new Step.StallDisk(
               first,
               settings.getValue(Setting.HEARTBEAT_INTERVAL).multipliedBy(random.drawBetween(1, 12)),
-              random.nextInt(4)));
+              steps.drawExecutor()));
       steps.addStep(new Step.Snapshot(first, false));
     }
     steps.addStep(new Step.Heal(first));
@@ -110,7 +110,7 @@ final class InstallGenerator {
   private void addInterruptedTransfer(Nodes node) {
     Duration stall =
         settings.getValue(Setting.HEARTBEAT_INTERVAL).multipliedBy(random.drawBetween(2, 4));
-    steps.addStep(new Step.StallDisk(node, stall, random.nextInt(4)));
+    steps.addStep(new Step.StallDisk(node, stall, steps.drawExecutor()));
     steps.addStep(new Step.Wait(stall));
     steps.addStep(new Step.Isolate(node));
     steps.addStep(new Step.Write(random.drawBetween(1, 12)));

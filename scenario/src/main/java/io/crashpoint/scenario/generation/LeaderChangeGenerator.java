@@ -87,7 +87,8 @@ final class LeaderChangeGenerator {
     }
     // Storage work of the old term is still in flight when the new leader's entries arrive.
     steps.addStepSometimes(
-        35, new Step.StallDisk(LEADER.plus(follower), steps.drawElectionSpan(), random.nextInt(4)));
+        35,
+        new Step.StallDisk(LEADER.plus(follower), steps.drawElectionSpan(), steps.drawExecutor()));
     steps.addStep(new Step.Isolate(LEADER.plus(follower)));
     steps.addStep(new Step.Burst(random.drawBetween(1, random.nextBoolean() ? 4 : 30), LEADER));
     if (settings.getLong(Setting.VOTER_CHANGES) > 0 && steps.drawOption(40)) {
@@ -104,7 +105,8 @@ final class LeaderChangeGenerator {
     steps.addStepSometimes(70, new Step.Write(random.drawBetween(1, 12)));
     steps.addStepSometimes(25, new Step.Elect(ALL));
     steps.addStepSometimes(
-        20, new Step.StallDisk(voterChanges.drawVoter(), steps.drawDuration(), random.nextInt(4)));
+        20,
+        new Step.StallDisk(voterChanges.drawVoter(), steps.drawDuration(), steps.drawExecutor()));
     steps.addStep(new Step.Heal(ALL));
   }
 }

@@ -40,7 +40,7 @@ final class RandomStepGenerator {
                 new Step.StallDisk(
                     node,
                     random.nextBoolean() ? steps.drawElectionSpan() : steps.drawDuration(),
-                    random.nextInt(4)));
+                    steps.drawExecutor()));
         case 13 -> steps.addStep(new Step.Wait(steps.drawDuration()));
         case 14 -> steps.addStep(new Step.Redeliver(node, random.nextInt(16)));
         default -> {

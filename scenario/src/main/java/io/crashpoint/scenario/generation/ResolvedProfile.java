@@ -2,16 +2,13 @@ package io.crashpoint.scenario.generation;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.scenario.config.ConfigException;
-import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Profile;
 import io.crashpoint.scenario.config.ScenarioWriter;
-import io.crashpoint.scenario.step.Durations;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.Target;
 import io.crashpoint.trace.Digests;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -51,17 +48,7 @@ record ResolvedProfile(
                     findLibrarySetting(profile, key, libraryChoices.keySet()), values));
     String identity =
         List.of(
-                choices.values().stream()
-                    .map(
-                        values ->
-                            values.stream()
-                                .map(
-                                    value ->
-                                        value instanceof Duration duration
-                                            ? Durations.toMicros(duration)
-                                            : Option.encodeValue(value))
-                                .toList())
-                    .toList(),
+                choices.values(),
                 libraryChoices,
                 profile.steps() == null
                     ? "null"

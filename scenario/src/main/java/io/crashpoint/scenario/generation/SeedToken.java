@@ -19,20 +19,25 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A schedule as one printable token: "s", the format version, and unsigned LEB128 fields with a
+ * A schedule as one printable token: "s", the {@link #VERSION}, and unsigned LEB128 fields with a
  * 2-byte checksum in URL-safe Base64.
  *
  * @param buildTag 24 bits of the id of the build that ran the schedule
  * @param profileTag 16 bits of a hash of the schedule's profile
  */
 public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
-  private static final String PREFIX = "s1";
+  /**
+   * The version of the scenario generator and of this format. A change to the scenario that a
+   * schedule expands to, or to the order of an enum that a seed holds, needs a new version.
+   */
+  static final int VERSION = 2;
+
+  private static final String PREFIX = "s" + VERSION;
   private static final int MAX_LENGTH = 100_000;
   private static final int LEVEL_COUNT = Reduction.MAX_LEVEL + 1;
 
@@ -76,12 +81,10 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
     }
     Reduction reduction = schedule.reduction();
     if (reduction != null) {
-      writeFields(
-          output,
-          encodeIndexes(
-              reduction.simplifiedSettings().stream().map(Setting.listSettings()::indexOf)),
-          encodeIndexes(reduction.simplifiedLibrary().stream()),
-          reduction.keptSteps().size());
+      writeIndexes(
+          output, reduction.simplifiedSettings().stream().map(Setting.listSettings()::indexOf));
+      writeIndexes(output, reduction.simplifiedLibrary().stream());
+      writeFields(output, reduction.keptSteps().size());
       reduction
           .keptSteps()
           .forEach(step -> writeFields(output, (long) step.index() * LEVEL_COUNT + step.level()));
@@ -99,6 +102,11 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
    * Returns the token that {@code text} spells; throws {@link ConfigException} if it spells none.
    */
   public static SeedToken parse(String text) {
+    if (!text.startsWith(PREFIX) && text.matches("s[1-9][A-Za-z0-9_-]{8,}")) {
+      throw new ConfigException(
+          "seed '%s' comes from version %c of the scenario generator, and this release has version %d, which would run another scenario; replay the finding file, or make one with 'replay SEED --print-scenario' of the release that printed the seed"
+              .formatted(text, text.charAt(1), VERSION));
+    }
     if (!text.startsWith(PREFIX) || text.length() > MAX_LENGTH) {
       throw new ConfigException(
           "'" + text + "' is not a seed: seeds of this release start with '" + PREFIX + "'");
@@ -133,22 +141,18 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
     Reduction reduction =
         input.hasRemaining()
             ? new Reduction(
-                decodeIndexes(readLong(input))
-                    .<Setting<?>>map(Setting.listSettings()::get)
-                    .collect(Collectors.toSet()),
-                decodeIndexes(readLong(input)).collect(Collectors.toSet()),
+                Set.copyOf(readList(input, () -> Setting.listSettings().get(readInt(input)))),
+                Set.copyOf(readList(input, () -> readInt(input))),
                 readList(input, () -> readKeptStep(input)))
             : null;
     return new SeedToken(
         buildTag, profileTag, new Schedule(profileIndex, seed, branches, faults, reduction));
   }
 
-  private static long encodeIndexes(Stream<Integer> indexes) {
-    return indexes.mapToLong(index -> 1L << index).sum();
-  }
-
-  private static Stream<Integer> decodeIndexes(long bits) {
-    return IntStream.range(0, Long.SIZE).filter(index -> (bits >>> index & 1) != 0).boxed();
+  private static void writeIndexes(ByteArrayOutputStream output, Stream<Integer> indexes) {
+    long[] sorted = indexes.mapToLong(Integer::longValue).sorted().toArray();
+    writeFields(output, sorted.length);
+    writeFields(output, sorted);
   }
 
   private static Fault readFault(ByteBuffer input) {

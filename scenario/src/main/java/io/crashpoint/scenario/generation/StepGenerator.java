@@ -97,7 +97,7 @@ final class StepGenerator {
     if (random.nextBoolean()) {
       steps.addStep(new Step.Pause(node, steps.drawDuration()));
     } else {
-      steps.addStep(new Step.StallDisk(node, steps.drawDuration(), random.nextInt(4)));
+      steps.addStep(new Step.StallDisk(node, steps.drawDuration(), steps.drawExecutor()));
     }
   }
 

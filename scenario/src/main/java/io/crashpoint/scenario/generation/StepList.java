@@ -18,6 +18,14 @@ final class StepList {
   /** Longer than any scenario: the node stays down until a step restarts it. */
   static final Duration UNTIL_RESTART = Duration.ofHours(1);
 
+  /** The largest {@code at_call} that a file can hold. */
+  private static final long MAX_CALL_COUNT = 1_000_000_000;
+
+  private static final int DOUBLING_PERCENT = 25;
+
+  /** The largest executor number that a file can hold. */
+  private static final long MAX_EXECUTOR = 100;
+
   private final List<Step> steps = new ArrayList<>();
   private final Settings settings;
   private final RandomStream random;
@@ -61,11 +69,18 @@ final class StepList {
   }
 
   /**
-   * Adds a fault at a call drawn uniformly from the next {@code callCount} calls of {@code nodes}
-   * in {@code phase}.
+   * Adds a fault at a later storage call of {@code nodes} in {@code phase}. The call is drawn
+   * uniformly from the next {@code estimatedCallCount}, or from a power of two times as many,
+   * because libraries differ in the calls that they make for the same work.
    */
-  void addArmedFault(Nodes nodes, FaultEffect effect, long callCount, PhaseFilter phase) {
-    steps.add(Step.Crash.createArmed(nodes, effect, random.drawBetween(1, callCount), phase));
+  void addArmedFault(Nodes nodes, FaultEffect effect, long estimatedCallCount, PhaseFilter phase) {
+    long callCount = estimatedCallCount;
+    while (callCount < MAX_CALL_COUNT && random.drawPercent(DOUBLING_PERCENT)) {
+      callCount *= 2;
+    }
+    steps.add(
+        Step.Crash.createArmed(
+            nodes, effect, random.drawBetween(1, Math.min(callCount, MAX_CALL_COUNT)), phase));
   }
 
   FaultEffect drawCrash(Duration downtime, Nodes peers) {
@@ -77,6 +92,14 @@ final class StepList {
         random.drawPercent(40) ? Loss.ALL : Loss.createRandom(random.nextInt(100)),
         downtime,
         peers);
+  }
+
+  /**
+   * Returns 0 for all background executors, or the number of one. Numbers wrap around, so each
+   * executor of any library is about equally likely.
+   */
+  long drawExecutor() {
+    return random.drawPercent(25) ? 0 : random.drawBetween(1, MAX_EXECUTOR);
   }
 
   /** Returns a duration that outlasts an election and the new leader's first messages. */

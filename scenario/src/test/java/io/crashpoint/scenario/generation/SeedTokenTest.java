@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SeedTokenTest {
   private static final Fault FAULT =
@@ -50,9 +52,22 @@ class SeedTokenTest {
    * Users store seeds, and a seed holds enum ordinals: reordering an enum needs a new seed version.
    */
   @Test
-  void keepsTheFormatOfVersion1() {
+  void keepsTheFormatOfItsVersion() {
     assertThat(TOKEN)
-        .hasToString("s175uvBbQkA_n__________wEBCQHSCQEBAgHxxwIIrAIBBAKgnAGAgICAIAUBAgDHApXz");
+        .hasToString("s275uvBbQkA_n__________wEBCQHSCQEBAgHxxwIIrAIBBAKgnAGAgICAIAIAAgEAAgDHAtn9");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "s1z_DpBfdKAaWm78eRugoAAQEBAY88AQEAAQCgnAEAgLABPwMgMEAjfA",
+        "s3z_DpBfdKAaWm78eRugoA"
+      })
+  void refusesASeedOfAnotherGeneratorVersion(String seed) {
+    assertThatThrownBy(() -> SeedToken.parse(seed))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(
+            "comes from version " + seed.charAt(1) + " of the scenario generator");
   }
 
   @Test
