@@ -8,6 +8,9 @@ import java.util.List;
  * @param term the sender's current term, which is durable; a pre-vote asks about {@code term + 1}
  * @param senderStamp the sender's storage stamp
  * @param receiverStamp the newest stamp of the receiver that the sender knows
+ * @param senderStatus the sender's status when it created {@code body}
+ * @param minorVersion the sender's revision of the protocol: {@link #MINOR_VERSION}, or 0 for a
+ *     sender that is never unconfirmed and confirms only lost nodes
  */
 public record Message(
     int senderId,
@@ -15,7 +18,11 @@ public record Message(
     long term,
     StorageStamp senderStamp,
     StorageStamp receiverStamp,
+    StorageStatus senderStatus,
+    int minorVersion,
     Body body) {
+  /** The revision of the protocol that this library implements. */
+  public static final int MINOR_VERSION = 1;
 
   /** The part of a message that depends on its type. */
   public sealed interface Body {}
@@ -25,9 +32,11 @@ public record Message(
    *
    * @param leadershipTransfer whether the leader ordered this election, so voters that still hear
    *     from it take part
+   * @param voterPair whether the receiver is in a voter set of two, in which a lost node votes
    */
   public record VoteRequest(
-      boolean preVote, boolean leadershipTransfer, long lastIndex, long lastTerm) implements Body {}
+      boolean preVote, boolean leadershipTransfer, boolean voterPair, long lastIndex, long lastTerm)
+      implements Body {}
 
   /** Answers a {@link VoteRequest}. */
   public record VoteResponse(boolean preVote, boolean granted) implements Body {}
@@ -37,7 +46,7 @@ public record Message(
    *
    * @param matchIndex the highest index that the receiver acknowledged in this term
    * @param readRound echoed by the receiver to confirm leadership for linearizable reads
-   * @param caughtUp whether a receiver that lost its disk may count in quorums again
+   * @param caughtUp whether the receiver's incarnation in {@code receiverStamp} is confirmed
    * @param initialVoters the voters at index 0 if {@code previousIndex} is 0, otherwise empty
    */
   public record AppendRequest(

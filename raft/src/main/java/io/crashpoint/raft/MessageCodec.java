@@ -5,7 +5,12 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** The versioned, checksummed wire format of a {@link Message}. Framing is the transport's job. */
+/**
+ * The versioned, checksummed wire format of a {@link Message}. Framing is the transport's job.
+ *
+ * <p>Minor versions decode each other's messages. Their additions are in the last byte of the
+ * receiver's stamp, which minor version 0 writes as 0 or 1 and ignores on receipt.
+ */
 public final class MessageCodec {
   /** No node produces a larger message, so a transport should refuse larger frames. */
   public static final int MAX_MESSAGE_BYTES = 17 << 20;
@@ -13,6 +18,12 @@ public final class MessageCodec {
   private static final int MAGIC = 0x43504d53;
   private static final int VERSION = 1;
   private static final int MAX_FIXED_BYTES = 128;
+
+  private static final int RECEIVER_CATCHING_UP_FLAG = 1;
+  private static final int VOTER_PAIR_FLAG = 1 << 1;
+  private static final int SENDER_LOST_FLAG = 1 << 2;
+  private static final int SENDER_UNCONFIRMED_FLAG = 1 << 3;
+  private static final int MINOR_VERSION_SHIFT = 4;
 
   private static final byte VOTE_REQUEST = 0;
   private static final byte VOTE_RESPONSE = 1;
@@ -33,6 +44,7 @@ public final class MessageCodec {
     buffer.putInt(message.senderId()).putInt(message.receiverId()).putLong(message.term());
     Encoding.putStamp(buffer, message.senderStamp());
     Encoding.putStamp(buffer, message.receiverStamp());
+    buffer.put(buffer.position() - 1, encodeFlags(message));
     putBody(buffer, message.body());
     Encoding.putChecksum(buffer);
     return buffer.flip();
@@ -51,14 +63,7 @@ public final class MessageCodec {
     ByteBuffer buffer = Encoding.verifyChecksum(bytes);
     try {
       Encoding.verifyFormat(buffer, MAGIC, VERSION);
-      Message message =
-          new Message(
-              getNodeId(buffer),
-              getNodeId(buffer),
-              Encoding.getCounter(buffer),
-              Encoding.getStamp(buffer),
-              Encoding.getStamp(buffer),
-              getBody(buffer));
+      Message message = getMessage(buffer);
       if (buffer.hasRemaining()) {
         throw new IllegalArgumentException(buffer.remaining() + " bytes follow the message");
       }
@@ -66,6 +71,45 @@ public final class MessageCodec {
     } catch (BufferUnderflowException e) {
       throw new IllegalArgumentException("message of " + bytes.length + " bytes is truncated", e);
     }
+  }
+
+  private static byte encodeFlags(Message message) {
+    boolean voterPair =
+        message.body() instanceof Message.VoteRequest request && request.voterPair();
+    return (byte)
+        ((message.receiverStamp().catchingUp() ? RECEIVER_CATCHING_UP_FLAG : 0)
+            | (voterPair ? VOTER_PAIR_FLAG : 0)
+            | (message.senderStatus() == StorageStatus.LOST ? SENDER_LOST_FLAG : 0)
+            | (message.senderStatus() == StorageStatus.UNCONFIRMED ? SENDER_UNCONFIRMED_FLAG : 0)
+            | (message.minorVersion() << MINOR_VERSION_SHIFT));
+  }
+
+  private static Message getMessage(ByteBuffer buffer) {
+    int senderId = getNodeId(buffer);
+    int receiverId = getNodeId(buffer);
+    long term = Encoding.getCounter(buffer);
+    StorageStamp senderStamp = Encoding.getStamp(buffer);
+    StorageStamp echo = Encoding.getStamp(buffer);
+    int flags = Byte.toUnsignedInt(buffer.get(buffer.position() - 1));
+    StorageStatus status = StorageStatus.CONFIRMED;
+    if (senderStamp.catchingUp() || (flags & SENDER_LOST_FLAG) != 0) {
+      status = StorageStatus.LOST;
+    } else if ((flags & SENDER_UNCONFIRMED_FLAG) != 0) {
+      status = StorageStatus.UNCONFIRMED;
+    }
+    return new Message(
+        senderId,
+        receiverId,
+        term,
+        senderStamp,
+        new StorageStamp(
+            echo.storageId(),
+            echo.incarnation(),
+            echo.version(),
+            (flags & RECEIVER_CATCHING_UP_FLAG) != 0),
+        status,
+        flags >> MINOR_VERSION_SHIFT,
+        getBody(buffer, (flags & VOTER_PAIR_FLAG) != 0));
   }
 
   private static int getNodeId(ByteBuffer buffer) {
@@ -122,13 +166,14 @@ public final class MessageCodec {
     }
   }
 
-  private static Message.Body getBody(ByteBuffer buffer) {
+  private static Message.Body getBody(ByteBuffer buffer, boolean voterPair) {
     byte type = buffer.get();
     return switch (type) {
       case VOTE_REQUEST ->
           new Message.VoteRequest(
               Encoding.getBoolean(buffer),
               Encoding.getBoolean(buffer),
+              voterPair,
               Encoding.getCounter(buffer),
               Encoding.getCounter(buffer));
       case VOTE_RESPONSE ->

@@ -4,7 +4,7 @@ package io.crashpoint.raft;
  * A node's protocol state at one moment.
  *
  * @param leaderId the leader of {@code term}, or {@link RaftNode#NO_NODE} if it is not known
- * @param catchingUp whether the node lost its disk and must catch up before it votes
+ * @param storageStatus how the node counts in a quorum
  */
 public record NodeStatus(
     int nodeId,
@@ -17,4 +17,9 @@ public record NodeStatus(
     long appliedIndex,
     long snapshotIndex,
     Configuration configuration,
-    boolean catchingUp) {}
+    StorageStatus storageStatus) {
+  /** Returns whether the node lost its disk and must catch up before it votes. */
+  public boolean catchingUp() {
+    return storageStatus == StorageStatus.LOST;
+  }
+}

@@ -41,11 +41,23 @@ public interface RaftListener {
   /** The received snapshot is durable and is now the whole history. */
   default void onInstallFinished(SnapshotMetadata metadata) {}
 
-  /** A peer proved that this node's storage is an old copy; the node abstains from now on. */
+  /**
+   * A peer proved, or the operator declared, that this node's storage is an old copy; the node
+   * abstains from now on.
+   */
   default void onCatchUpStarted() {}
 
   /** The node caught up after a lost disk and counts in quorums again. */
   default void onCatchUpFinished() {}
+
+  /** The node became {@link StorageStatus#CONFIRMED}. */
+  default void onStorageConfirmed() {}
+
+  /**
+   * An election timed out although a majority supported this node, because the storage of {@code
+   * unconfirmedVoters} may be an old copy. It needs the support of more of {@code missingVoters}.
+   */
+  default void onQuorumIncomplete(NodeSet unconfirmedVoters, NodeSet missingVoters) {}
 
   /** The node stopped because of an I/O error, damaged storage or an unexpected exception. */
   default void onFailure(Exception cause) {}

@@ -38,8 +38,21 @@ public interface RaftNode {
       RaftEnvironment environment,
       StateMachine stateMachine,
       RaftListener listener) {
+    return startNode(
+        nodeId, dataDirectory, StartMode.NORMAL, settings, environment, stateMachine, listener);
+  }
+
+  /** Starts a node whose data directory the operator declares restored or trusted. */
+  static RaftNode startNode(
+      int nodeId,
+      Path dataDirectory,
+      StartMode startMode,
+      RaftSettings settings,
+      RaftEnvironment environment,
+      StateMachine stateMachine,
+      RaftListener listener) {
     return DefaultRaftNode.startNode(
-        nodeId, dataDirectory, settings, environment, stateMachine, listener);
+        nodeId, dataDirectory, startMode, settings, environment, stateMachine, listener);
   }
 
   /** Hands over a message from a peer. */

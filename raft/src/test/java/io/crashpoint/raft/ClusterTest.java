@@ -235,6 +235,7 @@ class ClusterTest {
   void ordinaryRestartIsNotTakenForLostDisk() {
     cluster.stopNode(followerId);
     TestCluster.Member restarted = cluster.startNode(followerId);
+    cluster.runFor(50);
     cluster.stopNode(otherFollowerId);
     cluster.writeText("d");
 

@@ -24,7 +24,7 @@ class MessageCodecTest {
           new LogEntry.ConfigurationChange(7, 3, JOINT));
   private static final List<Message.Body> BODIES =
       List.of(
-          new Message.VoteRequest(true, false, 4, 2),
+          new Message.VoteRequest(true, false, true, 4, 2),
           new Message.VoteResponse(false, true),
           new Message.AppendRequest(4, 1, ENTRIES, 3, 2, 9, true, NodeSet.of(0, 1)),
           new Message.AppendAccepted(7, 9),
@@ -89,7 +89,15 @@ class MessageCodecTest {
   }
 
   private static Message createMessage(Message.Body body) {
-    return new Message(1, 2, 3, new StorageStamp(-5, 6, 7, true), StorageStamp.UNKNOWN, body);
+    return new Message(
+        1,
+        2,
+        3,
+        new StorageStamp(-5, 6, 7, true),
+        StorageStamp.UNKNOWN,
+        StorageStatus.LOST,
+        Message.MINOR_VERSION,
+        body);
   }
 
   private static byte[] encodeBody(Message.Body body) {

@@ -17,6 +17,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs every executor on a thread of its own, with snapshots small enough to race with appends. */
@@ -39,9 +40,10 @@ class ThreadedClusterTest {
   }
 
   @Test
+  @Timeout(180)
   void lateNodeInstallsSnapshotAndServesEveryCommand() throws Exception {
-    startNode(0);
-    startNode(1);
+    startNode(0, StartMode.TRUSTED);
+    startNode(1, StartMode.TRUSTED);
     byte[] expectedState = new byte[COMMAND_COUNT];
     new Random(1).nextBytes(expectedState);
     RaftNode leader = electLeader(0);
@@ -51,7 +53,7 @@ class ThreadedClusterTest {
     }
     results.forEach(CompletableFuture::join);
     leader.takeSnapshot().join();
-    startNode(2);
+    startNode(2, StartMode.NORMAL);
     lateNodeInstalled.get(1, TimeUnit.MINUTES);
     leader.changeVoters(NodeSet.of(2)).get(1, TimeUnit.MINUTES);
 
@@ -69,7 +71,7 @@ class ThreadedClusterTest {
     return node;
   }
 
-  private void startNode(int nodeId) throws IOException {
+  private void startNode(int nodeId, StartMode startMode) throws IOException {
     ScheduledExecutorService scheduler = createExecutor();
     ProtocolExecutor protocolExecutor =
         new ProtocolExecutor() {
@@ -122,7 +124,13 @@ class ThreadedClusterTest {
     nodes.put(
         nodeId,
         RaftNode.startNode(
-            nodeId, dataDirectory, SETTINGS, environment, new AppendingStateMachine(), listener));
+            nodeId,
+            dataDirectory,
+            startMode,
+            SETTINGS,
+            environment,
+            new AppendingStateMachine(),
+            listener));
     recovered.join();
   }
 

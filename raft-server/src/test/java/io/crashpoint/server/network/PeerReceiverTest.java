@@ -8,6 +8,7 @@ import io.crashpoint.raft.Message;
 import io.crashpoint.raft.MessageCodec;
 import io.crashpoint.raft.NodeSet;
 import io.crashpoint.raft.StorageStamp;
+import io.crashpoint.raft.StorageStatus;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -96,7 +97,15 @@ class PeerReceiverTest {
     Message.Body body = new Message.AppendRequest(0, 0, entries, 0, 0, 0, false, NodeSet.of(0, 1));
     ByteBuffer message =
         MessageCodec.encodeMessage(
-            new Message(senderId, RECEIVER, 1, StorageStamp.UNKNOWN, StorageStamp.UNKNOWN, body));
+            new Message(
+                senderId,
+                RECEIVER,
+                1,
+                StorageStamp.UNKNOWN,
+                StorageStamp.UNKNOWN,
+                StorageStatus.CONFIRMED,
+                Message.MINOR_VERSION,
+                body));
     return ByteBuffer.allocate(Long.BYTES + message.remaining()).putLong(7).put(message).array();
   }
 

@@ -3,17 +3,23 @@ package io.crashpoint.raft.internal.protocol;
 import io.crashpoint.raft.Configuration;
 import io.crashpoint.raft.Message;
 import io.crashpoint.raft.NodeSet;
+import io.crashpoint.raft.StorageStatus;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 
 /** One round of pre-votes (9.6) or votes (3.4). */
 final class Campaign {
   private final Replica replica;
   private final boolean preVote;
-  private NodeSet supporters;
+  private final Map<Integer, StorageStatus> supporters = new TreeMap<>();
 
   Campaign(Replica replica, boolean preVote) {
     this.replica = replica;
     this.preVote = preVote;
-    supporters = NodeSet.of(replica.getNodeId());
+    supporters.put(replica.getNodeId(), replica.hardState().getStorageStatus());
   }
 
   boolean isPreVote() {
@@ -22,27 +28,66 @@ final class Campaign {
 
   void requestVotes(boolean leadershipTransfer) {
     RaftLog log = replica.log();
-    Message.Body request =
-        new Message.VoteRequest(preVote, leadershipTransfer, log.getLastIndex(), log.getLastTerm());
-    Configuration configuration = log.getConfiguration();
-    for (int voterId : configuration.voters().withAll(configuration.outgoingVoters()).toArray()) {
+    for (int voterId : getVoters().toArray()) {
       if (voterId != replica.getNodeId()) {
+        boolean voterPair = Quorum.isInVoterPair(log.getConfiguration(), voterId);
+        Message.Body request =
+            new Message.VoteRequest(
+                preVote, leadershipTransfer, voterPair, log.getLastIndex(), log.getLastTerm());
         replica.outbox().sendMessage(voterId, request);
       }
     }
   }
 
-  void recordResponse(int voterId, Message.VoteResponse response) {
-    if (response.granted() && response.preVote() == preVote) {
-      supporters = supporters.withAll(NodeSet.of(voterId));
+  /**
+   * A lost voter abstains, yet completes the larger quorum: it is the one node that rolled back, so
+   * the others did not.
+   */
+  void recordResponse(int voterId, StorageStatus status, Message.VoteResponse response) {
+    boolean abstained =
+        status == StorageStatus.LOST
+            && !Quorum.isInVoterPair(replica.log().getConfiguration(), voterId);
+    if ((response.granted() || abstained) && response.preVote() == preVote) {
+      supporters.put(voterId, status);
     }
   }
 
   /** The candidate's own vote counts only once it is durable, or it could win one term twice. */
   boolean isWon() {
-    return replica.hardState().isDurable()
-        && Quorum.computeAgreedValue(
-                replica.log().getConfiguration(), voterId -> supporters.contains(voterId) ? 1 : 0)
-            == 1;
+    return replica.hardState().isDurable() && hasQuorum(this::getStatus);
+  }
+
+  /** Tells the listener if only the status of some supporters prevented a win. */
+  void reportIncompleteQuorum() {
+    if (hasQuorum(voterId -> StorageStatus.CONFIRMED)) {
+      NodeSet missingVoters = selectVoters(voterId -> !supporters.containsKey(voterId));
+      NodeSet unconfirmedVoters =
+          selectVoters(voterId -> getStatus(voterId) != StorageStatus.CONFIRMED);
+      replica
+          .context()
+          .listener()
+          .onQuorumIncomplete(unconfirmedVoters.withoutAll(missingVoters), missingVoters);
+    }
+  }
+
+  private boolean hasQuorum(IntFunction<StorageStatus> statusOfVoter) {
+    return Quorum.computeAgreedValue(
+            replica.log().getConfiguration(),
+            voterId -> supporters.containsKey(voterId) ? 1 : 0,
+            statusOfVoter)
+        == 1;
+  }
+
+  private StorageStatus getStatus(int voterId) {
+    return supporters.getOrDefault(voterId, StorageStatus.UNCONFIRMED);
+  }
+
+  private NodeSet getVoters() {
+    Configuration configuration = replica.log().getConfiguration();
+    return configuration.voters().withAll(configuration.outgoingVoters());
+  }
+
+  private NodeSet selectVoters(IntPredicate predicate) {
+    return NodeSet.of(Arrays.stream(getVoters().toArray()).filter(predicate).toArray());
   }
 }

@@ -10,6 +10,7 @@ import io.crashpoint.raft.RaftListener;
 import io.crashpoint.raft.RaftNode;
 import io.crashpoint.raft.RaftSettings;
 import io.crashpoint.raft.SnapshotMetadata;
+import io.crashpoint.raft.StartMode;
 import io.crashpoint.raft.StateMachine;
 import io.crashpoint.raft.internal.NodeExecutors;
 import io.crashpoint.raft.internal.StopSignal;
@@ -36,6 +37,7 @@ public final class DefaultRaftNode implements RaftNode {
   private DefaultRaftNode(
       int nodeId,
       Path dataDirectory,
+      StartMode startMode,
       RaftSettings settings,
       RaftEnvironment environment,
       RaftListener listener) {
@@ -47,19 +49,21 @@ public final class DefaultRaftNode implements RaftNode {
             settings.segmentBytes(),
             executors.getLogQueue(),
             executors.getSnapshotQueue());
-    context = new NodeContext(nodeId, settings, environment, executors, storage, listener);
+    context =
+        new NodeContext(nodeId, startMode, settings, environment, executors, storage, listener);
   }
 
   /** See {@link RaftNode#startNode}. */
   public static RaftNode startNode(
       int nodeId,
       Path dataDirectory,
+      StartMode startMode,
       RaftSettings settings,
       RaftEnvironment environment,
       StateMachine stateMachine,
       RaftListener listener) {
     DefaultRaftNode node =
-        new DefaultRaftNode(nodeId, dataDirectory, settings, environment, listener);
+        new DefaultRaftNode(nodeId, dataDirectory, startMode, settings, environment, listener);
     node.startRecovery(stateMachine);
     return node;
   }

@@ -3,6 +3,7 @@ package io.crashpoint.raft.internal.protocol;
 import io.crashpoint.raft.NodeSet;
 import io.crashpoint.raft.RaftNode;
 import io.crashpoint.raft.StorageStamp;
+import io.crashpoint.raft.StorageStatus;
 import io.crashpoint.raft.internal.storage.HardState;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -29,6 +30,9 @@ final class HardStateTracker {
 
   /** The version that must be durable before a message may leave. */
   private long requiredVersion;
+
+  /** Never saved: a copy of the disk would restore it. */
+  private boolean confirmed;
 
   HardStateTracker(NodeContext context, HardState recoveredState, RaftLog log, Runnable onDurable) {
     this.context = context;
@@ -58,6 +62,13 @@ final class HardStateTracker {
 
   boolean isCatchingUp() {
     return catchingUp;
+  }
+
+  StorageStatus getStorageStatus() {
+    if (catchingUp) {
+      return StorageStatus.LOST;
+    }
+    return confirmed ? StorageStatus.CONFIRMED : StorageStatus.UNCONFIRMED;
   }
 
   boolean isDurable() {
@@ -135,13 +146,25 @@ final class HardStateTracker {
   /** Starts to abstain, in an incarnation that the peer who sent {@code echo} will accept. */
   void startCatchUp(StorageStamp echo) {
     catchingUp = true;
+    confirmed = false;
     version = Math.max(version, echo.version());
     context.listener().onCatchUpStarted();
     startIncarnation();
   }
 
+  /** Makes this incarnation count in majorities, on the authority of {@code leaderId}. */
+  void confirmStorage(int leaderId) {
+    if (catchingUp) {
+      finishCatchUp(leaderId);
+    }
+    if (!confirmed) {
+      confirmed = true;
+      context.listener().onStorageConfirmed();
+    }
+  }
+
   /** Stops abstaining. The lost disk may have held a vote in this term, so no other is granted. */
-  void finishCatchUp(int leaderId) {
+  private void finishCatchUp(int leaderId) {
     catchingUp = false;
     context.listener().onCatchUpFinished();
     saveTermAndVote(term, votedFor == RaftNode.NO_NODE ? leaderId : votedFor);

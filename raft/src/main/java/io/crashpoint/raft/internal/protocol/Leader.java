@@ -6,11 +6,13 @@ import io.crashpoint.raft.Message;
 import io.crashpoint.raft.NodeSet;
 import io.crashpoint.raft.RaftException;
 import io.crashpoint.raft.RaftNode;
+import io.crashpoint.raft.StorageStatus;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ final class Leader {
   private final ReadQueue reads;
   private final MembershipChanger membership;
   private final IntToLongFunction matchIndexOfNode = this::getMatchIndex;
+  private final IntFunction<StorageStatus> statusOfNode = this::getStorageStatus;
   private @Nullable Transfer transfer;
   private boolean stopped;
 
@@ -42,7 +45,7 @@ final class Leader {
     term = replica.hardState().getTerm();
     firstIndexOfTerm = log.getLastIndex() + 1;
     reads = new ReadQueue(replica.applier());
-    membership = new MembershipChanger(replica, matchIndexOfNode);
+    membership = new MembershipChanger(replica, this::getConfirmedMatchIndex);
   }
 
   /** Appends a no-op, whose commit tells the leader which earlier entries are committed (6.4). */
@@ -130,14 +133,15 @@ final class Leader {
     }
   }
 
-  void handleResponse(int peerId, Message.Body response) {
+  void handleResponse(int peerId, StorageStatus status, Message.Body response) {
     PeerReplicator peer = findPeer(peerId);
     if (peer == null) {
       return;
     }
-    if (peer.startCatchUpIfNeeded()) {
+    if (peer.resetIfRestarted()) {
       appendNoOp();
     }
+    peer.recordStatus(status);
     if (response instanceof Message.AppendAccepted accepted) {
       peer.handleAccepted(accepted);
     } else if (response instanceof Message.AppendRejected rejected) {
@@ -169,12 +173,36 @@ final class Leader {
     return getPeer(nodeId).getMatchIndex();
   }
 
+  private StorageStatus getStorageStatus(int nodeId) {
+    return nodeId == context.nodeId()
+        ? replica.hardState().getStorageStatus()
+        : getPeer(nodeId).getStorageStatus();
+  }
+
+  /** A node is promoted to voter or successor only once it counts in a bare majority. */
+  private long getConfirmedMatchIndex(int nodeId) {
+    return getStorageStatus(nodeId) == StorageStatus.CONFIRMED ? getMatchIndex(nodeId) : 0;
+  }
+
+  private long computeAgreedValue(IntToLongFunction valueOfVoter) {
+    return Quorum.computeAgreedValue(log.getConfiguration(), valueOfVoter, statusOfNode);
+  }
+
   /** Only an entry of the leader's own term is committed by counting copies (3.6.2). */
   private void advanceCommitIndex() {
-    long index = Quorum.computeAgreedValue(log.getConfiguration(), matchIndexOfNode);
+    long index = computeAgreedValue(matchIndexOfNode);
     if (index >= firstIndexOfTerm) {
       log.advanceCommitIndex(index);
     }
+    confirmMembers();
+  }
+
+  /** The leader's first entry is to itself what the entry after a restart is to a peer. */
+  private void confirmMembers() {
+    if (hasCommittedInTerm() && log.getDurableIndex() >= firstIndexOfTerm) {
+      replica.hardState().confirmStorage(context.nodeId());
+    }
+    peers.forEach(PeerReplicator::sendConfirmationIfDue);
   }
 
   private boolean hasCommittedInTerm() {
@@ -184,8 +212,7 @@ final class Leader {
   private void advanceReads() {
     while (reads.getSize() > 0 && hasCommittedInTerm()) {
       reads.executeReads(
-          Quorum.computeAgreedValue(
-              log.getConfiguration(),
+          computeAgreedValue(
               nodeId ->
                   nodeId == context.nodeId()
                       ? reads.getRound()
@@ -215,7 +242,7 @@ final class Leader {
     NodeSet voters = log.getConfiguration().voters();
     int successorId = voters.getNodeId(0);
     for (int voterId : voters.toArray()) {
-      if (getMatchIndex(voterId) > getMatchIndex(successorId)) {
+      if (getConfirmedMatchIndex(voterId) > getConfirmedMatchIndex(successorId)) {
         successorId = voterId;
       }
     }
@@ -228,7 +255,7 @@ final class Leader {
     if (transfer != null
         && transfer.successorId() == peerId
         && peer != null
-        && peer.getMatchIndex() == log.getLastIndex()) {
+        && getConfirmedMatchIndex(peerId) == log.getLastIndex()) {
       replica.outbox().sendMessage(peerId, new Message.TimeoutNow());
     }
   }
@@ -281,8 +308,7 @@ final class Leader {
     if (stopped) {
       return;
     }
-    if (Quorum.computeAgreedValue(log.getConfiguration(), nodeId -> isReachable(nodeId) ? 1 : 0)
-        == 0) {
+    if (computeAgreedValue(nodeId -> isReachable(nodeId) ? 1 : 0) == 0) {
       // Clients should look for a leader that can commit (6.2).
       stepDownAction.run();
       return;

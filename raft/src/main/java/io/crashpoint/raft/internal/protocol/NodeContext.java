@@ -3,6 +3,7 @@ package io.crashpoint.raft.internal.protocol;
 import io.crashpoint.raft.RaftEnvironment;
 import io.crashpoint.raft.RaftListener;
 import io.crashpoint.raft.RaftSettings;
+import io.crashpoint.raft.StartMode;
 import io.crashpoint.raft.internal.NodeExecutors;
 import io.crashpoint.raft.internal.storage.NodeStorage;
 import java.util.function.Consumer;
@@ -10,6 +11,7 @@ import java.util.function.Consumer;
 /** The collaborators that stay the same for the lifetime of a node. */
 record NodeContext(
     int nodeId,
+    StartMode startMode,
     RaftSettings settings,
     RaftEnvironment environment,
     NodeExecutors executors,

@@ -1,6 +1,8 @@
 package io.crashpoint.raft.internal.protocol;
 
 import io.crashpoint.raft.Message;
+import io.crashpoint.raft.StorageStamp;
+import io.crashpoint.raft.StorageStatus;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -8,7 +10,9 @@ import java.util.Deque;
 final class Outbox {
   private static final int MAX_HELD_MESSAGES = 1024;
 
-  private record HeldMessage(int receiverId, Message.Body body) {}
+  /** {@code body} is valid only for the receiver's incarnation and the status at its creation. */
+  private record HeldMessage(
+      int receiverId, StorageStamp receiverStamp, StorageStatus senderStatus, Message.Body body) {}
 
   private final NodeContext context;
   private final HardStateTracker hardState;
@@ -20,17 +24,19 @@ final class Outbox {
   }
 
   void sendMessage(int receiverId, Message.Body body) {
+    HeldMessage message =
+        new HeldMessage(
+            receiverId, hardState.getPeerStamp(receiverId), hardState.getStorageStatus(), body);
     if (hardState.isDurable()) {
-      transmitMessage(receiverId, body);
+      transmitMessage(message);
     } else if (heldMessages.size() < MAX_HELD_MESSAGES) {
-      heldMessages.addLast(new HeldMessage(receiverId, body));
+      heldMessages.addLast(message);
     }
   }
 
   void releaseMessages() {
     while (!heldMessages.isEmpty()) {
-      HeldMessage message = heldMessages.removeFirst();
-      transmitMessage(message.receiverId(), message.body());
+      transmitMessage(heldMessages.removeFirst());
     }
   }
 
@@ -39,15 +45,17 @@ final class Outbox {
     heldMessages.clear();
   }
 
-  private void transmitMessage(int receiverId, Message.Body body) {
+  private void transmitMessage(HeldMessage heldMessage) {
     Message message =
         new Message(
             context.nodeId(),
-            receiverId,
+            heldMessage.receiverId(),
             hardState.getTerm(),
             hardState.getDurableStamp(),
-            hardState.getPeerStamp(receiverId),
-            body);
+            heldMessage.receiverStamp(),
+            heldMessage.senderStatus(),
+            Message.MINOR_VERSION,
+            heldMessage.body());
     context.environment().transport().sendMessage(message);
   }
 }

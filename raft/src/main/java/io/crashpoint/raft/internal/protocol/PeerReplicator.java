@@ -4,6 +4,7 @@ import io.crashpoint.raft.LogEntry;
 import io.crashpoint.raft.Message;
 import io.crashpoint.raft.NodeSet;
 import io.crashpoint.raft.StorageStamp;
+import io.crashpoint.raft.StorageStatus;
 import io.crashpoint.raft.internal.Encoding;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -33,11 +34,16 @@ final class PeerReplicator {
   private long confirmedReadRound;
   private long contactMillis;
 
-  /** The entry that ends the catch-up of {@link #catchUpStorageId}; 0 if there is none. */
-  private long catchUpIndex;
+  /** The incarnation of the peer that the progress describes. */
+  private long storageId;
 
-  private long catchUpStorageId;
+  /** An entry that was created after the leader learned of {@link #storageId}. */
+  private long confirmationIndex;
 
+  private boolean confirmationSent;
+  private boolean confirmed;
+
+  /** The entry at {@code nextIndex} must be one that the leader appends in the current task. */
   PeerReplicator(Replica replica, int peerId, long nextIndex, LongSupplier readRound) {
     this.replica = replica;
     this.peerId = peerId;
@@ -46,23 +52,29 @@ final class PeerReplicator {
     log = replica.log();
     batchEnds = new long[replica.getSettings().pipelineDepth()];
     contactMillis = replica.context().getTimeMillis();
+    storageId = getPeerStamp().storageId();
+    confirmationIndex = nextIndex;
   }
 
   int getPeerId() {
     return peerId;
   }
 
-  /** A peer that lost its disk may have forgotten a higher term, so nothing it says is counted. */
-  boolean isCatchingUp() {
-    return replica.hardState().getPeerStamp(peerId).catchingUp();
+  /** The progress of an incarnation that has ended is not part of any majority. */
+  StorageStatus getStorageStatus() {
+    StorageStamp stamp = getPeerStamp();
+    if (stamp.catchingUp() || stamp.storageId() != storageId) {
+      return StorageStatus.LOST;
+    }
+    return confirmed ? StorageStatus.CONFIRMED : StorageStatus.UNCONFIRMED;
   }
 
   long getMatchIndex() {
-    return isCatchingUp() ? 0 : matchIndex;
+    return matchIndex;
   }
 
   long getConfirmedReadRound() {
-    return isCatchingUp() ? 0 : confirmedReadRound;
+    return confirmedReadRound;
   }
 
   boolean isResponsive() {
@@ -76,20 +88,35 @@ final class PeerReplicator {
   }
 
   /**
-   * Starts over if the peer has newly lost its disk. Returns true if so; the leader must then
-   * append an entry. That entry commits without the peer, which proves that this leader was still
-   * current after the loss and keeps any candidate that the peer voted for earlier from winning.
+   * Starts over if the peer has a new incarnation. Returns true if so; the leader must then append
+   * an entry. Its commit proves that this leader was still current after the restart, and keeps any
+   * candidate that an earlier incarnation voted for from winning.
    */
-  boolean startCatchUpIfNeeded() {
-    StorageStamp stamp = replica.hardState().getPeerStamp(peerId);
-    if (!stamp.catchingUp() || (catchUpIndex != 0 && stamp.storageId() == catchUpStorageId)) {
+  boolean resetIfRestarted() {
+    if (getPeerStamp().storageId() == storageId) {
       return false;
     }
-    catchUpStorageId = stamp.storageId();
-    catchUpIndex = log.getLastIndex() + 1;
+    storageId = getPeerStamp().storageId();
+    confirmationIndex = log.getLastIndex() + 1;
+    confirmationSent = false;
+    confirmed = false;
+    confirmedReadRound = 0;
     matchIndex = 0;
-    startProbing(catchUpIndex);
+    startProbing(confirmationIndex);
     return true;
+  }
+
+  /** An incarnation stays confirmed, whatever a delayed response says. */
+  void recordStatus(StorageStatus status) {
+    confirmed |= status == StorageStatus.CONFIRMED;
+  }
+
+  /** Confirms the peer without waiting for the heartbeat timer, which repeats the signal. */
+  void sendConfirmationIfDue() {
+    if (!confirmed && !confirmationSent && isCaughtUp()) {
+      confirmationSent = true;
+      sendHeartbeat();
+    }
   }
 
   void handleAccepted(Message.AppendAccepted response) {
@@ -187,6 +214,15 @@ final class PeerReplicator {
     }
   }
 
+  private StorageStamp getPeerStamp() {
+    return replica.hardState().getPeerStamp(peerId);
+  }
+
+  private boolean isCaughtUp() {
+    return Math.min(matchIndex, log.getCommitIndex()) >= confirmationIndex
+        && getPeerStamp().storageId() == storageId;
+  }
+
   private void recordContact(long echoedReadRound) {
     contactMillis = replica.context().getTimeMillis();
     confirmedReadRound = Math.max(confirmedReadRound, echoedReadRound);
@@ -222,10 +258,6 @@ final class PeerReplicator {
   }
 
   private void sendAppendRequest(long previousIndex, List<LogEntry> entries) {
-    boolean caughtUp =
-        catchUpIndex != 0
-            && Math.min(matchIndex, log.getCommitIndex()) >= catchUpIndex
-            && replica.hardState().getPeerStamp(peerId).storageId() == catchUpStorageId;
     NodeSet initialVoters =
         previousIndex == 0 ? replica.hardState().getInitialVoters() : NodeSet.EMPTY;
     Message.Body request =
@@ -236,7 +268,7 @@ final class PeerReplicator {
             log.getCommitIndex(),
             matchIndex,
             readRound.getAsLong(),
-            caughtUp,
+            isCaughtUp(),
             initialVoters);
     replica.outbox().sendMessage(peerId, request);
   }

@@ -2,27 +2,68 @@ package io.crashpoint.raft.internal.protocol;
 
 import io.crashpoint.raft.Configuration;
 import io.crashpoint.raft.NodeSet;
+import io.crashpoint.raft.StorageStatus;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 
-/** Majority arithmetic. A joint configuration needs a majority of both voter sets (4.3). */
+/**
+ * Quorum arithmetic. A majority of confirmed voters is a quorum. So is a set that shares two voters
+ * with every majority, of which at most one has rolled back, if its voters that are not lost are a
+ * majority. A joint configuration needs a quorum of both voter sets (4.3).
+ */
 final class Quorum {
   private Quorum() {}
 
-  /** Returns the highest value that a quorum has reached, given each voter's value. */
-  static long computeAgreedValue(Configuration configuration, IntToLongFunction valueOfVoter) {
-    long value = computeMajorityValue(configuration.voters(), valueOfVoter);
+  /** Returns the highest value that a quorum has reached, given each voter's value and status. */
+  static long computeAgreedValue(
+      Configuration configuration,
+      IntToLongFunction valueOfVoter,
+      IntFunction<StorageStatus> statusOfVoter) {
+    long value = computeSetValue(configuration.voters(), valueOfVoter, statusOfVoter);
     return configuration.isJoint()
-        ? Math.min(value, computeMajorityValue(configuration.outgoingVoters(), valueOfVoter))
+        ? Math.min(
+            value, computeSetValue(configuration.outgoingVoters(), valueOfVoter, statusOfVoter))
         : value;
   }
 
-  private static long computeMajorityValue(NodeSet voters, IntToLongFunction valueOfVoter) {
-    long[] values = new long[voters.getSize()];
-    for (int position = 0; position < values.length; position++) {
-      values[position] = valueOfVoter.applyAsLong(voters.getNodeId(position));
+  /**
+   * Returns whether {@code nodeId} is in a voter set of two. Such a set has no majority without a
+   * lost voter, and needs none: the other voter was part of every earlier quorum.
+   */
+  static boolean isInVoterPair(Configuration configuration, int nodeId) {
+    return isInPair(configuration.voters(), nodeId)
+        || isInPair(configuration.outgoingVoters(), nodeId);
+  }
+
+  private static boolean isInPair(NodeSet voters, int nodeId) {
+    return voters.getSize() == 2 && voters.contains(nodeId);
+  }
+
+  private static long computeSetValue(
+      NodeSet voters, IntToLongFunction valueOfVoter, IntFunction<StorageStatus> statusOfVoter) {
+    int voterCount = voters.getSize();
+    int majority = voterCount / 2 + 1;
+    long[] values = new long[voterCount];
+    long[] nonLostValues = new long[voterCount];
+    long[] confirmedValues = new long[voterCount];
+    for (int position = 0; position < voterCount; position++) {
+      int voterId = voters.getNodeId(position);
+      StorageStatus status = statusOfVoter.apply(voterId);
+      values[position] = valueOfVoter.applyAsLong(voterId);
+      nonLostValues[position] = status == StorageStatus.LOST ? 0 : values[position];
+      confirmedValues[position] = status == StorageStatus.CONFIRMED ? values[position] : 0;
     }
+    long largerQuorumValue =
+        Math.min(
+            selectValue(values, Math.min(voterCount, voterCount + 2 - majority)),
+            selectValue(nonLostValues, voterCount == 2 ? 1 : majority));
+    return Math.max(selectValue(confirmedValues, majority), largerQuorumValue);
+  }
+
+  /** Sorts {@code values} and returns the highest value that {@code count} of them reach. */
+  private static long selectValue(long[] values, int count) {
     Arrays.sort(values);
-    return values[(values.length - 1) / 2];
+    return values[values.length - count];
   }
 }

@@ -1,12 +1,16 @@
 package io.crashpoint.raft.internal.protocol;
 
+import io.crashpoint.raft.Configuration;
 import io.crashpoint.raft.Message;
+import io.crashpoint.raft.NodeSet;
 import io.crashpoint.raft.NodeStatus;
 import io.crashpoint.raft.RaftException;
 import io.crashpoint.raft.RaftNode;
 import io.crashpoint.raft.RecoveredState;
 import io.crashpoint.raft.SnapshotMetadata;
+import io.crashpoint.raft.StartMode;
 import io.crashpoint.raft.StateMachine;
+import io.crashpoint.raft.StorageStamp;
 import io.crashpoint.raft.internal.storage.HardState;
 import io.crashpoint.raft.internal.storage.SnapshotReader;
 import io.crashpoint.raft.internal.storage.StoredHistory;
@@ -70,11 +74,24 @@ final class RaftCore {
             log.getConfiguration(),
             hardState.isCatchingUp());
     context.listener().onRecoveryFinished(state);
+    applyStartMode();
     serving = true;
     roles.startTimer();
     context.storage().getSnapshots().deleteSnapshotsBefore(log.getSnapshotIndex());
     announceStamp();
     log.advanceCommitIndex(recoveredHardState.commitIndex());
+  }
+
+  private void applyStartMode() {
+    Configuration configuration = log.getConfiguration();
+    boolean onlyVoter =
+        configuration.voters().equals(NodeSet.of(context.nodeId())) && !configuration.isJoint();
+    if (context.startMode() == StartMode.RESTORED && !onlyVoter) {
+      hardState.startCatchUp(StorageStamp.UNKNOWN);
+    } else if (context.startMode() == StartMode.TRUSTED
+        && (!hardState.isCatchingUp() || log.getLastIndex() > 0)) {
+      hardState.confirmStorage(RaftNode.NO_NODE);
+    }
   }
 
   boolean isServing() {
@@ -97,7 +114,7 @@ final class RaftCore {
         applier.getAppliedIndex(),
         log.getSnapshotIndex(),
         log.getConfiguration(),
-        hardState.isCatchingUp());
+        hardState.getStorageStatus());
   }
 
   void takeSnapshot(CompletableFuture<SnapshotMetadata> future) {
@@ -156,13 +173,13 @@ final class RaftCore {
     } else if (body instanceof Message.VoteRequest request) {
       roles.handleVoteRequest(senderId, request);
     } else if (body instanceof Message.VoteResponse response) {
-      roles.handleVoteResponse(senderId, response);
+      roles.handleVoteResponse(message, response);
     } else if (body instanceof Message.TimeoutNow) {
       roles.startElection(true);
     } else {
       Leader leader = roles.getLeader();
       if (leader != null) {
-        leader.handleResponse(senderId, body);
+        leader.handleResponse(senderId, message.senderStatus(), body);
       }
     }
   }
@@ -210,14 +227,21 @@ final class RaftCore {
     if (installer.isInstalling()) {
       return;
     }
-    if (!hardState.isCatchingUp()) {
-      if (follower.isAcknowledgedEntryMissing(request)) {
-        startCatchUp(message);
-      }
-    } else if (request.caughtUp() && hardState.isCurrentStamp(message.receiverStamp())) {
-      hardState.finishCatchUp(message.senderId());
+    if (!hardState.isCatchingUp() && follower.isAcknowledgedEntryMissing(request)) {
+      startCatchUp(message);
+    } else if (isConfirmation(message, request)) {
+      hardState.confirmStorage(message.senderId());
     }
     follower.handleAppendRequest(request);
+  }
+
+  /**
+   * A leader of minor version 0 confirms only lost nodes. Its other followers must not stay
+   * unconfirmed, or a rolling upgrade could not replace that leader while it is down.
+   */
+  private boolean isConfirmation(Message message, Message.AppendRequest request) {
+    return hardState.isCurrentStamp(message.receiverStamp())
+        && (request.caughtUp() || (message.minorVersion() == 0 && !hardState.isCatchingUp()));
   }
 
   private void handleLogDurable() {

@@ -27,6 +27,9 @@ final class RoleManager {
   /** Whether this node refused a candidate for its older log since it last knew a leader. */
   private boolean blocksCandidate;
 
+  /** The incarnation of the candidate that last got a vote; 0 if none has since the start. */
+  private long votedStorageId;
+
   RoleManager(Replica replica, SnapshotInstaller installer) {
     this.replica = replica;
     this.installer = installer;
@@ -95,12 +98,16 @@ final class RoleManager {
         request.lastTerm() > log.getLastTerm()
             || (request.lastTerm() == log.getLastTerm()
                 && request.lastIndex() >= log.getLastIndex());
-    boolean granted = logUpToDate && !isAbstaining();
+    boolean granted = logUpToDate && !isAbstaining(request.voterPair());
     blocksCandidate |= !logUpToDate;
     if (!request.preVote()) {
       int votedFor = hardState.getVotedFor();
-      granted &= votedFor == RaftNode.NO_NODE || votedFor == candidateId;
+      // A later incarnation of the candidate may have rolled back after it led this term.
+      long storageId = hardState.getPeerStamp(candidateId).storageId();
+      granted &=
+          votedFor == RaftNode.NO_NODE || (votedFor == candidateId && votedStorageId == storageId);
       if (granted) {
+        votedStorageId = storageId;
         timer.restartTimer();
       }
       if (granted && votedFor != candidateId) {
@@ -110,9 +117,11 @@ final class RoleManager {
     replica.outbox().sendMessage(candidateId, new Message.VoteResponse(request.preVote(), granted));
   }
 
-  void handleVoteResponse(int voterId, Message.VoteResponse response) {
-    if (campaign != null) {
-      campaign.recordResponse(voterId, response);
+  /** A vote for an earlier incarnation is void: that one may have won the term with it. */
+  void handleVoteResponse(Message message, Message.VoteResponse response) {
+    if (campaign != null
+        && (response.preVote() || hardState.isCurrentStamp(message.receiverStamp()))) {
+      campaign.recordResponse(message.senderId(), message.senderStatus(), response);
       finishCampaignIfWon();
     }
   }
@@ -145,6 +154,9 @@ final class RoleManager {
     if (!hardState.isDurable() || !canCampaign()) {
       return;
     }
+    if (campaign != null) {
+      campaign.reportIncompleteQuorum();
+    }
     // A node that runs on an old copy of its disk learns of it from the pre-vote.
     if (context.settings().preVote() || !stampAccepted || !isRecentVoter()) {
       changeRole(Role.PRE_CANDIDATE, RaftNode.NO_NODE);
@@ -154,8 +166,8 @@ final class RoleManager {
     }
   }
 
-  private boolean isAbstaining() {
-    return hardState.isCatchingUp() || installer.isInstalling();
+  private boolean isAbstaining(boolean voterPair) {
+    return (hardState.isCatchingUp() && !voterPair) || installer.isInstalling();
   }
 
   /**
@@ -163,7 +175,8 @@ final class RoleManager {
    * until it has replicated that log, and retires.
    */
   private boolean canCampaign() {
-    return role != Role.LEADER && !isAbstaining() && (isRecentVoter() || blocksCandidate);
+    boolean voterPair = Quorum.isInVoterPair(log.getConfiguration(), context.nodeId());
+    return role != Role.LEADER && !isAbstaining(voterPair) && (isRecentVoter() || blocksCandidate);
   }
 
   /** A node whose removal is not committed may hold the only log that can win (4.2.2). */

@@ -99,8 +99,8 @@ public final class NodeStorage {
   }
 
   private void createDirectories() throws IOException {
-    Files.createDirectories(logDirectory);
-    Files.createDirectories(snapshotDirectory);
+    StorageFiles.createDirectories(logDirectory);
+    StorageFiles.createDirectories(snapshotDirectory);
   }
 
   /**

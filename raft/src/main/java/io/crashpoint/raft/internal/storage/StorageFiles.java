@@ -9,9 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +47,19 @@ final class StorageFiles {
     return paths;
   }
 
+  /** Creates {@code directory} and its missing parents, accessible only to their owner. */
+  static void createDirectories(Path directory) throws IOException {
+    Files.createDirectories(directory, createPermissions(directory, "rwx------"));
+  }
+
+  private static FileAttribute<?>[] createPermissions(Path path, String permissions) {
+    return path.getFileSystem().supportedFileAttributeViews().contains("posix")
+        ? new FileAttribute<?>[] {
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions))
+        }
+        : new FileAttribute<?>[0];
+  }
+
   static void syncDirectory(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
       channel.force(true);
@@ -69,7 +85,8 @@ final class StorageFiles {
   }
 
   FileChannel openChannel(Path path, OpenOption... options) throws IOException {
-    FileChannel channel = FileChannel.open(path, options);
+    FileChannel channel =
+        FileChannel.open(path, Set.of(options), createPermissions(path, "rw-------"));
     openChannels.add(channel);
     return channel;
   }
