@@ -6,8 +6,10 @@ import io.crashpoint.disk.Loss;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.model.Verdict;
+import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.simulator.Simulation;
 import io.crashpoint.target.Target;
 import io.crashpoint.trace.Event;
 import java.io.IOException;
@@ -21,7 +23,15 @@ import java.util.stream.Stream;
 public final class Fingerprints {
   /** One class of each module whose code determines a result. */
   private static final List<Class<?>> CHECKER_CLASSES =
-      List.of(Event.class, Verdict.class, Loss.class, Target.class, Schedule.class, Campaign.class);
+      List.of(
+          Event.class,
+          Verdict.class,
+          Loss.class,
+          Target.class,
+          Schedule.class,
+          TargetBundle.class,
+          Simulation.class,
+          Campaign.class);
 
   private Fingerprints() {}
 
