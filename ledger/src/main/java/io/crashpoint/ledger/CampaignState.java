@@ -8,5 +8,7 @@ public enum CampaignState {
   /** Its time limit has passed. */
   EXPIRED,
   /** Most of its runs ended in errors. */
-  FAILED
+  FAILED,
+  /** The ledger was restored from a copy that lacks rounds which had been read from it. */
+  ROLLED_BACK
 }

@@ -154,6 +154,10 @@ public final class ResultTable {
   /**
    * Returns up to {@code maxRoundCount} consecutive rounds from {@code firstRoundIndex} that are
    * planned and have no pending batch.
+   *
+   * <p>The caller must have read every earlier round. If one of those is open again, the campaign
+   * stops as {@link CampaignState#ROLLED_BACK}: a run that ended in an error may end otherwise when
+   * it is repeated, and planners and workers hold rounds that were planned from the first result.
    */
   public List<ClosedRound> readClosedRounds(
       String campaignId, int firstRoundIndex, int maxRoundCount) {
@@ -163,14 +167,19 @@ public final class ResultTable {
               transaction
                   .queryFirst(
                       """
-          SELECT coalesce((SELECT min(round_index) FROM pending_batch WHERE campaign_id = ? AND round_index >= ?), planned_round_count), planned_round_count
+          SELECT coalesce((SELECT min(round_index) FROM pending_batch WHERE campaign_id = ?), planned_round_count), planned_round_count
           FROM campaign WHERE id = ?
           """,
                       row -> Math.min(row.getInt(1), row.getInt(2)),
                       campaignId,
-                      firstRoundIndex,
                       campaignId)
                   .orElse(0);
+          if (closedCount < firstRoundIndex) {
+            // A deposed primary also lacks rounds, but it cannot commit this update.
+            transaction.executeUpdate(
+                "UPDATE campaign SET state = 'ROLLED_BACK' WHERE id = ? AND state = 'RUNNING'",
+                campaignId);
+          }
           List<ClosedRound> rounds =
               Stream.generate(() -> new ClosedRound(new ArrayList<>()))
                   .limit(Math.max(0, Math.min(closedCount - firstRoundIndex, maxRoundCount)))

@@ -171,6 +171,18 @@ final class LedgerTest {
   }
 
   @Test
+  void stopsCampaignWhoseReaderHasRoundThatIsOpenAgain() {
+    completeBatches(createCompletion(0, 0), createCompletion(1, 0));
+    assertThat(ledger.results().readClosedRounds(id, 1, 9)).isEmpty();
+    assertThat(ledger.campaigns().findCampaign(id).orElseThrow().state())
+        .isEqualTo(CampaignState.RUNNING);
+    assertThat(ledger.results().readClosedRounds(id, 2, 9)).isEmpty();
+    assertThat(ledger.campaigns().findCampaign(id).orElseThrow().state())
+        .isEqualTo(CampaignState.ROLLED_BACK);
+    assertThat(submitCampaign(id + "b", id, 0, 100)).isEqualTo(id + "b");
+  }
+
+  @Test
   void refusesDatabaseWhoseCommitsAreNotDurable() {
     String unsafeUrl =
         url.startsWith("jdbc:sqlite:")

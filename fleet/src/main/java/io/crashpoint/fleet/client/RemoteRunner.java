@@ -228,9 +228,12 @@ public final class RemoteRunner implements CampaignRunner {
             totals.addGap(
                 "campaign "
                     + campaignId
-                    + (state == CampaignState.FAILED
-                        ? " was stopped because most of its runs ended in errors"
-                        : " was cancelled"));
+                    + switch (state) {
+                      case FAILED -> " was stopped because most of its runs ended in errors";
+                      case ROLLED_BACK ->
+                          " was stopped because the ledger was restored from an older copy; the same command starts it afresh";
+                      default -> " was cancelled";
+                    });
           }
           return true;
         }

@@ -13,6 +13,7 @@ import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.ResultTable;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.html.HtmlReport;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class CampaignPlan {
   static final int ROUNDS_PER_READ = 4;
   private static final int MAX_DELTA_BYTES = 2 << 20;
+  private static final long RECOUNT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** A campaign stops when it has this many errors and they are most of its runs. */
   private static final int MAX_ERROR_COUNT = 16;
@@ -41,6 +43,7 @@ final class CampaignPlan {
   private volatile int closedRoundCount;
   private volatile int plannedRoundCount;
   private int publishedRoundCount;
+  private long nextRecountNanos = System.nanoTime();
 
   CampaignPlan(String campaignId, Campaign campaign, Ledger ledger) {
     this.campaignId = campaignId;
@@ -96,6 +99,11 @@ final class CampaignPlan {
   }
 
   private void publishRounds() {
+    if (System.nanoTime() - nextRecountNanos >= 0) {
+      // A restored ledger may lack open rounds. Publishing returns the number that it has.
+      publishedRoundCount = 0;
+      nextRecountNanos = System.nanoTime() + RECOUNT_INTERVAL_NANOS;
+    }
     int firstIndex = Math.max(publishedRoundCount, closedRoundCount);
     if (firstIndex < plannedRoundCount) {
       List<BatchQueue.PlannedBatch> batches =

@@ -100,6 +100,10 @@ final class CampaignRoutes {
         .campaigns()
         .findCampaign(context.pathParam("id"))
         .orElseThrow(
-            () -> new NotFoundResponse("no campaign has the id " + context.pathParam("id")));
+            () ->
+                new NotFoundResponse(
+                    "no campaign has the id "
+                        + context.pathParam("id")
+                        + "; if one had, it was pruned or the ledger was restored from an older copy"));
   }
 }

@@ -265,6 +265,20 @@ final class CoordinatorTest {
         .isEqualTo(new LedgerAudit(1, 2, 1, 1, 0, 0));
   }
 
+  @Test
+  void publishesOpenRoundsAgainAfterLedgerLostThem() throws Exception {
+    CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
+    submitCampaign(client, 1, 0);
+    Batch batch = leaseAssignment(client).batch();
+    ledger
+        .database()
+        .runTransaction(
+            transaction ->
+                transaction.executeUpdate("DELETE FROM pending_batch")
+                    + transaction.executeUpdate("UPDATE campaign SET planned_round_count = 0"));
+    assertThat(leaseAssignment(client).batch()).isEqualTo(batch);
+  }
+
   private void restartWithoutTls() {
     coordinator.close();
     coordinator =
