@@ -33,11 +33,18 @@ check_data_path() {
     exit_with_error "the store's directory '$1' may hold only letters, digits and _./+=,-"
 }
 
+# load_store CONFIG_DIR: sets the members, passwords and credentials that a client needs.
+load_store() {
+  config_directory=$(realpath "$1")
+  source "$config_directory/store.env"
+}
+
 load_member() {
   (($# == 3)) || exit_with_error "usage: $0 CONFIG_DIR MEMBER_INDEX DATA_DIR"
-  source "$1/store.env"
+  load_store "$1"
   [[ $2 =~ ^[0-9]$ && -n ${members[$2]:-} ]] ||
     exit_with_error "MEMBER_INDEX is '$2', expected 0 to $((${#members[@]} - 1))"
+  member_index=$2
   name=member$2
   IFS=: read -r host postgres_port patroni_port etcd_client_port etcd_peer_port <<<"${members[$2]}"
   data=$(realpath -m "$3")
@@ -74,8 +81,24 @@ list_addresses() {
   printf '%s\n' "${members[@]}" | cut -d : -f "1,$1" | paste -sd ,
 }
 
-# query_primary CERTIFICATE SQL
+# run_psql ADDRESSES PARAMETER PSQL_ARGUMENT...
+run_psql() {
+  PGPASSWORD=$superuser_password PGSSLROOTCERT=$config_directory/store.crt timeout 10 "$postgres_bin/psql" \
+    -XAtq -v ON_ERROR_STOP=1 "${@:3}" "postgresql://postgres@$1/crashpoint?sslmode=verify-full&connect_timeout=2&$2"
+}
+
+# query_primary SQL
 query_primary() {
-  PGPASSWORD=$superuser_password PGSSLROOTCERT=$1 "$postgres_bin/psql" -XAt -c "$2" \
-    "postgresql://postgres@$(list_addresses 2)/crashpoint?target_session_attrs=read-write&sslmode=verify-full&connect_timeout=2"
+  run_psql "$(list_addresses 2)" target_session_attrs=read-write -c "$1"
+}
+
+# query_member INDEX PSQL_ARGUMENT...: the connection accepts SQL and replication commands.
+query_member() {
+  run_psql "$(cut -d : -f 1,2 <<<"${members[$1]}")" replication=database "${@:2}" 2>/dev/null
+}
+
+# call_patroni INDEX PATH CURL_ARGUMENT...
+call_patroni() {
+  curl -s --max-time 3 --cacert "$config_directory/store.crt" --cert "$config_directory/store.crt" \
+    --key "$config_directory/store.key" "${@:3}" "https://$(cut -d : -f 1,3 <<<"${members[$1]}")$2"
 }

@@ -104,7 +104,7 @@ step runs to its timeout: 112 workers and seven 2-core machines. The whole seque
 rehearsed in network namespaces on one machine, and started without a pause between its steps. It
 used 13 core-hours, so a fleet of about 200 workers would have fitted had we known the speed.
 
-The figures are in `docs/fleet.md`. What they showed:
+The figures were in `docs/fleet.md` at commit 840aa14. What they showed:
 
 - The rehearsal found that a worker's executor JVM never got the launcher's compiler options. With them
   a cold worker gave 10.4 and 10.8 results a second, against 8.4 and 8.5.

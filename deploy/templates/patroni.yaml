@@ -39,10 +39,11 @@ postgresql:
   listen: @host@:@postgres_port@
   connect_address: @host@:@postgres_port@
   data_dir: @data@/postgres
-  bin_dir: @postgres_bin@
+  bin_dir: @secrets@/bin
   custom_conf: @secrets@/postgresql.conf
   # Patroni overrides this setting of custom_conf, with a file that trusts loopback.
   parameters: {hba_file: @secrets@/pg_hba.conf}
+  pre_promote: bash @secrets@/check-promotion @secrets@ @member_index@
   pgpass: @secrets@/pgpass
   remove_data_directory_on_rewind_failure: true
   remove_data_directory_on_diverged_timelines: true

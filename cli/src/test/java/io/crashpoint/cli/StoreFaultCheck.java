@@ -60,6 +60,7 @@ final class StoreFaultCheck {
   @AfterEach
   void stopFleet() throws Exception {
     fleet.close();
+    TestStore.deleteLinks(directory);
   }
 
   @Test
@@ -77,11 +78,11 @@ final class StoreFaultCheck {
     // The primary loses its peers, and coordinators still reach it.
     int primary = findPrimary();
     pauseUntilProgress(
-        Stream.concat(
-                Stream.of(
-                    fleet.listProcesses("etcd-" + primary).get(0),
-                    fleet.listProcesses("patroni-" + primary).get(0)),
-                listWalSenders(primary).stream())
+        Stream.of(
+                fleet.listProcesses("etcd-" + primary),
+                fleet.listProcesses("patroni-" + primary),
+                listWalSenders(primary))
+            .flatMap(List::stream)
             .toList());
 
     // The primary restarts, within its lease, from a disk that lacks acknowledged commits.
@@ -99,7 +100,7 @@ final class StoreFaultCheck {
     killMember(standby, restoreCommand);
     assertThat(directory.resolve("fleet/logs/patroni-" + standby + ".log"))
         .content()
-        .contains("is unreadable or older than");
+        .contains("is older than the primary's oldest log segment");
 
     // The same standby returns with a disk that a power loss has damaged.
     killMember(standby, "truncate -s 0 fleet/store-" + standby + "/postgres/global/pg_control");

@@ -54,9 +54,12 @@ final class TestFleet implements AutoCloseable {
   }
 
   static void sendSignal(String signal, List<ProcessHandle> targets) throws Exception {
-    for (ProcessHandle target : targets) {
-      new ProcessBuilder("bash", "-c", "kill -" + signal + " " + target.pid()).start().waitFor();
-    }
+    String pids =
+        targets.stream()
+            .filter(ProcessHandle::isAlive)
+            .map(target -> " " + target.pid())
+            .collect(Collectors.joining());
+    new ProcessBuilder("bash", "-c", "kill -" + signal + pids).start().waitFor();
   }
 
   static List<ProcessHandle> listTree(ProcessHandle root) {

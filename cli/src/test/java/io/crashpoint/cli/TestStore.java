@@ -1,0 +1,164 @@
+package io.crashpoint.cli;
+
+import io.crashpoint.launcher.FreePorts;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Store members on loopback, which a test starts and kills one by one. */
+final class TestStore implements AutoCloseable {
+  private final Path directory;
+  private final Launcher launcher;
+  private final int memberCount;
+  private final Map<Integer, List<Process>> restartLoops = new HashMap<>();
+
+  /** Writes the configuration to config/. Member N keeps its data in store-N/. */
+  TestStore(Path directory, int memberCount) throws IOException {
+    this.directory =
+        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx--x--x"));
+    this.memberCount = memberCount;
+    launcher = new Launcher(directory, Map.of());
+    List<String> ports =
+        FreePorts.findPorts(4 * memberCount).stream().map(String::valueOf).toList();
+    List<String> addresses = new ArrayList<>();
+    for (int index = 0; index < memberCount; index++) {
+      addresses.add("127.0.0.1:" + String.join(":", ports.subList(4 * index, 4 * index + 4)));
+    }
+    runShell(locateScript("create-config") + " config " + String.join(",", addresses));
+  }
+
+  static String locateScript(String name) {
+    return Launcher.ROOT.resolve("deploy").resolve(name).toString();
+  }
+
+  String readUrl() throws IOException {
+    Path secrets = directory.resolve("config/coordinator");
+    return Files.readString(secrets.resolve("database.url"))
+        .strip()
+        .replace("@DIRECTORY@", URLEncoder.encode(secrets.toString(), StandardCharsets.UTF_8));
+  }
+
+  /** Runs each member's scripts in a loop, as their systemd units do. */
+  void startMembers(int... indexes) throws IOException {
+    for (int index : indexes) {
+      for (String role : memberCount == 1 ? List.of("postgres") : List.of("etcd", "patroni")) {
+        ProcessBuilder builder =
+            new ProcessBuilder(
+                    "setpriv",
+                    "--pdeathsig=KILL",
+                    "bash",
+                    "-c",
+                    "while true; do \"$0\" config/store $1 store-$1; sleep 2; done",
+                    locateScript("run-" + role),
+                    Integer.toString(index))
+                .directory(directory.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(
+                    ProcessBuilder.Redirect.appendTo(
+                        directory.resolve(role + "-" + index + ".log").toFile()));
+        builder
+            .environment()
+            .put("CRASHPOINT_SUPERVISOR_PID", Long.toString(ProcessHandle.current().pid()));
+        restartLoops.computeIfAbsent(index, key -> new ArrayList<>()).add(builder.start());
+      }
+    }
+  }
+
+  /** Freezes all the given members before it kills any, like one power loss. */
+  void killMembers(int... indexes) throws Exception {
+    List<ProcessHandle> processes = pauseMembers(indexes);
+    processes.forEach(ProcessHandle::destroyForcibly);
+    for (int index : indexes) {
+      restartLoops.remove(index);
+    }
+    TestFleet.waitUntil(
+        "the members have ended", () -> processes.stream().noneMatch(ProcessHandle::isAlive));
+  }
+
+  /** Copies the directory of a running member to old/. */
+  void copyMember(int index) throws Exception {
+    List<ProcessHandle> processes = pauseMembers(index);
+    runShell("rm -rf old && cp -a store-" + index + " old");
+    TestFleet.sendSignal("CONT", processes);
+  }
+
+  /** Repeats until no process is new, because a script may start one while it is being listed. */
+  private List<ProcessHandle> pauseMembers(int... indexes) throws Exception {
+    List<ProcessHandle> paused = new ArrayList<>();
+    while (true) {
+      List<ProcessHandle> running = new ArrayList<>();
+      for (int index : indexes) {
+        running.addAll(listProcesses(index));
+      }
+      running.removeAll(paused);
+      if (running.isEmpty()) {
+        return paused;
+      }
+      TestFleet.sendSignal("STOP", running);
+      paused.addAll(running);
+    }
+  }
+
+  /** Patroni detaches PostgreSQL, so that is found by the data directory among its arguments. */
+  List<ProcessHandle> listProcesses(int index) {
+    String dataDirectory = directory.resolve("store-" + index + "/postgres").toString();
+    return Stream.concat(
+            restartLoops.get(index).stream().map(Process::toHandle),
+            ProcessHandle.allProcesses()
+                .filter(
+                    process ->
+                        process
+                            .info()
+                            .commandLine()
+                            .orElse("")
+                            .contains("/postgres -D " + dataDirectory)))
+        .flatMap(root -> TestFleet.listTree(root).stream())
+        .distinct()
+        .toList();
+  }
+
+  void waitUntilReady() throws Exception {
+    TestFleet.waitUntil(
+        "the store is ready",
+        () ->
+            launcher.runProcess(List.of(locateScript("check-store-ready"), "config/store")).status()
+                == 0);
+  }
+
+  /** Runs {@code sql} on the primary as the superuser; returns "" if there is no primary. */
+  String queryPrimary(String sql) {
+    return launcher
+        .runProcess(
+            List.of(
+                "bash",
+                "-c",
+                "source \"$0\"; load_store config/store; query_primary \"$1\" 2>/dev/null",
+                locateScript("common.sh"),
+                sql))
+        .output()
+        .strip();
+  }
+
+  /** Deletes the members' links to PostgreSQL's programs, each of which JUnit would warn of. */
+  static void deleteLinks(Path directory) {
+    new Launcher(directory, Map.of()).runProcess(List.of("find", ".", "-type", "l", "-delete"));
+  }
+
+  void runShell(String command) {
+    launcher.runProcess(List.of("bash", "-c", command)).assertStatus(0);
+  }
+
+  @Override
+  public void close() throws Exception {
+    killMembers(restartLoops.keySet().stream().mapToInt(Integer::intValue).toArray());
+    deleteLinks(directory);
+  }
+}

@@ -1,0 +1,72 @@
+# Decides which standby may become the primary, from the members' logs and not from etcd, whose disks
+# can be as old as PostgreSQL's. See journal/store-election.md.
+#
+# An acknowledged commit is on two of the three disks, but a server cannot tell whether it started
+# from an old copy. So a standby is unconfirmed from its start until it has caught up with a
+# primary. Two confirmed standbys elect the one with the later log; otherwise all three members do.
+source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
+
+# The state file names the server's start time, so a restart or a restored copy voids it.
+start_time_sql="extract(epoch FROM pg_postmaster_start_time())::text"
+state_sql="coalesce(substring(pg_read_file('crashpoint.state', 0, 100, true) FROM '^' || $start_time_sql || ' (\\w+)'), 'unconfirmed')"
+
+# write_state INDEX START_TIME STATE
+write_state() {
+  local directory
+  directory=$(query_member "$1" -c "SHOW data_directory") &&
+    query_member "$1" -c "COPY (SELECT '$2 $3') TO '$directory/crashpoint.state'"
+}
+
+# read_position INDEX CANDIDATE_INDEX: prints a standby's state, and its timeline and log position
+# as one string that sorts in log order. Fails while that position is not final: the standby still
+# replays its own log, or could acknowledge a commit of the previous primary.
+read_position() {
+  local candidate_host candidate_port output state timeline position
+  IFS=: read -r candidate_host candidate_port _ <<<"${members[$2]}"
+  output=$(query_member "$1" -c "
+    SELECT $state_sql FROM pg_stat_activity
+    WHERE backend_type = 'startup' AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')
+      AND ($1 = $2 OR current_setting('primary_conninfo') = ''
+        OR strpos(current_setting('primary_conninfo') || ' ', 'host=$candidate_host port=$candidate_port ') > 0)" \
+    -c IDENTIFY_SYSTEM) || return
+  [[ $output == *$'\n'* ]] || return
+  IFS='|' read -r state _ timeline position _ <<<"${output/$'\n'/|}"
+  printf '%s %08X%08X%08X\n' "$state" "$timeline" "0x${position%/*}" "0x${position#*/}"
+}
+
+# check_election CANDIDATE_INDEX: succeeds if the candidate has every acknowledged commit. Otherwise
+# prints the reason, and returns 1 if it has lost or 2 if the election is undecided.
+check_election() {
+  local index state position max_missing_count=0 LC_ALL=C
+  local -a positions=() confirmed_positions=() missing_names=()
+  for index in "${!members[@]}"; do
+    if read -r state position < <(read_position "$index" "$1"); then
+      positions[index]=$position
+      if [[ $state == confirmed ]]; then confirmed_positions[index]=$position; fi
+      if [[ $state == forced ]]; then max_missing_count=1; fi
+    elif ((index == $1)); then
+      echo "member$1 is not a standby that has replayed its log"
+      return 2
+    fi
+  done
+  if ((${#confirmed_positions[@]} >= 2)); then
+    positions=()
+    for index in "${!confirmed_positions[@]}"; do positions[index]=${confirmed_positions[index]}; done
+  else
+    # A member with an empty disk runs no PostgreSQL, so its Patroni answers for it.
+    for index in "${!members[@]}"; do
+      [[ -n ${positions[index]:-} || $(call_patroni "$index" /patroni) == *'"role": "uninitialized"'* ]] ||
+        missing_names+=("member$index")
+    done
+    if ((${#missing_names[@]} > max_missing_count)); then
+      echo "member$1 waits for ${missing_names[*]}, which may hold later commits; deploy/force-store-start starts with two members"
+      return 2
+    fi
+  fi
+  for index in "${!positions[@]}"; do
+    if [[ ${positions[index]} > ${positions[$1]:-} ]]; then
+      echo "member$1 defers to member$index, whose log is later or confirmed"
+      return 1
+    fi
+  done
+}
