@@ -73,7 +73,20 @@ public final class Main {
       case "replay" -> root.addSubcommand(ReplayCommand.class);
       default -> SUBCOMMANDS.forEach(root::addSubcommand);
     }
+    CommandLine.IParameterExceptionHandler usageHandler = root.getParameterExceptionHandler();
     return root.setExpandAtFiles(false)
+        // A usage error quotes arguments, and a database URL among them may hold a password.
+        .setParameterExceptionHandler(
+            (exception, allArguments) -> {
+              String message = String.valueOf(exception.getMessage());
+              String redacted =
+                  message.replaceFirst("(?is)(jdbc:|postgres(ql)?://|password=).*", "$1...");
+              return usageHandler.handleParseException(
+                  redacted.equals(message)
+                      ? exception
+                      : new CommandLine.ParameterException(exception.getCommandLine(), redacted),
+                  allArguments);
+            })
         .setExecutionExceptionHandler(
             (exception, commandLine, parseResult) -> {
               if (exception instanceof IllegalArgumentException

@@ -11,6 +11,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -46,6 +47,15 @@ final class FleetIT {
     Process second = fleet.startWorker("second", secondRoute);
     Process check = fleet.startCampaign(300);
     fleet.waitForProgress();
+
+    for (String name :
+        List.of("first/0", "first.ndjson", "fleet/logs", "fleet/config/coordinator/ledger.db")) {
+      TestFleet.waitUntil(name + " exists", () -> Files.exists(directory.resolve(name)));
+      assertThat(
+              PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(name))))
+          .as(name)
+          .endsWith("------");
+    }
 
     // Lose acknowledgements, then kill the worker, so that it resends from its spool.
     firstRoute.forEach(proxy -> proxy.setMode(FaultProxy.Mode.DROP_RESPONSES));
@@ -139,6 +149,18 @@ final class FleetIT {
     launcher
         .runCommand("check", "--target", target, "--runs", 1, "--coordinator", urls)
         .assertStatus(0);
+  }
+
+  @Test
+  void neverPrintsDatabasePassword() {
+    for (String option : List.of("--database", "--databse")) {
+      Launcher.Result result =
+          fleet
+              .getLauncher()
+              .runCommand("coordinator", option, "jdbc:postgresql://127.0.0.1:1?password=s3cret")
+              .assertStatus(2);
+      assertThat(result.output() + result.errors()).contains("jdbc:").doesNotContain("s3cret");
+    }
   }
 
   @Test

@@ -58,7 +58,7 @@ public final class ProcessSupervisor implements AutoCloseable {
   /** Creates and locks {@code directory}; refuses one that another supervisor has locked. */
   public ProcessSupervisor(Path directory) throws IOException {
     this.directory = directory.toAbsolutePath();
-    Files.createDirectories(directory.resolve("logs"));
+    PrivateDirectories.createDirectory(directory.resolve("logs"));
     lockChannel =
         FileChannel.open(
             directory.resolve("supervisor.lock"),

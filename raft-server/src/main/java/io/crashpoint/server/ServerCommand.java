@@ -1,6 +1,7 @@
 package io.crashpoint.server;
 
 import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.launcher.PrivateDirectories;
 import io.crashpoint.launcher.ProcessSupervisor;
 import io.crashpoint.server.config.AddressResolver;
 import io.crashpoint.server.config.ClusterConfig;
@@ -20,7 +21,6 @@ import io.netty.channel.nio.NioIoHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Objects;
@@ -97,7 +97,7 @@ final class ServerCommand implements Callable<Integer> {
       throws IOException {
     AccessToken token = AccessToken.readFile(directory.getTokenFile());
     AccessToken peerKey = AccessToken.readFile(directory.getPeerKeyFile());
-    Path nodeDirectory = Files.createDirectories(directory.getNodeDirectory(nodeId));
+    Path nodeDirectory = PrivateDirectories.createDirectory(directory.getNodeDirectory(nodeId));
     TraceRecorder recorder =
         TraceRecorder.startRecorder(
             nodeId,

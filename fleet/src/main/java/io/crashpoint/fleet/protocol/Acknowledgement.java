@@ -6,9 +6,14 @@ import io.crashpoint.ledger.Batch;
 import io.crashpoint.ledger.Completion;
 import io.crashpoint.ledger.CompletionOutcome;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 
 /**
  * A worker's own record of the ledger's answer to one batch: a line of its acknowledgement log.
@@ -59,10 +64,14 @@ public record Acknowledgement(
   }
 
   public void appendTo(Path file) throws IOException {
-    Files.writeString(
-        file,
-        MAPPER.writeValueAsString(this) + "\n",
-        StandardOpenOption.CREATE,
-        StandardOpenOption.APPEND);
+    try (OutputStream output =
+        Channels.newOutputStream(
+            Files.newByteChannel(
+                file,
+                Set.of(StandardOpenOption.CREATE, StandardOpenOption.APPEND),
+                PosixFilePermissions.asFileAttribute(
+                    PosixFilePermissions.fromString("rw-------"))))) {
+      output.write((MAPPER.writeValueAsString(this) + "\n").getBytes(StandardCharsets.UTF_8));
+    }
   }
 }

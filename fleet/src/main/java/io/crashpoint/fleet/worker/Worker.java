@@ -5,6 +5,7 @@ import io.crashpoint.explorer.RunTask;
 import io.crashpoint.fleet.protocol.Acknowledgement;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.fleet.protocol.Messages;
+import io.crashpoint.launcher.PrivateDirectories;
 import io.crashpoint.ledger.Batch;
 import io.crashpoint.ledger.CompletionOutcome;
 import java.io.IOException;
@@ -72,7 +73,7 @@ public final class Worker {
       throws IOException, InterruptedException {
     for (int index = 0; ; index++) {
       Path directory =
-          Files.createDirectories(settings.directory().resolve(Integer.toString(index)));
+          PrivateDirectories.createDirectory(settings.directory().resolve(Integer.toString(index)));
       try (FileChannel lock =
           FileChannel.open(
               directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {

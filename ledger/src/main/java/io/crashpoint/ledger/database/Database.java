@@ -23,8 +23,8 @@ public interface Database extends AutoCloseable {
     if (url.startsWith(SqliteDatabase.URL_PREFIX)) {
       return new SqliteDatabase(url);
     }
-    if (url.startsWith("jdbc:postgresql://")) {
-      return new PostgresDatabase(url);
+    if (url.startsWith(PostgresUrl.PREFIX)) {
+      return new PostgresDatabase(new PostgresUrl(url));
     }
     throw new IllegalArgumentException(
         "the database URL must start with jdbc:sqlite: or jdbc:postgresql://");

@@ -40,8 +40,8 @@ final class PostgresDatabase implements Database {
   private final PrimaryDataSource dataSource;
   private final HikariDataSource pool;
 
-  PostgresDatabase(String url) {
-    location = url.replaceFirst("\\?.*", "");
+  PostgresDatabase(PostgresUrl url) {
+    location = url.toString();
     HikariConfig config = new HikariConfig();
     dataSource = new PrimaryDataSource(url);
     config.setDataSource(dataSource);
@@ -51,7 +51,7 @@ final class PostgresDatabase implements Database {
     config.setConnectionTimeout(3_000);
     config.setValidationTimeout(1_000);
     config.setInitializationFailTimeout(-1);
-    config.setConnectionInitSql(DURABILITY_CHECK.formatted(location.contains(","), NOT_DURABLE));
+    config.setConnectionInitSql(DURABILITY_CHECK.formatted(url.getHosts().size() > 1, NOT_DURABLE));
     config.setIsolateInternalQueries(true);
     config.setTransactionIsolation("TRANSACTION_READ_COMMITTED");
     pool = new HikariDataSource(config);

@@ -16,16 +16,13 @@ import org.postgresql.util.HostSpec;
  */
 @SuppressWarnings("serial") // It is never serialised.
 final class PrimaryDataSource extends PGSimpleDataSource {
-  private static final String PREFIX = "jdbc:postgresql://";
-
+  private final PostgresUrl url;
   private final List<String> hosts;
-  private final String suffix;
   private final Properties defaults = new Properties();
 
-  PrimaryDataSource(String url) {
-    String hostList = url.substring(PREFIX.length()).replaceFirst("[/?].*", "");
-    hosts = new ArrayList<>(List.of(hostList.split(",", -1)));
-    suffix = url.substring(PREFIX.length() + hostList.length());
+  PrimaryDataSource(PostgresUrl url) {
+    this.url = url;
+    hosts = new ArrayList<>(url.getHosts());
     defaults.setProperty("ApplicationName", "crashpoint");
     defaults.setProperty("targetServerType", "primary");
     defaults.setProperty("hostRecheckSeconds", "2");
@@ -46,6 +43,6 @@ final class PrimaryDataSource extends PGSimpleDataSource {
   }
 
   private synchronized String formatUrl() {
-    return PREFIX + String.join(",", hosts) + suffix;
+    return url.formatUrl(hosts);
   }
 }

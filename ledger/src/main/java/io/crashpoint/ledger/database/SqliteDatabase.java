@@ -1,7 +1,14 @@
 package io.crashpoint.ledger.database;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import org.slf4j.LoggerFactory;
 import org.sqlite.SQLiteConfig;
 
 /** One connection to a SQLite file in write-ahead mode, synced at every commit. */
@@ -14,7 +21,7 @@ final class SqliteDatabase implements Database {
   private final Connection connection;
 
   SqliteDatabase(String url) {
-    location = url.substring(URL_PREFIX.length());
+    location = url.substring(URL_PREFIX.length()).replaceFirst("\\?.*", "");
     SQLiteConfig config = new SQLiteConfig();
     config.setBusyTimeout(10_000);
     config.setGetGeneratedKeys(false);
@@ -22,6 +29,10 @@ final class SqliteDatabase implements Database {
       SqliteLibrary.loadLibrary();
       connection = config.createConnection(url);
       Transaction statements = new Transaction(connection);
+      statements
+          .queryFirst("PRAGMA database_list", row -> row.getString("file"))
+          .filter(file -> !file.isEmpty())
+          .ifPresent(SqliteDatabase::restrictAccess);
       statements.executeUpdate("PRAGMA synchronous = FULL");
       String mode =
           statements.queryFirst("PRAGMA journal_mode = WAL", row -> row.getString(1)).orElseThrow();
@@ -29,13 +40,28 @@ final class SqliteDatabase implements Database {
         connection.close();
         throw new NotDurableException(
             "commits to "
-                + url
+                + location
                 + " are not durable: journal_mode is "
                 + mode
                 + ", expected wal; name a file");
       }
     } catch (SQLException exception) {
       throw new LedgerException(location, exception);
+    }
+  }
+
+  /** Side files that SQLite creates later inherit the permissions of {@code databaseFile}. */
+  private static void restrictAccess(String databaseFile) {
+    for (String suffix : List.of("", "-wal", "-shm")) {
+      try {
+        Files.setPosixFilePermissions(
+            Path.of(databaseFile + suffix), PosixFilePermissions.fromString("rw-------"));
+      } catch (NoSuchFileException absent) {
+        // A side file exists only while the database is open, or after a crash.
+      } catch (IOException exception) {
+        LoggerFactory.getLogger(SqliteDatabase.class)
+            .warn("cannot restrict the ledger to its owner: {}", exception.toString());
+      }
     }
   }
 

@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.launcher.AtomicFiles;
+import io.crashpoint.launcher.PrivateDirectories;
 import io.crashpoint.raft.RaftNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -108,7 +109,9 @@ public record ClusterDirectory(Path path) {
     AccessToken.readOrCreateFile(getPeerKeyFile());
     for (int nodeId : config.getAddresses().keySet()) {
       RaftNode.formatStorage(
-          nodeId, getNodeDirectory(nodeId), NodeNames.parseNames(config.initialVoters()));
+          nodeId,
+          PrivateDirectories.createDirectory(getNodeDirectory(nodeId)),
+          NodeNames.parseNames(config.initialVoters()));
     }
     writeConfig(config);
   }

@@ -1,5 +1,6 @@
 package io.crashpoint.server.node;
 
+import io.crashpoint.launcher.PrivateDirectories;
 import io.crashpoint.server.config.ClusterConfig;
 import io.crashpoint.server.config.NodeNames;
 import io.crashpoint.targets.raft.RaftTarget;
@@ -150,6 +151,9 @@ public final class TraceRecorder {
 
   private static TraceDirectoryWriter openWriter(ClusterConfig config, Path traceDirectory)
       throws IOException {
+    if (!Files.exists(traceDirectory)) {
+      PrivateDirectories.createDirectory(traceDirectory);
+    }
     Configuration initialConfiguration =
         TraceConversions.convertConfiguration(
             io.crashpoint.raft.Configuration.ofVoters(
