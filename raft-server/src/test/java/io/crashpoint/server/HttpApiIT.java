@@ -9,9 +9,12 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -73,6 +76,9 @@ class HttpApiIT {
     assertResponse(400, "1025 bytes", "PUT", "/v1/keys/" + "k".repeat(1025), "x");
     assertResponse(400, "unknown endpoint", "GET", "/", "");
     assertResponse(400, "such as A,B,D", "PUT", "/v1/voters", "");
+    assertResponse(400, "A is named twice", "PUT", "/v1/voters", "A,A");
+    assertResponse(400, "A is named twice", "PUT", "/v1/voters", "A,B, a");
+    assertResponse(400, "such as A,B,D", "PUT", "/v1/voters", "A,,B");
     assertResponse(400, "Z has no address", "PUT", "/v1/voters", "A,Z");
     assertResponse(200, "[\"A\",\"B\"]", "PUT", "/v1/voters", "\uFEFFa, b\r\n");
     assertThat(sendBytes("PUT /v1/keys/b HTTP/1.1\r\nContent-Length: 1\r\n\r\nx"))
@@ -97,6 +103,39 @@ class HttpApiIT {
     }
     assertResponse(200, "index", "POST", "/v1/snapshot", "");
     assertResponse(200, "index", "PUT", "/v1/keys/d", "x");
+  }
+
+  @Test
+  void keepsDataPrivate() throws Exception {
+    for (Path path :
+        List.of(
+            cluster.directory.getNodeDirectory(follower), cluster.directory.getTraceDirectory())) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+          .isEqualTo("rwx------");
+    }
+  }
+
+  @Test
+  void leavesPausedLeaderOnceAnotherIsElected(@TempDir Path directory) throws Exception {
+    try (TestCluster three =
+        new TestCluster(
+            directory, 3, new ServerSettings(100, 1500, 0, 0, 0, TraceEncoding.NDJSON, 1 << 20))) {
+      three.startNodes(0, 1, 2);
+      for (int nodeId = 0; nodeId < 3; nodeId++) {
+        three.retryRequest(nodeId, "PUT", "/v1/keys/k", "before");
+      }
+      int leader = three.waitForLeader(0);
+      int healthy = (leader + 1) % 3;
+      three.signalNode(leader, "STOP");
+      FutureTask<HttpResponse<String>> write =
+          new FutureTask<>(() -> three.sendRequest(healthy, "PUT", "/v1/keys/k", "during"));
+      new Thread(write).start();
+      HttpResponse<String> read = three.sendRequest(healthy, "GET", "/v1/keys/k", "");
+      assertThat(read.body()).isEqualTo("before");
+      assertThat(write.get().statusCode()).isEqualTo(504);
+      assertThat(write.get().body()).contains("the leader was replaced");
+      assertThat(three.sendRequest(healthy, "GET", "/v1/keys/k", "").body()).isEqualTo("before");
+    }
   }
 
   @Test

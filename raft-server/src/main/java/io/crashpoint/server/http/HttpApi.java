@@ -38,7 +38,7 @@ public final class HttpApi {
   public HttpApi(int nodeId, KeyValueNode node, AddressResolver addresses, AccessToken token) {
     keys = new KeyEndpoints(node);
     cluster = new ClusterEndpoints(node, addresses);
-    forwarder = new LeaderForwarder(nodeId, addresses, token);
+    forwarder = new LeaderForwarder(nodeId, node.getRaftNode(), addresses, token);
   }
 
   /** Returns a future that never fails. */
@@ -57,6 +57,13 @@ public final class HttpApi {
                         && unwrapFailure(failure) instanceof RaftException exception
                         && exception.getReason() == RaftException.Reason.NOT_LEADER
                     ? forwarder.forwardRequest(request, exception.getLeaderId(), timeout)
+                    : CompletableFuture.failedFuture(failure))
+        // Only a read is repeated: the replaced leader may have appended a write.
+        .exceptionallyCompose(
+            failure ->
+                request.method().equals("GET")
+                        && unwrapFailure(failure) instanceof LeaderForwarder.LeaderReplacedException
+                    ? handleRequest(request)
                     : CompletableFuture.failedFuture(failure))
         .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
         .exceptionally(failure -> describeFailure(unwrapFailure(failure)));
@@ -114,6 +121,10 @@ public final class HttpApi {
         case OUTCOME_UNKNOWN ->
             ApiResponse.createError(504, "outcome unknown: the leader stepped down");
       };
+    }
+    if (failure instanceof LeaderForwarder.LeaderReplacedException) {
+      return ApiResponse.createError(
+          504, "outcome unknown: the leader was replaced before it answered");
     }
     if (failure instanceof ConnectException || failure instanceof HttpConnectTimeoutException) {
       return ApiResponse.createError(503, "the leader is unreachable; retry");
