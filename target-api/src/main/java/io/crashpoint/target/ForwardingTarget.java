@@ -4,6 +4,7 @@ import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.ProtocolProfile;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 
@@ -34,6 +35,11 @@ public abstract class ForwardingTarget implements Target {
   @Override
   public SortedMap<String, List<String>> getSettingChoices() {
     return delegate.getSettingChoices();
+  }
+
+  @Override
+  public Map<String, SettingType> getSettingTypes() {
+    return delegate.getSettingTypes();
   }
 
   @Override

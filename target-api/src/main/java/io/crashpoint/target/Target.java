@@ -4,6 +4,7 @@ import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.ProtocolProfile;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 
@@ -28,6 +29,15 @@ public interface Target {
    * the default.
    */
   SortedMap<String, List<String>> getSettingChoices();
+
+  /**
+   * Returns the type of each library setting. A value outside its type is a usage error. A setting
+   * without a type is a boolean if its choices are all true or false; any other gets the text of
+   * the configuration file.
+   */
+  default Map<String, SettingType> getSettingTypes() {
+    return Map.of();
+  }
 
   /**
    * Returns the role of the file or directory at {@code path}, relative to the data directory.

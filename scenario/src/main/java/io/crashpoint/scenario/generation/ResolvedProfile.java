@@ -1,7 +1,6 @@
 package io.crashpoint.scenario.generation;
 
 import io.crashpoint.disk.DiskModel;
-import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.Profile;
 import io.crashpoint.scenario.config.ScenarioWriter;
 import io.crashpoint.scenario.step.Setting;
@@ -11,13 +10,9 @@ import io.crashpoint.target.Target;
 import io.crashpoint.trace.Digests;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.UnaryOperator;
 
 /**
  * A profile with every default filled in for one target.
@@ -34,18 +29,8 @@ record ResolvedProfile(
     Map<Setting<?>, List<?>> choices = new LinkedHashMap<>();
     Setting.listSettings()
         .forEach(setting -> choices.put(setting, resolveChoices(profile, setting, target)));
-    SortedMap<String, List<String>> libraryChoices = new TreeMap<>();
-    target
-        .getSettingChoices()
-        .forEach(
-            (name, values) ->
-                libraryChoices.put(name, profile.steps() == null ? values : values.subList(0, 1)));
-    profile
-        .libraryChoices()
-        .forEach(
-            (key, values) ->
-                libraryChoices.put(
-                    findLibrarySetting(profile, key, libraryChoices.keySet()), values));
+    SortedMap<String, List<String>> libraryChoices =
+        new LibrarySettings(target).resolveChoices(profile);
     String identity =
         List.of(
                 choices.values(),
@@ -62,23 +47,6 @@ record ResolvedProfile(
 
   List<?> getChoices(Setting<?> setting) {
     return Objects.requireNonNull(choices.get(setting));
-  }
-
-  /** Configuration keys ignore letter case and word separators. */
-  private static String findLibrarySetting(Profile profile, String key, Set<String> names) {
-    UnaryOperator<String> normalize = name -> name.replaceAll("[-_]", "").toLowerCase(Locale.ROOT);
-    return names.stream()
-        .filter(name -> normalize.apply(name).equals(normalize.apply(key)))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new ConfigException(
-                    "profile '"
-                        + profile.name()
-                        + "': the target has no library setting '"
-                        + key
-                        + "'; it has "
-                        + String.join(", ", names)));
   }
 
   private static List<?> resolveChoices(Profile profile, Setting<?> setting, Target target) {

@@ -2,6 +2,7 @@ package com.example.adapter;
 
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.SettingType;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.Configuration;
@@ -37,6 +38,11 @@ public final class ReplicaTarget implements Target {
   @Override
   public SortedMap<String, List<String>> getSettingChoices() {
     return new TreeMap<>(Map.of("sync_directory", List.of("true")));
+  }
+
+  @Override
+  public Map<String, SettingType> getSettingTypes() {
+    return Map.of("sync_directory", SettingType.BOOLEAN);
   }
 
   @Override

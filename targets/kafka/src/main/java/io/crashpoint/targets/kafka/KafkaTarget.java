@@ -2,6 +2,7 @@ package io.crashpoint.targets.kafka;
 
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.SettingType;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.Configuration;
@@ -56,6 +57,17 @@ public final class KafkaTarget implements Target {
                 List.of("604800000", "2000", "200"),
             QuorumConfig.QUORUM_LINGER_MS_CONFIG, List.of("25", "0", "2"),
             QuorumConfig.QUORUM_FETCH_MAX_BYTES_CONFIG, List.of("1048576", "1024")));
+  }
+
+  @Override
+  public Map<String, SettingType> getSettingTypes() {
+    return Map.of(
+        MetadataLogConfig.METADATA_LOG_SEGMENT_MILLIS_CONFIG,
+        new SettingType.IntegerRange(1, Long.MAX_VALUE),
+        QuorumConfig.QUORUM_LINGER_MS_CONFIG,
+        new SettingType.IntegerRange(0, Integer.MAX_VALUE),
+        QuorumConfig.QUORUM_FETCH_MAX_BYTES_CONFIG,
+        new SettingType.SizeRange(1, Integer.MAX_VALUE));
   }
 
   /** Does what {@code kafka-storage format} does, with or without initial controllers. */

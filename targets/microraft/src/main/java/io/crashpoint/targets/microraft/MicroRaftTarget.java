@@ -3,6 +3,7 @@ package io.crashpoint.targets.microraft;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.DeclaredStore;
 import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.SettingType;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.Configuration;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -52,6 +54,25 @@ public final class MicroRaftTarget implements Target {
     choices.put("snapshots_from_followers", List.of("false", "true"));
     choices.put("join_as_learner", List.of("false", "true"));
     return choices;
+  }
+
+  @Override
+  public Map<String, SettingType> getSettingTypes() {
+    return Map.of(
+        "store",
+        new SettingType.OneOf(List.of("model", "sqlite")),
+        "truncate_stale_data",
+        SettingType.BOOLEAN,
+        "default_snapshot_interval",
+        new SettingType.IntegerRange(1, 1_000_000),
+        "batch_entries",
+        new SettingType.IntegerRange(1, 1_000_000),
+        "max_pending_entries",
+        new SettingType.IntegerRange(1, 1_000_000),
+        "snapshots_from_followers",
+        SettingType.BOOLEAN,
+        "join_as_learner",
+        SettingType.BOOLEAN);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.crashpoint.target.Capability;
 import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.NodeSettings;
+import io.crashpoint.target.SettingType;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.target.TaskExecutor;
@@ -15,6 +16,7 @@ import io.crashpoint.trace.ProtocolProfile;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -49,6 +51,23 @@ public final class RaftTarget implements Target {
     choices.put("pre_vote", List.of("true", "false"));
     choices.put("catch_up_election_timeouts", List.of("20", "3"));
     return choices;
+  }
+
+  @Override
+  public Map<String, SettingType> getSettingTypes() {
+    return Map.of(
+        "segment_bytes",
+        new SettingType.SizeRange(1, 1 << 30),
+        "retained_entries",
+        new SettingType.IntegerRange(0, Integer.MAX_VALUE),
+        "max_batch_entries",
+        new SettingType.IntegerRange(1, 1 << 16),
+        "pipeline_depth",
+        new SettingType.IntegerRange(1, 1 << 12),
+        "pre_vote",
+        SettingType.BOOLEAN,
+        "catch_up_election_timeouts",
+        new SettingType.IntegerRange(1, 10_000));
   }
 
   @Override
