@@ -39,7 +39,7 @@ steps:
   - {write: 1}
   - {crash: {nodes: B, kind: slow-call, downtime: 3m, at_call: 1}}
   - {crash: {nodes: C, kind: slow-call, downtime: 3m, at_call: 1}}
-  - {write: 1}
+  - {write: {count: 1, optional: true}}
 """);
 
     launcher.runCommand("check", config, "--output", "good").assertStatus(0);

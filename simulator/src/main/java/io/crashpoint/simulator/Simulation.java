@@ -22,6 +22,7 @@ import io.crashpoint.simulator.workload.Clients;
 import io.crashpoint.simulator.workload.RestartTraffic;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
+import org.jspecify.annotations.Nullable;
 
 /** Runs scenarios. A trace is a function of the scenario and the build alone. */
 public final class Simulation {
@@ -80,9 +81,9 @@ public final class Simulation {
     Clients clients = new Clients(context, cluster);
     cluster.setRestartListener(
         new RestartTraffic(context, cluster.getNetwork(), clients)::handleRestart);
+    StepRunner runner = new StepRunner(context, cluster, clients, recorder);
     try {
       cluster.startNewNodes(scenario.settings().getInitialVoters());
-      StepRunner runner = new StepRunner(context, cluster, clients, recorder);
       for (int index = 0; index < scenario.steps().size() && !context.queue().isHalted(); index++) {
         listener.onStep(index, context.queue().getNowMicros());
         runner.runStep(scenario.steps().get(index), index);
@@ -92,10 +93,11 @@ public final class Simulation {
     }
     recorder.throwCheckerError();
     context.checkEscape();
-    return createOutcome(scenario, cluster, recorder);
+    return createOutcome(scenario, cluster, recorder, runner.describeIncompleteStep());
   }
 
-  private static RunOutcome createOutcome(Scenario scenario, Cluster cluster, Recorder recorder) {
+  private static RunOutcome createOutcome(
+      Scenario scenario, Cluster cluster, Recorder recorder, @Nullable String incompleteStep) {
     TraceValidator validator = recorder.getValidator();
     RunStatistics statistics = recorder.getStatistics();
     statistics.noteSituation(
@@ -113,10 +115,10 @@ public final class Simulation {
       message = "the run reached its limit of " + statistics.getEventCount() + " events";
     }
     FaultInjector injector = cluster.getFaultInjector();
-    String missingFault = verdict == Verdict.PASS ? injector.describeMissingFault() : null;
-    if (missingFault != null) {
+    String untested = incompleteStep == null ? injector.describeMissingFault() : incompleteStep;
+    if (verdict == Verdict.PASS && untested != null) {
       verdict = Verdict.INCONCLUSIVE;
-      message = missingFault;
+      message = untested;
     }
     FailureCause failure = cluster.getLastFailure();
     return new RunOutcome(

@@ -203,6 +203,7 @@ final class Reproducer {
             scenario.settings(),
             scenario.library(),
             scenario.steps(),
+            scenario.script(),
             Stream.concat(scenario.faults().stream(), chosenFaults.stream()).toList());
     return new Trial(
         schedule.withAddedFaults(chosenFaults),

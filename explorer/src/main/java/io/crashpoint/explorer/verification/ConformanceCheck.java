@@ -67,7 +67,7 @@ record ConformanceCheck(String name, boolean optional, String script, List<Evide
         create(
             "snapshot",
             true,
-            "steps: [{write: 5}, {catch_up: all}, {snapshot: all}, {crash: {nodes: all, kind: process-kill}}, {restart: all}]",
+            "steps: [{write: 5}, {catch_up: all}, {snapshot: {nodes: all, optional: true}}, {crash: {nodes: all, kind: process-kill}}, {restart: all}]",
             expectEvent(
                 Event.SnapshotCaptured.class,
                 "TargetNode.requestSnapshot never led to KeyValueStateMachine.captureSnapshot"),
@@ -80,7 +80,7 @@ record ConformanceCheck(String name, boolean optional, String script, List<Evide
         create(
             "snapshot install",
             true,
-            "steps: [{elect: A}, {isolate: B}, {write: 200}, {snapshot: all}, {write: 2}, {heal: all}]",
+            "steps: [{elect: A}, {isolate: B}, {write: 200}, {snapshot: {nodes: all, optional: true}}, {write: 2}, {heal: all}]",
             expectMessage(Kind.SNAPSHOT_CHUNK),
             expectEvent(
                 Event.InstallStarted.class,
@@ -91,7 +91,7 @@ record ConformanceCheck(String name, boolean optional, String script, List<Evide
         create(
             "voter change",
             true,
-            "steps: [{elect: A}, {write: 3}, {change_voters: [A, B, D]}]",
+            "steps: [{elect: A}, {write: 3}, {change_voters: {to: [A, B, D], optional: true}}]",
             new Evidence(
                 event ->
                     event instanceof Event.EntryAppended appended

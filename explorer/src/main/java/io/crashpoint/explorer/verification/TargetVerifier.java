@@ -26,7 +26,7 @@ public final class TargetVerifier {
   public static final int DEFAULT_RUN_COUNT = 20;
 
   private static final String RECOVERY_SCRIPT =
-      "steps: [{write: 5}, {snapshot: all}, {write: 3}, {crash: {nodes: all, kind: process-kill}}, {restart: all}]";
+      "steps: [{write: 5}, {snapshot: {nodes: all, optional: true}}, {write: 3}, {crash: {nodes: all, kind: process-kill}}, {restart: all}]";
 
   private final TargetBundle bundle;
   private final LoadedTarget target;

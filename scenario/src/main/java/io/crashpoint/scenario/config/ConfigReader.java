@@ -104,15 +104,15 @@ public final class ConfigReader {
         text,
         target,
         options,
-        readProfiles(root, inherited, profileValues),
+        readProfiles(root, inherited, profileValues, !finding.isEmpty()),
         finding,
         policy.buildPolicy());
   }
 
   private static List<Profile> readProfiles(
-      YamlValue root, List<YamlValue> inherited, List<YamlValue> profileValues) {
+      YamlValue root, List<YamlValue> inherited, List<YamlValue> profileValues, boolean finding) {
     if (profileValues.isEmpty()) {
-      return List.of(readProfile(root, inherited, List.of()));
+      return List.of(readProfile(root, inherited, List.of(), finding));
     }
     if (profileValues.size() > MAX_PROFILE_COUNT) {
       throw root.createError("more than the limit of " + MAX_PROFILE_COUNT + " profiles");
@@ -121,7 +121,10 @@ public final class ConfigReader {
     for (YamlValue value : profileValues) {
       Profile profile =
           readProfile(
-              value, inherited, flattenSections(value, "", ProfileReader.listKeys().toList()));
+              value,
+              inherited,
+              flattenSections(value, "", ProfileReader.listKeys().toList()),
+              finding);
       if (profiles.put(profile.name(), profile) != null) {
         throw value.createError("two profiles have the name '" + profile.name() + "'");
       }
@@ -130,8 +133,11 @@ public final class ConfigReader {
   }
 
   private static Profile readProfile(
-      YamlValue source, List<YamlValue> inherited, List<YamlValue> own) {
+      YamlValue source, List<YamlValue> inherited, List<YamlValue> own, boolean finding) {
     ProfileReader reader = new ProfileReader();
+    if (finding) {
+      reader.markAsFinding();
+    }
     inherited.forEach(reader::readEntry);
     own.forEach(reader::readEntry);
     return reader.buildProfile(source);

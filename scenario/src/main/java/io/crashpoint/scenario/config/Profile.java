@@ -1,6 +1,7 @@
 package io.crashpoint.scenario.config;
 
 import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.Script;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
 import java.util.Collections;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param choices the settings that the file gives; the others have defaults
  * @param libraryChoices the library settings that the file gives
  * @param steps the script, or null if steps are generated from each run's seed
+ * @param script which of {@code steps} a user wrote; a finding file also holds generated ones
  * @param scenarioSeed the seed of every run, or null if each has its own
  */
 public record Profile(
@@ -23,12 +25,20 @@ public record Profile(
     SettingChoices choices,
     SortedMap<String, List<String>> libraryChoices,
     @Nullable List<Step> steps,
+    Script script,
     List<Fault> faults,
     @Nullable Long scenarioSeed) {
   /** The profile of a file that sets nothing. */
   static final Profile DEFAULT =
       new Profile(
-          "default", 1, SettingChoices.EMPTY, Collections.emptySortedMap(), null, List.of(), null);
+          "default",
+          1,
+          SettingChoices.EMPTY,
+          Collections.emptySortedMap(),
+          null,
+          Script.NONE,
+          List.of(),
+          null);
 
   /**
    * Returns the choices for {@code setting}: the file's, or else the defaults for this kind of
@@ -42,7 +52,8 @@ public record Profile(
 
   /** Returns this profile under {@code otherName}, without its addressed faults. */
   public Profile withoutFaults(String otherName) {
-    return new Profile(otherName, weight, choices, libraryChoices, steps, List.of(), scenarioSeed);
+    return new Profile(
+        otherName, weight, choices, libraryChoices, steps, script, List.of(), scenarioSeed);
   }
 
   public boolean isFullSize() {

@@ -1,5 +1,6 @@
 package io.crashpoint.scenario.config;
 
+import io.crashpoint.scenario.step.Script;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.scenario.step.ValueType;
@@ -14,7 +15,14 @@ import org.jspecify.annotations.Nullable;
 /** Collects the keys of one profile, on top of those that it inherits from the top level. */
 final class ProfileReader {
   private static final List<String> OWN_KEYS =
-      List.of("name", "weight", "library", "steps", "addressed_faults", "scenario_seed");
+      List.of(
+          "name",
+          "weight",
+          "library",
+          "steps",
+          "scripted_steps",
+          "addressed_faults",
+          "scenario_seed");
   private static final long MAX_CHUNK_COUNT = 100_000;
 
   private SettingChoices choices = SettingChoices.EMPTY;
@@ -22,6 +30,7 @@ final class ProfileReader {
   private String name = Profile.DEFAULT.name();
   private int weight = Profile.DEFAULT.weight();
   private @Nullable YamlValue steps;
+  private @Nullable Integer scriptedStepCount;
   private List<YamlValue> faults = List.of();
   private @Nullable Long scenarioSeed;
 
@@ -42,6 +51,9 @@ final class ProfileReader {
                   setting ->
                       libraryChoices.put(setting.key(), setting.getChoices(YamlValue::getText)));
       case "steps" -> steps = entry;
+      case "scripted_steps" ->
+          scriptedStepCount =
+              entry.getValue(ValueType.createInteger(0, Integer.MAX_VALUE)).intValue();
       case "addressed_faults" -> faults = entry.getElements();
       case "scenario_seed" ->
           scenarioSeed = entry.getValue(ValueType.createInteger(Long.MIN_VALUE, Long.MAX_VALUE));
@@ -73,6 +85,7 @@ final class ProfileReader {
             choices,
             libraryChoices,
             steps == null ? null : List.of(),
+            Script.NONE,
             List.of(),
             scenarioSeed);
     if (Collections.max(profile.getChoices(Setting.SNAPSHOT_BYTES))
@@ -114,7 +127,19 @@ final class ProfileReader {
         choices,
         libraryChoices,
         script,
+        script == null ? Script.NONE : createScript(script.size()),
         faults.stream().map(reader::readFault).toList(),
         scenarioSeed);
+  }
+
+  /** Makes the steps those of a recorded run, of which none is scripted unless the file says so. */
+  void markAsFinding() {
+    scriptedStepCount = 0;
+  }
+
+  private Script createScript(int stepCount) {
+    return scriptedStepCount == null
+        ? new Script(stepCount, true)
+        : new Script(Math.min(stepCount, scriptedStepCount), false);
   }
 }

@@ -6,6 +6,7 @@ import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Parameter;
 import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Script;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.scenario.step.ValueType;
@@ -47,6 +48,11 @@ public final class ScenarioWriter {
         (name, values) ->
             text.append(name).append(": ").append(formatMapping(values)).append('\n'));
     appendSection(text, "library", scenario.library(), ScenarioWriter::quoteText);
+    // Without the key, all steps of a configuration are a strict script, and none of a finding.
+    Script script = scenario.script();
+    if (finding.isEmpty() ? !script.strict() : script.stepCount() > 0) {
+      text.append("scripted_steps: ").append(script.stepCount()).append('\n');
+    }
     text.append("steps:\n");
     scenario.steps().forEach(step -> text.append("  - ").append(step.format()).append('\n'));
     if (!scenario.faults().isEmpty()) {

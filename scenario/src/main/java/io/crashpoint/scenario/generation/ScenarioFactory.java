@@ -6,6 +6,7 @@ import io.crashpoint.scenario.config.Profile;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Script;
 import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.target.Target;
@@ -75,7 +76,9 @@ public final class ScenarioFactory {
         new ArrayList<>(
             script == null ? new StepGenerator(settings, seed).generateSteps() : script);
     finishSteps(steps, profile);
+    int scriptedCount = profile.script().stepCount();
     for (Branch branch : schedule.branches()) {
+      scriptedCount = Math.min(scriptedCount, branch.stepCount());
       steps.subList(Math.min(branch.stepCount(), steps.size()), steps.size()).clear();
       steps.addAll(new FollowUpGenerator(settings, seed, branch).generateSteps());
       finishSteps(steps, profile);
@@ -89,7 +92,9 @@ public final class ScenarioFactory {
     }
     List<Fault> faults =
         Stream.concat(profile.faults().stream(), schedule.faults().stream()).toList();
-    Scenario scenario = new Scenario(seed, settings, library, steps, faults);
+    boolean strict = profile.script().strict() && schedule.faults().isEmpty();
+    Scenario scenario =
+        new Scenario(seed, settings, library, steps, new Script(scriptedCount, strict), faults);
     return schedule.reduction() == null ? scenario : reduceScenario(scenario, schedule.reduction());
   }
 
@@ -124,11 +129,16 @@ public final class ScenarioFactory {
         reduction.keptSteps().stream()
             .filter(step -> step.index() < scenario.steps().size())
             .map(step -> step.simplifyStep(scenario.steps().get(step.index())));
+    long scriptedCount =
+        reduction.keptSteps().stream()
+            .filter(step -> step.index() < scenario.script().stepCount())
+            .count();
     return new Scenario(
         scenario.seed(),
         settings,
         library,
         Stream.concat(kept, Stream.of(SETTLE)).toList(),
+        new Script((int) scriptedCount, false),
         scenario.faults());
   }
 }

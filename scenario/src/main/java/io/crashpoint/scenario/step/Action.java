@@ -28,7 +28,8 @@ public enum Action {
       Step.Write.class,
       "Clients make `count` operations. With `wait: false` they overlap the following steps.",
       COUNT,
-      Parameter.WAIT),
+      Parameter.WAIT,
+      Parameter.OPTIONAL),
   BURST(
       Step.Burst.class,
       "Sends `count` writes to each of `nodes` at once, and does not wait.",
@@ -37,19 +38,27 @@ public enum Action {
   WAIT(Step.Wait.class, "Lets `duration` pass.", DURATION),
   CATCH_UP(
       Step.CatchUp.class,
-      "Waits until those of `nodes` that are members and can reach the leader have applied every saved command.",
-      NODES),
+      "Waits until `nodes` have applied every saved command. `all` skips the nodes that are not members or cannot reach the leader.",
+      NODES,
+      Parameter.OPTIONAL),
   ELECT(
       Step.Elect.class,
       "Drops the leader's messages and other nodes' vote requests until one of `nodes` leads.",
-      NODES),
+      NODES,
+      Parameter.OPTIONAL),
   TRANSFER(Step.Transfer.class, "Asks the leader to hand over to the first of `nodes`.", NODES),
   CHANGE_VOTERS(
       Step.ChangeVoters.class,
       "Changes the voters to `to`, and waits `until` that stage.",
       TO,
-      UNTIL),
-  SNAPSHOT(Step.Snapshot.class, "Asks `nodes` for a snapshot.", NODES, Parameter.WAIT),
+      UNTIL,
+      Parameter.OPTIONAL),
+  SNAPSHOT(
+      Step.Snapshot.class,
+      "Asks `nodes` for a snapshot.",
+      NODES,
+      Parameter.WAIT,
+      Parameter.OPTIONAL),
   ISOLATE(Step.Isolate.class, "Cuts `nodes` off from all others, in both directions.", NODES),
   BLOCK(Step.Block.class, "Drops messages that go `from` some nodes `to` others.", FROM, TO),
   HEAL(
@@ -58,7 +67,7 @@ public enum Action {
       NODES),
   REDELIVER(
       Step.Redeliver.class,
-      "Delivers the last snapshot transfer and the last `count` other messages to `nodes` again.",
+      "Delivers the last snapshot transfer and the last `count` other messages, without heartbeats, to `nodes` again.",
       NODES,
       COUNT),
   PAUSE(Step.Pause.class, "Stops `nodes` for `duration`.", NODES, DURATION),

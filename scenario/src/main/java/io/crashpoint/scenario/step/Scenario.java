@@ -9,6 +9,7 @@ import java.util.SortedMap;
  * @param seed drives delays, message loss, client commands and the library's randomness
  * @param library a value for each of the target's library settings
  * @param steps run in order; the last is {@link Action#SETTLE}
+ * @param script which of the steps a user wrote
  * @param faults injected whenever their storage call is reached
  */
 public record Scenario(
@@ -16,6 +17,7 @@ public record Scenario(
     Settings settings,
     SortedMap<String, String> library,
     List<Step> steps,
+    Script script,
     List<Fault> faults) {
   /** Returns the number of client operations and redeliveries that the steps ask for. */
   public long countOperations() {
@@ -25,6 +27,6 @@ public record Scenario(
   }
 
   public Scenario withSettings(Settings otherSettings) {
-    return new Scenario(seed, otherSettings, library, steps, faults);
+    return new Scenario(seed, otherSettings, library, steps, script, faults);
   }
 }

@@ -13,6 +13,11 @@ public sealed interface Step {
     return Action.findAction(this).formatStep(this);
   }
 
+  /** Returns whether the run may pass although this step did not do what it says. */
+  default boolean optional() {
+    return false;
+  }
+
   /** Returns whether a run in which this step injects no fault is inconclusive. */
   default boolean isFaultRequired() {
     return this instanceof Injecting step && !step.optional();
@@ -48,6 +53,7 @@ public sealed interface Step {
   /** A step that injects a fault. */
   sealed interface Injecting extends Targeted {
     /** Returns whether the run may pass without the fault. */
+    @Override
     boolean optional();
 
     @Override
@@ -55,14 +61,18 @@ public sealed interface Step {
   }
 
   /** See {@link Action#WRITE}. */
-  record Write(long count, boolean awaited) implements Counted {
+  record Write(long count, boolean awaited, boolean optional) implements Counted {
+    public Write(long count, boolean awaited) {
+      this(count, awaited, false);
+    }
+
     public Write(long count) {
       this(count, true);
     }
 
     @Override
     public Write withCount(long otherCount) {
-      return new Write(otherCount, awaited);
+      return new Write(otherCount, awaited, optional);
     }
   }
 
@@ -78,19 +88,35 @@ public sealed interface Step {
   record Wait(Duration duration) implements Step {}
 
   /** See {@link Action#CATCH_UP}. */
-  record CatchUp(Nodes nodes) implements Targeted {}
+  record CatchUp(Nodes nodes, boolean optional) implements Targeted {
+    public CatchUp(Nodes nodes) {
+      this(nodes, false);
+    }
+  }
 
   /** See {@link Action#ELECT}. */
-  record Elect(Nodes nodes) implements Targeted {}
+  record Elect(Nodes nodes, boolean optional) implements Targeted {
+    public Elect(Nodes nodes) {
+      this(nodes, false);
+    }
+  }
 
   /** See {@link Action#TRANSFER}. */
   record Transfer(Nodes nodes) implements Targeted {}
 
   /** See {@link Action#CHANGE_VOTERS}. */
-  record ChangeVoters(Nodes to, ChangeStage until) implements Step {}
+  record ChangeVoters(Nodes to, ChangeStage until, boolean optional) implements Step {
+    public ChangeVoters(Nodes to, ChangeStage until) {
+      this(to, until, false);
+    }
+  }
 
   /** See {@link Action#SNAPSHOT}. */
-  record Snapshot(Nodes nodes, boolean awaited) implements Targeted {
+  record Snapshot(Nodes nodes, boolean awaited, boolean optional) implements Targeted {
+    public Snapshot(Nodes nodes, boolean awaited) {
+      this(nodes, awaited, false);
+    }
+
     public Snapshot(Nodes nodes) {
       this(nodes, true);
     }

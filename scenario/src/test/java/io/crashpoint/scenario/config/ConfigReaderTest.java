@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Script;
 import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 import java.io.IOException;
@@ -93,7 +94,13 @@ class ConfigReaderTest {
   void findingFileKeepsAnyMessage() {
     String message = "a \"quoted\" \\ <b>\n\u001b[31m \u0085 \u2028 \u007f \ud83d\ude00: #end";
     Scenario scenario =
-        new Scenario(7, Settings.SIMPLEST, new TreeMap<>(), List.of(new Step.Settle()), List.of());
+        new Scenario(
+            7,
+            Settings.SIMPLEST,
+            new TreeMap<>(),
+            List.of(new Step.Settle()),
+            Script.NONE,
+            List.of());
     String text =
         ScenarioWriter.formatScenario("raft", scenario, new TreeMap<>(Map.of("message", message)));
     assertThat(ConfigReader.parse("finding.yaml", text).finding())

@@ -52,6 +52,7 @@ final class ConfigSchema {
           "profile": {"type": "object", "properties": {
             "name": {"type": "string"},
             "weight": {"type": "integer", "minimum": 1},
+            "scripted_steps": {"type": "integer", "minimum": 0},
             "scenario_seed": {"type": "integer"},
             "library": {"type": "object"},
             "addressed_faults": {"type": "array", "items": {"$ref": "#/$defs/fault"}},

@@ -152,6 +152,15 @@ public final class Cluster {
     return leader;
   }
 
+  /** Waits for some elections' time until a node leads; returns whether one does. */
+  public boolean waitForLeader() {
+    return context.queue().runUntil(() -> leader != null, context.getElectionTimeouts(6));
+  }
+
+  public boolean isAnyNodeCorrupted() {
+    return nodes.stream().anyMatch(ClusterNode::isCorrupted);
+  }
+
   public long getSavedVoters() {
     return recorder.getValidator().getSavedConfiguration().voters();
   }

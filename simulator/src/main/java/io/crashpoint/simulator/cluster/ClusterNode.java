@@ -257,6 +257,11 @@ public final class ClusterNode implements IncarnationHost {
     return id;
   }
 
+  /** Returns how often the node has been started. */
+  public int getIncarnationNumber() {
+    return incarnationNumber;
+  }
+
   public boolean isRunning() {
     return incarnation != null && incarnation.isAlive();
   }

@@ -22,7 +22,6 @@ public final class FaultInjector {
 
   private static final class Countdown {
     final long nodes;
-
     final Injection injection;
     final Step.Crash step;
     long remainingCalls;
@@ -30,7 +29,6 @@ public final class FaultInjector {
     Countdown(long nodes, Step.Crash step, int stepIndex) {
       this.nodes = nodes;
       this.step = step;
-
       injection = new Injection(step.getEffect(), stepIndex);
       remainingCalls = step.atCall();
     }
@@ -75,6 +73,10 @@ public final class FaultInjector {
       firstSkippedStep =
           "step " + (stepIndex + 1) + " (" + step.format() + ") injected no fault: " + reason;
     }
+  }
+
+  public boolean hasSkippedStep() {
+    return firstSkippedStep != null;
   }
 
   /** Describes the first required fault that was not injected; returns null if there is none. */

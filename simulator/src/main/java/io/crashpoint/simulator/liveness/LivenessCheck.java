@@ -72,7 +72,7 @@ public final class LivenessCheck {
             .orElse(0);
     // Damaged data may legally keep a node down, and with it a quorum, so progress is then awaited
     // briefly but not required.
-    boolean corrupted = isAnyNodeCorrupted();
+    boolean corrupted = cluster.isAnyNodeCorrupted();
     long bound =
         corrupted
             ? context.getElectionTimeouts(10)
@@ -177,10 +177,6 @@ public final class LivenessCheck {
     return minority;
   }
 
-  private boolean isAnyNodeCorrupted() {
-    return cluster.getNodes().stream().anyMatch(ClusterNode::isCorrupted);
-  }
-
   /**
    * Retries with exponential backoff for each leader, because a steady stream of writes would keep
    * a slow disk behind for ever.
@@ -216,7 +212,7 @@ public final class LivenessCheck {
   }
 
   private void reportStall(@Nullable ClusterNode suspect, String problem, long timeoutMicros) {
-    if (context.queue().isHalted() || isAnyNodeCorrupted()) {
+    if (context.queue().isHalted() || cluster.isAnyNodeCorrupted()) {
       return;
     }
     if (cluster.getSlowCallEndMicros() > startMicros) {

@@ -5,7 +5,6 @@ import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -17,8 +16,14 @@ import java.util.stream.Stream;
  * keeps order unless a fault says otherwise.
  */
 public final class Network {
-  private static final int RETAINED_PACKET_COUNT = 32;
-  private static final long RETAINED_CHUNK_BYTES = 1 << 20;
+  /** The snapshot chunks that a redelivery includes. */
+  public enum Chunks {
+    NONE,
+    /** A bounded number of the latest ones, of any transfer. */
+    RECENT,
+    /** All of the latest transfer; they are retained only for a script's redeliver steps. */
+    LAST_TRANSFER
+  }
 
   private final RunContext context;
   private final Consumer<Packet> delivery;
@@ -26,8 +31,7 @@ public final class Network {
   private final List<RandomStream> senderRandoms;
   private final long[] lastArrivalMicros;
   private final long[] blockedReceivers;
-  private final List<ArrayDeque<Packet>> recentPackets;
-  private final List<ArrayDeque<Packet>> recentChunks;
+  private final List<PacketHistory> histories;
   private Predicate<Packet> dropFilter = packet -> false;
   private long isolatedNodes;
   private long messageCount;
@@ -43,8 +47,8 @@ public final class Network {
             .toList();
     lastArrivalMicros = new long[nodeCount * nodeCount];
     blockedReceivers = new long[nodeCount];
-    recentPackets = Stream.generate(ArrayDeque<Packet>::new).limit(nodeCount).toList();
-    recentChunks = Stream.generate(ArrayDeque<Packet>::new).limit(nodeCount).toList();
+    histories =
+        Stream.generate(() -> new PacketHistory(context.scenario())).limit(nodeCount).toList();
   }
 
   public long createMessageId() {
@@ -80,15 +84,13 @@ public final class Network {
   }
 
   /**
-   * Delivers the last {@code count} messages of {@code receiver} again, after its last snapshot
-   * chunks if {@code withChunks}.
+   * Delivers the last {@code count} messages of {@code receiver} again, after {@code chunks};
+   * returns the number of packets.
    */
-  public void redeliverPackets(int receiver, long count, boolean withChunks) {
-    ArrayDeque<Packet> recent = recentPackets.get(receiver);
-    Stream<Packet> chunks = withChunks ? recentChunks.get(receiver).stream() : Stream.empty();
+  public int redeliverPackets(int receiver, long count, Chunks chunks) {
+    List<Packet> packets = histories.get(receiver).listPackets(count, chunks);
     long delay = 0;
-    for (Packet packet :
-        Stream.concat(chunks, recent.stream().skip(Math.max(0, recent.size() - count))).toList()) {
+    for (Packet packet : packets) {
       delay +=
           1
               + (packet.message().kind() == Message.Kind.SNAPSHOT_CHUNK
@@ -96,6 +98,7 @@ public final class Network {
                   : 0);
       context.queue().scheduleAfter(delay, () -> delivery.accept(packet));
     }
+    return packets.size();
   }
 
   public void blockLinks(long senders, long receivers) {
@@ -159,24 +162,7 @@ public final class Network {
     if (isDropped(packet)) {
       return;
     }
-    Message.Kind kind = packet.message().kind();
-    if (kind == Message.Kind.SNAPSHOT_CHUNK) {
-      retainPacket(
-          recentChunks.get(packet.receiver()),
-          packet,
-          context.getSetting(Setting.SNAPSHOT_BYTES) <= RETAINED_CHUNK_BYTES
-              ? RETAINED_PACKET_COUNT
-              : 1);
-    } else if (kind != Message.Kind.HEARTBEAT && kind != Message.Kind.HEARTBEAT_RESPONSE) {
-      retainPacket(recentPackets.get(packet.receiver()), packet, RETAINED_PACKET_COUNT);
-    }
+    histories.get(packet.receiver()).addPacket(packet);
     delivery.accept(packet);
-  }
-
-  private static void retainPacket(ArrayDeque<Packet> packets, Packet packet, int capacity) {
-    if (packets.size() == capacity) {
-      packets.remove();
-    }
-    packets.add(packet);
   }
 }

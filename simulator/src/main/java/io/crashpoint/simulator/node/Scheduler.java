@@ -87,7 +87,7 @@ public final class Scheduler {
         () -> executor.submitFromOutside(timerTask));
   }
 
-  boolean isAlive() {
+  public boolean isAlive() {
     return runner.isAlive();
   }
 
@@ -114,6 +114,10 @@ public final class Scheduler {
   /** Delays the running task by the latency of one sync. */
   void addSyncLatency() {
     delayTask(timing.nextLong(diskLatencyMicros + 1));
+  }
+
+  public boolean hasBackgroundExecutors() {
+    return !backgroundExecutors.isEmpty();
   }
 
   /** Blocks background executor {@code number}, counted from 1, or all of them for 0. */

@@ -62,9 +62,11 @@ final class FullSizeFiller {
     for (int attempt = 0;
         statistics.getCrashCount() == 0 && attempt < MAX_ATTEMPT_COUNT;
         attempt++) {
+      // The drawn node may be down after an I/O error; the next attempt draws again.
       runStep(
           Step.Crash.createImmediate(
-              drawFollower(random), FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL)));
+                  drawFollower(random), FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL))
+              .withOptionalFault());
     }
     for (int batch = 0;
         !statistics.hasFullSizeTraffic() && batch < MAX_TRAFFIC_BATCH_COUNT;

@@ -27,6 +27,8 @@ public final class Clients {
   private final RandomStream random;
   private final boolean readsSupported;
   private long callCount;
+  private long sentCount;
+  private long succeededCount;
   private long backlog;
   private int activeClientCount;
   private long lastProgressMicros;
@@ -74,6 +76,16 @@ public final class Clients {
     return readsSupported;
   }
 
+  /** Returns how many attempts at operations of the backlog were sent to a leader. */
+  public long getSentCount() {
+    return sentCount;
+  }
+
+  /** Returns how many operations of the backlog have succeeded. */
+  public long getSucceededCount() {
+    return succeededCount;
+  }
+
   public long getAnsweredReadCount() {
     return answeredReadCount;
   }
@@ -106,6 +118,7 @@ public final class Clients {
       queue.scheduleAfter(context.getMicros(Setting.HEARTBEAT_INTERVAL), this::runClient);
       return;
     }
+    sentCount++;
     Operation operation = new Operation();
     queue.scheduleAfter(context.getElectionTimeouts(1), () -> operation.finish(false));
     startCall(leader, read, operation::finish);
@@ -121,6 +134,7 @@ public final class Clients {
       }
       finished = true;
       if (success) {
+        succeededCount++;
         backlog = Math.max(0, backlog - 1);
         lastProgressMicros = context.queue().getNowMicros();
       }

@@ -34,7 +34,7 @@ public final class RestartTraffic {
               random.nextLong(context.getMicros(Setting.DISK_LATENCY)),
               () -> {
                 clients.callOnce(node, true);
-                network.redeliverPackets(node.getId(), count, false);
+                network.redeliverPackets(node.getId(), count, Network.Chunks.NONE);
               });
     }
   }

@@ -1,0 +1,14 @@
+package io.crashpoint.scenario.step;
+
+/**
+ * The part of a scenario that a user wrote. A scripted step is retried until it does what it says;
+ * a generated step is attempted once.
+ *
+ * @param stepCount the number of leading steps that are scripted
+ * @param strict whether a scripted step that does not complete makes the run inconclusive. It is
+ *     false once a search has added a fault or the shrinker has removed steps, and has no effect on
+ *     the trace.
+ */
+public record Script(int stepCount, boolean strict) {
+  public static final Script NONE = new Script(0, false);
+}

@@ -1,0 +1,166 @@
+package io.crashpoint.simulator.step;
+
+import io.crashpoint.model.TraceValidator;
+import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.simulator.cluster.Cluster;
+import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.liveness.LivenessCheck;
+import io.crashpoint.simulator.run.EventQueue;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.simulator.workload.Clients;
+import io.crashpoint.target.TargetNode;
+import io.crashpoint.trace.NodeSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the steps that write, catch up and take snapshots. Each step returns why it is incomplete,
+ * or null.
+ */
+final class ProgressSteps {
+  /** A node that is asked for a snapshot, with its state before the request. */
+  private record SnapshotRequest(
+      ClusterNode node, long savedCount, int incarnationNumber, boolean running) {}
+
+  private static final long MAX_WAIT_MICROS = Long.MAX_VALUE / 4;
+
+  private final RunContext context;
+  private final Cluster cluster;
+  private final Clients clients;
+  private final TraceValidator validator;
+  private final ScriptMonitor monitor;
+  private final EventQueue queue;
+
+  ProgressSteps(
+      RunContext context,
+      Cluster cluster,
+      Clients clients,
+      TraceValidator validator,
+      ScriptMonitor monitor) {
+    this.context = context;
+    this.cluster = cluster;
+    this.clients = clients;
+    this.validator = validator;
+    this.monitor = monitor;
+    queue = context.queue();
+  }
+
+  /** Waits until {@code count} operations have succeeded. */
+  @Nullable String runOperations(long count) {
+    long expectedCount = clients.getSucceededCount() + count;
+    return monitor.runAttempts(
+        () -> {
+          clients.addOperations(expectedCount - clients.getSucceededCount());
+          queue.runUntil(clients::isIdle, MAX_WAIT_MICROS);
+          long missingCount = expectedCount - clients.getSucceededCount();
+          return missingCount <= 0
+              ? null
+              : "only " + (count - missingCount) + " of " + count + " operations succeeded";
+        });
+  }
+
+  /** A node that only {@code all} selects need not catch up if it cannot. */
+  @Nullable String waitForCatchUp(Nodes selector) {
+    List<ClusterNode> nodes = cluster.selectNodes(selector);
+    long commandIndex = validator.getLastSavedCommandIndex();
+    return monitor.runAttempts(
+        () -> {
+          cluster.waitForLeader();
+          String cause = null;
+          for (ClusterNode node : nodes) {
+            queue.runUntil(
+                () -> node.getAppliedCommandIndex() >= commandIndex || !canCatchUp(node),
+                context.getElectionTimeouts(8) + context.getSnapshotTimeMicros());
+            if (node.getAppliedCommandIndex() < commandIndex
+                && (!selector.all() || canCatchUp(node))) {
+              cause = describeLag(node, commandIndex);
+            }
+          }
+          return cause;
+        });
+  }
+
+  private boolean canCatchUp(ClusterNode node) {
+    ClusterNode leader = cluster.getLeader();
+    return isMember(node)
+        && (leader == null || cluster.getNetwork().isConnected(leader.getId(), node.getId()));
+  }
+
+  private boolean isMember(ClusterNode node) {
+    return NodeSet.contains(LivenessCheck.getMembers(validator), node.getId());
+  }
+
+  private String describeLag(ClusterNode node, long commandIndex) {
+    String name = NodeSet.formatNode(node.getId());
+    if (!node.isRunning()) {
+      return name + " was not running";
+    }
+    if (!canCatchUp(node)) {
+      return name + (isMember(node) ? " could not reach the leader" : " was not a member");
+    }
+    return name + " did not apply the command at index " + commandIndex;
+  }
+
+  /** Of the nodes that only {@code all} selects, the running members must take a snapshot. */
+  @Nullable String takeSnapshots(Nodes selector) {
+    List<ClusterNode> pendingNodes = new ArrayList<>(cluster.selectNodes(selector));
+    return monitor.runAttempts(
+        () -> {
+          for (SnapshotRequest request : requestSnapshots(pendingNodes)) {
+            ClusterNode node = request.node();
+            if (isComplete(request) || (selector.all() && !(request.running() && isMember(node)))) {
+              pendingNodes.remove(node);
+            }
+          }
+          return pendingNodes.isEmpty()
+              ? null
+              : NodeSet.formatNode(pendingNodes.get(0).getId()) + " saved no snapshot";
+        });
+  }
+
+  private List<SnapshotRequest> requestSnapshots(List<ClusterNode> nodes) {
+    // Each node first applies what it knows to be committed, so that its snapshot covers that.
+    queue.runUntil(() -> false, 3 * context.getMicros(Setting.DISK_LATENCY));
+    List<SnapshotRequest> requests =
+        nodes.stream()
+            .map(
+                node ->
+                    new SnapshotRequest(
+                        node,
+                        node.getSavedSnapshotCount(),
+                        node.getIncarnationNumber(),
+                        node.isRunning()))
+            .toList();
+    nodes.forEach(node -> node.submitCall(TargetNode::requestSnapshot));
+    long deadline =
+        queue.getNowMicros()
+            + context.getMicros(Setting.HEARTBEAT_INTERVAL)
+            + context.getSnapshotTimeMicros();
+    for (SnapshotRequest request : requests) {
+      ClusterNode node = request.node();
+      queue.runUntil(
+          () -> node.getSavedSnapshotCount() > request.savedCount() || !node.isRunning(),
+          Math.max(0, deadline - queue.getNowMicros()));
+    }
+    return requests;
+  }
+
+  /**
+   * A request is also complete if an armed fault interrupted it, or if the node's snapshot already
+   * covers all that it has applied.
+   */
+  private boolean isComplete(SnapshotRequest request) {
+    ClusterNode node = request.node();
+    if (node.getSavedSnapshotCount() > request.savedCount()) {
+      return true;
+    }
+    if (!node.isRunning() || node.getIncarnationNumber() != request.incarnationNumber()) {
+      return request.running();
+    }
+    long appliedIndex = node.getAppliedCommandIndex();
+    return appliedIndex >= 0
+        && validator.getNodeView(node.getId()).snapshotIndex() >= Math.max(1, appliedIndex);
+  }
+}

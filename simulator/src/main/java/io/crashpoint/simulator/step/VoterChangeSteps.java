@@ -1,0 +1,123 @@
+package io.crashpoint.simulator.step;
+
+import io.crashpoint.model.TraceValidator;
+import io.crashpoint.scenario.step.ChangeStage;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Step;
+import io.crashpoint.simulator.cluster.Cluster;
+import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.Capability;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.NodeSet;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the steps that change the voters. */
+final class VoterChangeSteps {
+  private final RunContext context;
+  private final Cluster cluster;
+  private final TraceValidator validator;
+  private final ScriptMonitor monitor;
+  private final FaultSteps faultSteps;
+
+  /** The started nodes that some voter change has left out. */
+  private long removedNodes;
+
+  VoterChangeSteps(
+      RunContext context,
+      Cluster cluster,
+      TraceValidator validator,
+      ScriptMonitor monitor,
+      FaultSteps faultSteps) {
+    this.context = context;
+    this.cluster = cluster;
+    this.validator = validator;
+    this.monitor = monitor;
+    this.faultSteps = faultSteps;
+  }
+
+  /** Returns why {@code step} is incomplete, or null. */
+  @Nullable String changeVoters(Step.ChangeVoters step) {
+    long voters = excludeRemovedNodes(step.to().named());
+    if (!faultSteps.waitForRollbackDetection()) {
+      return "a rolled-back node was still unknown to its peers";
+    }
+    cluster.startNewNodes(voters);
+    cluster.waitForLeader();
+    long previousVoters = cluster.getSavedVoters();
+    String cause = monitor.runAttempts(() -> attemptChange(voters, step.until(), previousVoters));
+    return voters == step.to().named()
+        ? cause
+        : "the voters were changed to "
+            + NodeSet.formatNodes(voters)
+            + " instead, because the target does not declare REJOIN_AFTER_REMOVAL";
+  }
+
+  private @Nullable String attemptChange(long voters, ChangeStage stage, long previousVoters) {
+    if (stage == ChangeStage.REQUESTED) {
+      requestChange(voters);
+      return cluster.getLeader() == null ? LeaderSteps.NO_LEADER : null;
+    }
+    boolean appendOnly = stage == ChangeStage.FIRST_APPENDED;
+    BooleanSupplier reached =
+        () ->
+            isCommitted(voters)
+                || (appendOnly && hasLeaderOtherVoters(previousVoters))
+                || (stage == ChangeStage.FIRST_COMMITTED
+                    && cluster.getSavedVoters() != previousVoters);
+    context
+        .queue()
+        .repeatUntil(
+            () -> requestChange(voters),
+            context.getMicros(Setting.HEARTBEAT_INTERVAL),
+            () -> reached.getAsBoolean() || (appendOnly && cluster.getLeader() == null),
+            appendOnly
+                ? context.getElectionTimeouts(1)
+                : context.getElectionTimeouts(8) + context.getSnapshotTimeMicros());
+    if (reached.getAsBoolean()) {
+      return null;
+    }
+    return "the saved configuration was still "
+        + validator.getSavedConfiguration()
+        + (cluster.getLeader() == null ? " and " + LeaderSteps.NO_LEADER : "");
+  }
+
+  private void requestChange(long voters) {
+    ClusterNode leader = cluster.getLeader();
+    if (leader != null) {
+      leader.submitCall(library -> library.changeVoters(voters));
+    }
+  }
+
+  private boolean isCommitted(long voters) {
+    Configuration saved = validator.getSavedConfiguration();
+    return saved.voters() == voters && saved.outgoingVoters() == 0;
+  }
+
+  private boolean hasLeaderOtherVoters(long voters) {
+    ClusterNode leader = cluster.getLeader();
+    return leader != null
+        && validator.getNodeView(leader.getId()).configuration().voters() != voters;
+  }
+
+  /**
+   * Where a removed node must not return, no change names it again. If too few voters would remain,
+   * the change names every node that is still eligible.
+   */
+  private long excludeRemovedNodes(long voters) {
+    if (context.target().getTarget().getCapabilities().contains(Capability.REJOIN_AFTER_REMOVAL)) {
+      return voters;
+    }
+    long startedNodes = 0;
+    for (ClusterNode node : cluster.getNodes()) {
+      startedNodes |= node.wasStarted() ? NodeSet.createSingleton(node.getId()) : 0;
+    }
+    long eligible = voters & ~removedNodes;
+    if (Long.bitCount(eligible) < Math.min(3, Long.bitCount(voters))) {
+      eligible |= startedNodes & ~removedNodes;
+    }
+    removedNodes |= startedNodes & ~eligible;
+    return eligible;
+  }
+}

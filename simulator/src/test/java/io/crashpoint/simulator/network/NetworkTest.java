@@ -1,0 +1,94 @@
+package io.crashpoint.simulator.network;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.simulator.fake.FakeRuns;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.trace.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class NetworkTest {
+  private final List<Long> deliveredIds = new ArrayList<>();
+  private RunContext context;
+  private Network network;
+
+  @Test
+  void linkKeepsOrder() {
+    createNetwork("steps: [settle]");
+    sendPackets(100, Message.Kind.APPEND_REQUEST, 0);
+
+    assertThat(takeDeliveredIds()).isEqualTo(listIds(1, 100));
+  }
+
+  @Test
+  void partitionAlsoDropsPacketsInTransit() {
+    createNetwork("steps: [settle]");
+    sendPackets(3, Message.Kind.APPEND_REQUEST, 0);
+    network.isolateNodes(1);
+
+    assertThat(takeDeliveredIds()).isEmpty();
+    network.healNodes(1);
+    sendPackets(1, Message.Kind.APPEND_REQUEST, 0);
+    assertThat(takeDeliveredIds()).containsExactly(4L);
+  }
+
+  @Test
+  void reliableNetworkLosesNothing() {
+    createNetwork("network: {loss_percent: 30}\nsteps: [settle]");
+    sendPackets(100, Message.Kind.APPEND_REQUEST, 0);
+
+    assertThat(takeDeliveredIds()).hasSizeBetween(40, 95);
+    network.setReliable(true);
+    sendPackets(100, Message.Kind.APPEND_REQUEST, 0);
+    assertThat(takeDeliveredIds()).hasSize(100);
+  }
+
+  @Test
+  void redeliveryHasEveryMessageThatAScriptAsksFor() {
+    createNetwork("steps: [{redeliver: {nodes: B, count: 150}}]");
+    sendPackets(200, Message.Kind.APPEND_REQUEST, 0);
+    sendPackets(5, Message.Kind.HEARTBEAT, 0);
+    takeDeliveredIds();
+    network.redeliverPackets(1, 150, Network.Chunks.LAST_TRANSFER);
+
+    assertThat(takeDeliveredIds()).isEqualTo(listIds(51, 200));
+  }
+
+  @Test
+  void redeliveryHasTheWholeLastTransfer() {
+    createNetwork("steps: [{redeliver: B}]");
+    sendPackets(10, Message.Kind.SNAPSHOT_CHUNK, 7);
+    sendPackets(90, Message.Kind.SNAPSHOT_CHUNK, 9);
+    takeDeliveredIds();
+    network.redeliverPackets(1, 0, Network.Chunks.LAST_TRANSFER);
+
+    assertThat(takeDeliveredIds()).isEqualTo(listIds(11, 100));
+  }
+
+  private void createNetwork(String yaml) {
+    context = FakeRuns.createContext(yaml);
+    network = new Network(context, packet -> deliveredIds.add(packet.id()));
+  }
+
+  private void sendPackets(int count, Message.Kind kind, long index) {
+    Message message = new Message(kind, 1, index, 1, false);
+    for (int sent = 0; sent < count; sent++) {
+      network.sendPacket(
+          new Packet(network.createMessageId(), 0, 1, "", message), context.queue().getNowMicros());
+    }
+  }
+
+  private List<Long> takeDeliveredIds() {
+    context.queue().runUntil(() -> false, 10_000_000);
+    List<Long> ids = List.copyOf(deliveredIds);
+    deliveredIds.clear();
+    return ids;
+  }
+
+  private static List<Long> listIds(long first, long last) {
+    return LongStream.rangeClosed(first, last).boxed().toList();
+  }
+}
