@@ -3,6 +3,7 @@ package io.crashpoint.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.device.DiskState;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -63,11 +64,22 @@ class IoFaultTest {
   }
 
   @Test
-  void restartAfterAFailedSyncDoesNotSeeTheDiscardedBytes() throws IOException {
+  void processKillAfterAFailedSyncKeepsOrEvictsTheDiscardedBytes() throws IOException {
     TestDisk disk = TestDisk.createDurable("append f ab").runScript("write f 1 XY");
     failScript(disk, CallKind.SYNC, IoFault.EIO, "fsync f");
 
-    assertThat(disk.collectAllOutcomes(DiskModel.PROCESS)).containsOnly("f=ab0");
+    assertThat(disk.collectListedOutcomes(DiskModel.PROCESS)).containsOnly("f=aXY", "f=ab0");
+    DiskImage kept = disk.createImage(DiskModel.PROCESS, Loss.NONE);
+    DiskImage evicted = disk.createImage(DiskModel.PROCESS, Loss.ALL);
+    assertThat(kept.getFingerprint()).isNotEqualTo(evicted.getFingerprint());
+    TestDisk restarted = new TestDisk(kept);
+    assertThat(Files.readString(restarted.getPath("f"))).isEqualTo("aXY");
+    assertThat(kept.matches(restarted.disk.getReadSet())).isTrue();
+    assertThat(evicted.matches(restarted.disk.getReadSet())).isFalse();
+    assertThat(restarted.runScript("fsync f").collectAllOutcomes(DiskModel.LINUX))
+        .containsOnly("f=ab0");
+    assertThat(restarted.runScript("write f 1 XY; fsync f").collectAllOutcomes(DiskModel.LINUX))
+        .containsOnly("f=aXY");
   }
 
   @Test

@@ -198,25 +198,11 @@ class SimulatedDiskTest {
   }
 
   @Test
-  void duplicatedChannelSurvivesCloseAndRename() throws IOException {
-    TestDisk disk = TestDisk.createDurable("append f a");
-    FileChannel original = FileChannel.open(disk.getPath("f"), WRITE);
-    try (FileChannel duplicate = ((DuplicableChannel) original).duplicateChannel()) {
-      original.close();
-      disk.runScript("rename f g");
-      duplicate.write(TestDisk.encodeText("b"));
-    }
-
-    assertThat(Files.readString(disk.getPath("g"))).isEqualTo("b");
-  }
-
-  @Test
   void refusesUnsupportedCallsByName() throws IOException {
     TestDisk disk = TestDisk.createDurable("append f a");
     Path file = disk.getPath("f");
-    FileChannel channel = FileChannel.open(file);
     Map<String, ThrowingCallable> calls = new TreeMap<>();
-    calls.put("FileChannel.map", () -> channel.map(FileChannel.MapMode.READ_ONLY, 0, 1));
+
     calls.put("Path.toFile", file::toFile);
     calls.put("Path.toUri", file::toUri);
     calls.put("createLink", () -> Files.createLink(disk.getPath("g"), file));

@@ -58,16 +58,17 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader {
 
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
-    if (policy.isUnmodified(name)) {
-      return super.findClass(name);
-    }
-    ClassReader reader = readClass(name);
-    if (reader == null) {
+    byte[] bytes = readClassFile(name);
+    if (bytes == null) {
       throw new ClassNotFoundException(name);
+    } else if (!policy.isUnmodified(name)) {
+      // Dependencies fill static caches on first use, so their iteration counts differ between
+      // runs.
+      boolean countsLoops = isLibraryClass(name) || adapterClassFiles.contains(getEntryName(name));
+      bytes = rewriter.rewriteClass(name, new ClassReader(bytes), countsLoops);
+    } else if (ClassRewriter.canAccessFiles(bytes)) {
+      bytes = rewriter.guardClass(new ClassReader(bytes));
     }
-    // Dependencies fill static caches on first use, so their iteration counts differ between runs.
-    boolean countsLoops = isLibraryClass(name) || adapterClassFiles.contains(getEntryName(name));
-    byte[] bytes = rewriter.rewriteClass(name, reader, countsLoops);
     return defineClass(name, bytes, 0, bytes.length);
   }
 
@@ -80,8 +81,13 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader {
   }
 
   private @Nullable ClassReader readClass(String name) {
+    byte[] bytes = readClassFile(name);
+    return bytes == null ? null : new ClassReader(bytes);
+  }
+
+  private byte @Nullable [] readClassFile(String name) {
     try (InputStream classFile = openEntry(getEntryName(name))) {
-      return classFile == null ? null : new ClassReader(classFile);
+      return classFile == null ? null : classFile.readAllBytes();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -42,7 +42,12 @@ final class FixtureBundle {
         FixtureTarget.class.getName().getBytes(StandardCharsets.UTF_8));
     adapter.put(
         InterceptionPolicy.RESOURCE_NAME,
-        ("harmlessThreadClasses = " + PACKAGE + ".EscapingLibrary$Ticker\r\n")
+        ("harmlessThreadClasses = "
+                + PACKAGE
+                + ".EscapingLibrary$Ticker\r\n"
+                + "unmodifiedClasses = "
+                + PACKAGE
+                + ".ExemptedLibrary\r\n")
             .getBytes(StandardCharsets.UTF_8));
     writeJar(home.resolve("targets/fixture/adapter/adapter.jar"), adapter, 0);
     writeJar(home.resolve("targets/fixture/library/library.jar"), library, 0);

@@ -63,7 +63,7 @@ class InterceptionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"useFileMethods", "useStreams", "useMapping"})
+  @ValueSource(strings = {"useFileMethods", "useStreams", "useMapping", "useDescriptors"})
   void matchesTheRealFileSystem(String method, @TempDir Path realDirectory) throws Throwable {
     Object expected = FileLibrary.class.getMethod(method, Path.class).invoke(null, realDirectory);
     assertThat(callMethod("FileLibrary." + method, dataDirectory)).isEqualTo(expected);
@@ -145,7 +145,7 @@ class InterceptionTest {
     "startThread, java.lang.Thread.start",
     "runAsync, CompletableFuture.runAsync",
     "readLocalTime, LocalDateTime.now",
-    "readOutsideFile, /elsewhere",
+    "createLink, does not support Files.createLink",
     "iterateOverEnumKeys, ConcurrentHashMap"
   })
   void namesTheCallSiteOfAnEscape(String method, String action) {

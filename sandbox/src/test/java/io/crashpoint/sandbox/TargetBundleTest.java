@@ -3,7 +3,6 @@ package io.crashpoint.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crashpoint.sandbox.runtime.Sandbox;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,7 +83,7 @@ class TargetBundleTest {
       for (String name :
           List.of(
               FixtureBundle.PACKAGE + ".FileLibrary",
-              Sandbox.class.getName(),
+              LoadedTarget.class.getName(),
               Test.class.getName())) {
         assertThatThrownBy(() -> loader.loadClass(name)).isInstanceOf(ClassNotFoundException.class);
       }

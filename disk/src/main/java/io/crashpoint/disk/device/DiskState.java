@@ -1,10 +1,12 @@
 package io.crashpoint.disk.device;
 
+import io.crashpoint.disk.CrashRequirement;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.FileSummary;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.internal.crash.ImageBuilder;
 import io.crashpoint.disk.internal.crash.LossCatalog;
+import io.crashpoint.disk.internal.crash.LossClassifier;
 import io.crashpoint.disk.internal.crash.LossDescriber;
 import io.crashpoint.disk.internal.state.VolumeState;
 import java.util.List;
@@ -26,8 +28,8 @@ public final class DiskState {
   }
 
   /**
-   * Returns what a crash with {@code loss} leaves. Under every model, {@link DiskModel#PROCESS}
-   * included, writes that a failed sync discarded are absent.
+   * Returns what a crash with {@code loss} leaves. The writes that a failed sync discarded stay
+   * readable only under {@link DiskModel#PROCESS} with {@link Loss#NONE}.
    */
   public DiskImage createImage(DiskModel model, Loss loss) {
     return new DiskImage(ImageBuilder.buildImage(state, model, loss));
@@ -36,6 +38,11 @@ public final class DiskState {
   /** Returns one line for each lost operation and each affected file; none if nothing is lost. */
   public List<String> describeLoss(DiskModel model, Loss loss) {
     return LossDescriber.describeLoss(state, model, loss);
+  }
+
+  /** Returns the mildest kind of crash that leaves the same files as {@code loss}. */
+  public CrashRequirement classifyLoss(DiskModel model, Loss loss) {
+    return LossClassifier.classifyLoss(state, model, loss);
   }
 
   /** Returns the regular files, sorted by path. */

@@ -4,7 +4,11 @@ import io.crashpoint.disk.CallInterceptor;
 import io.crashpoint.disk.internal.live.UnsyncedShape;
 import io.crashpoint.disk.internal.live.Volume;
 import io.crashpoint.disk.internal.nio.SimulatedFileSystem;
+import io.crashpoint.disk.internal.nio.Unsupported;
+import java.nio.file.FileSystem;
 import java.nio.file.Path;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -27,13 +31,31 @@ public final class SimulatedDisk {
     root = new SimulatedFileSystem(volume).getPath("/");
   }
 
+  /**
+   * Returns a file system whose paths belong to no disk. Each call goes to the disk whose root
+   * {@code currentRoot} returns at that time.
+   */
+  public static FileSystem createForwardingFileSystem(Supplier<Path> currentRoot) {
+    return new SimulatedFileSystem(currentRoot);
+  }
+
+  /**
+   * Sets who learns of this thread's unsupported calls, before their exception is thrown. A library
+   * may catch that exception, or fail on it through no fault of its own.
+   */
+  public static void setUnsupportedCallListener(Consumer<String> listener) {
+    Unsupported.setListener(listener);
+  }
+
   public Path getRoot() {
     return root;
   }
 
   /** Returns the current state, which later calls do not affect. Also works after a fence. */
   public DiskState captureState() {
-    if (capturedState == null || capturedVersion != getVersion()) {
+    if (capturedState == null
+        || capturedVersion != getVersion()
+        || volume.getMappingTable().canHoldStores()) {
       capturedState = new DiskState(volume.captureState());
       capturedVersion = getVersion();
     }
@@ -45,6 +67,7 @@ public final class SimulatedDisk {
    * changing anything. Closing a handle still succeeds.
    */
   public void fence() {
+    volume.getMappingTable().flushStores();
     volume.getGate().fence();
   }
 

@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.files;
 
+import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.Replaces;
 import java.io.File;
 import java.io.FileFilter;
@@ -9,7 +10,9 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class FileCalls {
   private FileCalls() {}
 
-  private interface PathFunction<T> {
+  interface PathFunction<T> {
     T apply(Path path) throws IOException;
   }
 
@@ -31,27 +34,32 @@ public final class FileCalls {
 
   @Replaces(File.class)
   public static boolean exists(File file) {
-    return Files.exists(PathCalls.resolveFile(file));
+    return applyOrDefault(file, Files::exists, false);
   }
 
   @Replaces(File.class)
   public static boolean isFile(File file) {
-    return Files.isRegularFile(PathCalls.resolveFile(file));
+    return applyOrDefault(file, Files::isRegularFile, false);
   }
 
   @Replaces(File.class)
   public static boolean isDirectory(File file) {
-    return Files.isDirectory(PathCalls.resolveFile(file));
+    return applyOrDefault(file, Files::isDirectory, false);
   }
 
   @Replaces(File.class)
   public static boolean canRead(File file) {
-    return Files.isReadable(PathCalls.resolveFile(file));
+    return applyOrDefault(file, Files::isReadable, false);
   }
 
   @Replaces(File.class)
   public static boolean canWrite(File file) {
-    return Files.isWritable(PathCalls.resolveFile(file));
+    return applyOrDefault(file, Files::isWritable, false);
+  }
+
+  @Replaces(File.class)
+  public static boolean canExecute(File file) {
+    return applyOrDefault(file, Files::isExecutable, false);
   }
 
   @Replaces(File.class)
@@ -64,16 +72,12 @@ public final class FileCalls {
     return applyOrDefault(file, path -> Files.getLastModifiedTime(path).toMillis(), 0L);
   }
 
-  /** The simulated disk has no timestamps. */
   @Replaces(File.class)
   public static boolean setLastModified(File file, long timeMillis) {
-    return exists(file);
-  }
-
-  /** The simulated disk has no permissions. */
-  @Replaces(File.class)
-  public static boolean setReadOnly(File file) {
-    return exists(file);
+    if (timeMillis < 0) {
+      throw new IllegalArgumentException("Negative time");
+    }
+    return tryCall(file, path -> Files.setLastModifiedTime(path, FileTime.fromMillis(timeMillis)));
   }
 
   @Replaces(File.class)
@@ -87,10 +91,20 @@ public final class FileCalls {
   }
 
   @Replaces(File.class)
-  public static File createTempFile(String prefix, @Nullable String suffix, File directory)
-      throws IOException {
+  public static File createTempFile(
+      String prefix, @Nullable String suffix, @Nullable File directory) throws IOException {
+    if (prefix.length() < 3) {
+      throw new IllegalArgumentException("Prefix string \"" + prefix + "\" too short");
+    } else if (directory == null) {
+      throw Escapes.blockEscape(
+          "a temporary file without a directory; pass one below the data directory");
+    }
     return PathCalls.toFile(
-        PathCalls.createTempFile(PathCalls.resolveFile(directory), prefix, suffix));
+        Files.createFile(
+            PathCalls.createUnusedPath(
+                PathCalls.resolveFile(directory),
+                prefix,
+                Objects.requireNonNullElse(suffix, ".tmp"))));
   }
 
   @Replaces(File.class)
@@ -118,6 +132,16 @@ public final class FileCalls {
         file,
         path ->
             Files.move(path, PathCalls.resolveFile(destination), StandardCopyOption.ATOMIC_MOVE));
+  }
+
+  @Replaces(File.class)
+  public static String getAbsolutePath(File file) {
+    return file.isAbsolute() ? file.getPath() : "/" + file.getPath();
+  }
+
+  @Replaces(File.class)
+  public static File getAbsoluteFile(File file) {
+    return new File(getAbsolutePath(file));
   }
 
   @Replaces(File.class)
@@ -166,7 +190,7 @@ public final class FileCalls {
     return list(directory, null);
   }
 
-  private static boolean tryCall(File file, PathFunction<Path> call) {
+  static boolean tryCall(File file, PathFunction<Path> call) {
     return applyOrDefault(file, path -> call.apply(path) != null, false);
   }
 

@@ -1,104 +1,88 @@
 package io.crashpoint.sandbox.files;
 
-import io.crashpoint.disk.DuplicableChannel;
-import io.crashpoint.sandbox.runtime.Replaces;
-import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.disk.DiskFileSystem;
+import io.crashpoint.disk.MappedBuffers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
+import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.nio.MappedByteBuffer;
-import java.nio.channels.FileChannel;
-import java.util.IdentityHashMap;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Replaces memory-mapped files with direct buffers whose changes are copied to the file: after each
- * {@code put} on a variable of type {@link MappedByteBuffer}, and in any case before {@code force}.
- * A buffer does not see later writes through a channel.
- */
+/** Tells the running node's disk of the stores, syncs and unmapping of its mapped buffers. */
 public final class MappedFiles {
-  private static final int PAGE_BYTES = 4096;
+  private static final String UNMAP_METHOD = "invokeCleaner";
 
   private MappedFiles() {}
 
-  /**
-   * A writable mapping.
-   *
-   * @param channel stays open when the channel that was mapped is closed
-   * @param fileContent the mapped range as last copied to the file
-   */
-  record Mapping(FileChannel channel, long position, ByteBuffer fileContent) {}
-
-  @Replaces(FileChannel.class)
-  public static MappedByteBuffer map(
-      FileChannel channel, FileChannel.MapMode mode, long position, long size) throws IOException {
-    if (!(channel instanceof DuplicableChannel simulatedChannel)) {
-      return channel.map(mode, position, size);
-    }
-    growFile(channel, position + size);
-    ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(size));
-    while (content.hasRemaining()) {
-      channel.read(content, position + content.position());
-    }
-    ByteBuffer buffer = ByteBuffer.allocateDirect(content.capacity()).put(content.flip()).flip();
-    if (mode == FileChannel.MapMode.READ_WRITE) {
-      getMappings()
-          .put(buffer, new Mapping(simulatedChannel.duplicateChannel(), position, content.clear()));
-    }
-    return (MappedByteBuffer)
-        (mode == FileChannel.MapMode.READ_ONLY ? buffer.asReadOnlyBuffer() : buffer);
+  private static MappedBuffers getMappedBuffers() {
+    return ((DiskFileSystem) PathCalls.getDefault()).getMappedBuffers();
   }
 
-  @Replaces(MappedByteBuffer.class)
-  public static MappedByteBuffer force(MappedByteBuffer buffer) {
-    Mapping mapping = (Mapping) getMappings().get(buffer);
-    if (mapping == null) {
-      return buffer.force();
+  public static void beginStore(Buffer buffer) {
+    if (buffer.isDirect()) {
+      getMappedBuffers().beginStore(buffer);
     }
-    writeChanges(buffer);
+  }
+
+  public static void endStore(Buffer buffer) {
+    if (buffer.isDirect()) {
+      getMappedBuffers().endStore(buffer);
+    }
+  }
+
+  public static MappedByteBuffer force(MappedByteBuffer buffer) {
+    return force(buffer, 0, buffer.capacity());
+  }
+
+  public static MappedByteBuffer force(MappedByteBuffer buffer, int index, int length) {
     try {
-      mapping.channel.force(false);
+      getMappedBuffers().forceRange(buffer, index, length);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
     return buffer;
   }
 
-  @Replaces(MappedByteBuffer.class)
-  public static MappedByteBuffer force(MappedByteBuffer buffer, int index, int length) {
-    return force(buffer);
+  /**
+   * Unmaps a mapped {@code buffer}. Returns what {@code Unsafe.invokeCleaner} should free instead.
+   */
+  public static ByteBuffer unmapBuffer(ByteBuffer buffer) {
+    boolean isMapped =
+        buffer.isDirect() && (buffer.capacity() == 0 || getMappedBuffers().unmapBuffer(buffer));
+    return isMapped ? ByteBuffer.allocateDirect(0) : buffer;
   }
 
-  /** Copies each changed page of {@code buffer} to its file, as the page cache would hold it. */
-  public static void writeChanges(ByteBuffer buffer) {
-    Mapping mapping = (Mapping) getMappings().get(buffer);
-    if (mapping == null) {
-      return;
-    }
-    ByteBuffer current = buffer.duplicate().clear();
-    for (int start = 0; start < current.capacity(); start += PAGE_BYTES) {
-      int length = Math.min(PAGE_BYTES, current.capacity() - start);
-      ByteBuffer page = current.slice(start, length);
-      if (!page.equals(mapping.fileContent.slice(start, length))) {
-        mapping.fileContent.put(start, page, 0, length);
-        try {
-          while (page.hasRemaining()) {
-            mapping.channel.write(page, mapping.position + start + page.position());
-          }
-        } catch (IOException exception) {
-          throw new UncheckedIOException(exception);
-        }
-      }
-    }
+  /** Returns the arguments with which to invoke {@code method} by reflection. */
+  public static Object @Nullable [] filterArguments(Object @Nullable [] arguments, Method method) {
+    return method.getName().equals(UNMAP_METHOD)
+            && arguments != null
+            && arguments.length == 1
+            && arguments[0] instanceof ByteBuffer buffer
+        ? new Object[] {unmapBuffer(buffer)}
+        : arguments;
   }
 
-  /** Extends the file with zeros if it is shorter than {@code length}. */
-  static void growFile(FileChannel channel, long length) throws IOException {
-    if (channel.size() < length) {
-      channel.write(ByteBuffer.allocate(1), length - 1);
+  /** Returns the handle to use for {@code handle}, which a lookup has returned. */
+  public static MethodHandle filterHandle(MethodHandle handle) throws ReflectiveOperationException {
+    MethodType type = handle.type();
+    // The other methods of Unsafe take no ByteBuffer.
+    if (type.parameterCount() != 2
+        || type.parameterType(1) != ByteBuffer.class
+        || !type.parameterType(0).getName().equals("sun.misc.Unsafe")) {
+      return handle;
     }
-  }
-
-  private static IdentityHashMap<ByteBuffer, Object> getMappings() {
-    return Sandbox.getCurrent().getRunState().mappings;
+    return MethodHandles.filterArguments(
+        handle,
+        1,
+        MethodHandles.lookup()
+            .findStatic(
+                MappedFiles.class,
+                "unmapBuffer",
+                MethodType.methodType(ByteBuffer.class, ByteBuffer.class)));
   }
 }

@@ -1,5 +1,10 @@
 package io.crashpoint.sandbox.files;
 
+import io.crashpoint.disk.DiskChannel;
+import io.crashpoint.disk.IoFault;
+import io.crashpoint.disk.StorageCall;
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.runtime.RunState;
@@ -10,24 +15,49 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystem;
+import java.nio.file.FileSystemException;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.Paths;
 import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces the calls that reach the default file system through {@code java.nio.file}. */
 public final class PathCalls {
+  /** A path made outside a task, as for a static field, serves whichever node uses it. */
+  private static final FileSystem FORWARDING_FILE_SYSTEM =
+      SimulatedDisk.createForwardingFileSystem(PathCalls::getCurrentDirectory);
+
   private PathCalls() {}
+
+  /** Outside a task there is no node, so the disk is empty and cannot be changed. */
+  private static Path getCurrentDirectory() {
+    NodeEnvironment environment = Sandbox.getCurrent().getEnvironment();
+    return environment == null
+        ? new SimulatedDisk(DiskImage.EMPTY, PathCalls::refuseMutation).getRoot()
+        : environment.getDataDirectory();
+  }
+
+  private static @Nullable IoFault refuseMutation(StorageCall call) {
+    if (call.kind().isMutation()) {
+      throw Escapes.blockEscape(
+          "change to the file "
+              + call.path()
+              + " outside a node's task, as in a static initializer; move it to formatNode or startNode");
+    }
+    return null;
+  }
 
   @Replaces(FileSystems.class)
   public static FileSystem getDefault() {
     NodeEnvironment environment = Sandbox.getCurrent().getEnvironment();
     return environment == null
-        ? FileSystems.getDefault()
+        ? FORWARDING_FILE_SYSTEM
         : environment.getDataDirectory().getFileSystem();
   }
 
@@ -55,40 +85,56 @@ public final class PathCalls {
       throws IOException {
     return Files.createFile(
         createUnusedPath(directory, prefix, Objects.requireNonNullElse(suffix, ".tmp")),
-        attributes);
+        applyDefaultPermissions(attributes, "rw-------"));
   }
 
   @Replaces(Files.class)
   public static Path createTempDirectory(
       Path directory, @Nullable String prefix, FileAttribute<?>... attributes) throws IOException {
-    return Files.createDirectory(createUnusedPath(directory, prefix, ""), attributes);
+    return Files.createDirectory(
+        createUnusedPath(directory, prefix, ""), applyDefaultPermissions(attributes, "rwx------"));
   }
 
-  /** Returns the path of {@code file}, which must be in or above the node's data directory. */
-  static Path resolveFile(File file) {
-    Path path = get(file.getPath());
-    NodeEnvironment environment = Sandbox.getCurrent().getEnvironment();
-    if (environment != null) {
-      Path dataDirectory = environment.getDataDirectory();
-      if (!path.startsWith(dataDirectory) && !dataDirectory.startsWith(path)) {
-        Escapes.reportEscape("access to " + file + ", outside the data directory");
-      }
+  private static FileAttribute<?>[] applyDefaultPermissions(
+      FileAttribute<?>[] attributes, String permissions) {
+    return attributes.length > 0
+        ? attributes
+        : new FileAttribute<?>[] {
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions))
+        };
+  }
+
+  /** Returns the path of {@code file}, or throws if the JDK finds no file under such a name. */
+  static Path resolveFile(File file) throws NoSuchFileException {
+    if (file.getPath().isEmpty() || file.getPath().indexOf(0) >= 0) {
+      throw new NoSuchFileException(file.getPath());
     }
-    return path;
+    return get(file.getPath());
   }
 
   /** Opens {@code file}, and fails as the constructors of {@code java.io} do. */
   static FileChannel openChannel(File file, OpenOption... options) throws FileNotFoundException {
     try {
-      return FileChannel.open(resolveFile(file), options);
+      FileChannel channel = FileChannel.open(resolveFile(file), options);
+      if (((DiskChannel) channel).isDirectory()) {
+        channel.close();
+        throw new FileSystemException(file.getPath(), null, "Is a directory");
+      }
+      return channel;
     } catch (IOException exception) {
-      FileNotFoundException failure = new FileNotFoundException(exception.toString());
+      String reason =
+          exception instanceof FileSystemException failure && failure.getReason() != null
+              ? failure.getReason()
+              : exception instanceof NoSuchFileException
+                  ? "No such file or directory"
+                  : exception.toString();
+      FileNotFoundException failure = new FileNotFoundException(file + " (" + reason + ")");
       failure.initCause(exception);
       throw failure;
     }
   }
 
-  private static Path createUnusedPath(Path directory, @Nullable String prefix, String suffix) {
+  static Path createUnusedPath(Path directory, @Nullable String prefix, String suffix) {
     RunState state = Sandbox.getCurrent().getRunState();
     Path path;
     do {

@@ -5,7 +5,6 @@ import java.io.FileNotFoundException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
 
@@ -44,27 +43,26 @@ public class SimulatedFileOutputStream extends OutputStream {
   }
 
   public FileChannel getChannel() {
-    return descriptor.channel;
+    return descriptor.getChannel();
   }
 
   @Override
   public void write(int value) throws IOException {
-    writeFully(descriptor.channel, ByteBuffer.wrap(new byte[] {(byte) value}));
+    descriptor.writeBytes(new byte[] {(byte) value}, 0, 1);
+  }
+
+  @Override
+  public void write(byte[] bytes) throws IOException {
+    descriptor.writeBytes(bytes, 0, bytes.length);
   }
 
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
-    writeFully(descriptor.channel, ByteBuffer.wrap(bytes, offset, length));
+    descriptor.writeBytes(bytes, offset, length);
   }
 
   @Override
   public void close() throws IOException {
-    descriptor.channel.close();
-  }
-
-  private static void writeFully(FileChannel channel, ByteBuffer source) throws IOException {
-    while (source.hasRemaining()) {
-      channel.write(source);
-    }
+    descriptor.closeFile();
   }
 }

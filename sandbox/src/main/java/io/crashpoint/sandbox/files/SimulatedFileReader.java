@@ -24,4 +24,8 @@ public class SimulatedFileReader extends InputStreamReader {
   public SimulatedFileReader(File file, Charset charset) throws FileNotFoundException {
     super(new SimulatedFileInputStream(file), charset);
   }
+
+  public SimulatedFileReader(SimulatedFileDescriptor descriptor) {
+    super(new SimulatedFileInputStream(descriptor), StandardCharsets.UTF_8);
+  }
 }

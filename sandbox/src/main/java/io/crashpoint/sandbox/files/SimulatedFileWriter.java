@@ -40,4 +40,8 @@ public class SimulatedFileWriter extends OutputStreamWriter {
   public SimulatedFileWriter(File file, Charset charset, boolean append) throws IOException {
     super(new SimulatedFileOutputStream(file, append), charset);
   }
+
+  public SimulatedFileWriter(SimulatedFileDescriptor descriptor) {
+    super(new SimulatedFileOutputStream(descriptor), StandardCharsets.UTF_8);
+  }
 }

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.Closeable;
 import java.io.DataInput;
 import java.io.DataInputStream;
 import java.io.DataOutput;
@@ -12,16 +13,19 @@ import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.NonWritableChannelException;
 import java.nio.file.OpenOption;
 import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces {@link RandomAccessFile}. It inherits the {@link DataInput} methods, and delegates the
- * {@link DataOutput} methods; neither side buffers.
+ * Replaces {@link RandomAccessFile}. It delegates to two data streams, neither of which buffers.
  */
-public class SimulatedRandomAccessFile extends DataInputStream implements DataOutput {
+public class SimulatedRandomAccessFile implements DataInput, DataOutput, Closeable {
   private final SimulatedFileDescriptor descriptor;
+  private final DataInputStream input;
   private final DataOutputStream output;
 
   public SimulatedRandomAccessFile(String name, String mode) throws FileNotFoundException {
@@ -33,7 +37,7 @@ public class SimulatedRandomAccessFile extends DataInputStream implements DataOu
   }
 
   private SimulatedRandomAccessFile(SimulatedFileDescriptor descriptor) {
-    super(new SimulatedFileInputStream(descriptor));
+    input = new DataInputStream(new SimulatedFileInputStream(descriptor));
     this.descriptor = descriptor;
     output = new DataOutputStream(new SimulatedFileOutputStream(descriptor));
   }
@@ -53,7 +57,7 @@ public class SimulatedRandomAccessFile extends DataInputStream implements DataOu
   }
 
   public final FileChannel getChannel() {
-    return descriptor.channel;
+    return descriptor.getChannel();
   }
 
   public long getFilePointer() throws IOException {
@@ -72,8 +76,116 @@ public class SimulatedRandomAccessFile extends DataInputStream implements DataOu
   }
 
   public void setLength(long length) throws IOException {
-    getChannel().truncate(length);
-    MappedFiles.growFile(getChannel(), length);
+    try {
+      getChannel().truncate(length);
+    } catch (NonWritableChannelException | IllegalArgumentException exception) {
+      throw new IOException("Invalid argument", exception);
+    }
+    if (length() < length) {
+      getChannel().write(ByteBuffer.allocate(1), length - 1);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    descriptor.closeFile();
+  }
+
+  public int read() throws IOException {
+    return input.read();
+  }
+
+  public int read(byte[] bytes) throws IOException {
+    return input.read(bytes);
+  }
+
+  public int read(byte[] bytes, int offset, int length) throws IOException {
+    return input.read(bytes, offset, length);
+  }
+
+  @Override
+  public void readFully(byte[] bytes) throws IOException {
+    input.readFully(bytes);
+  }
+
+  @Override
+  public void readFully(byte[] bytes, int offset, int length) throws IOException {
+    input.readFully(bytes, offset, length);
+  }
+
+  /** Stops at the end of the file, and moves back to it from beyond, as the JDK does. */
+  @Override
+  public int skipBytes(int count) throws IOException {
+    return count <= 0 ? 0 : (int) input.skip(Math.min(count, length() - getFilePointer()));
+  }
+
+  @Override
+  public @Nullable String readLine() throws IOException {
+    StringBuilder line = new StringBuilder();
+    int value = read();
+    for (; value >= 0 && value != '\n' && value != '\r'; value = read()) {
+      line.append((char) value);
+    }
+    long position = getFilePointer();
+    if (value == '\r' && read() != '\n') {
+      seek(position);
+    }
+    return value < 0 && line.isEmpty() ? null : line.toString();
+  }
+
+  @Override
+  public boolean readBoolean() throws IOException {
+    return input.readBoolean();
+  }
+
+  @Override
+  public byte readByte() throws IOException {
+    return input.readByte();
+  }
+
+  @Override
+  public int readUnsignedByte() throws IOException {
+    return input.readUnsignedByte();
+  }
+
+  @Override
+  public short readShort() throws IOException {
+    return input.readShort();
+  }
+
+  @Override
+  public int readUnsignedShort() throws IOException {
+    return input.readUnsignedShort();
+  }
+
+  @Override
+  public char readChar() throws IOException {
+    return input.readChar();
+  }
+
+  @Override
+  public int readInt() throws IOException {
+    return input.readInt();
+  }
+
+  @Override
+  public long readLong() throws IOException {
+    return input.readLong();
+  }
+
+  @Override
+  public float readFloat() throws IOException {
+    return input.readFloat();
+  }
+
+  @Override
+  public double readDouble() throws IOException {
+    return input.readDouble();
+  }
+
+  @Override
+  public String readUTF() throws IOException {
+    return input.readUTF();
   }
 
   @Override

@@ -1,37 +1,24 @@
 package io.crashpoint.sandbox.rewriting;
 
-import io.crashpoint.sandbox.files.MappedFiles;
 import io.crashpoint.sandbox.ordering.HashCodes;
 import io.crashpoint.sandbox.ordering.OrderedCollections;
 import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.target.NodeEnvironment;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassVisitor;
-import org.objectweb.asm.Handle;
-import org.objectweb.asm.Label;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
-import org.objectweb.asm.commons.GeneratorAdapter;
+import org.objectweb.asm.tree.MethodInsnNode;
 
-/**
- * Applies {@link Replacements} to every call in a class. A reference to an intercepted method
- * becomes a reference to a new bridge method, whose body is rewritten like any other.
- */
+/** Applies {@link Replacements} to every call in a class. */
 final class CallRewriter extends ClassVisitor {
   private static final String OBJECT = "java/lang/Object";
   private static final String PACKED_ARGUMENTS = "([Ljava/lang/Object;)";
 
   private final ClassHierarchy hierarchy;
   private final boolean allowsThreads;
-  private final List<Bridge> bridges = new ArrayList<>();
-  private String className = "";
-  private boolean isInterface;
-
-  private record Bridge(Handle bridge, Handle target, int lineNumber) {}
 
   CallRewriter(ClassVisitor next, ClassHierarchy hierarchy, boolean allowsThreads) {
     super(Opcodes.ASM9, next);
@@ -47,8 +34,7 @@ final class CallRewriter extends ClassVisitor {
       @Nullable String signature,
       String superName,
       String[] interfaces) {
-    className = name;
-    isInterface = (access & Opcodes.ACC_INTERFACE) != 0;
+
     super.visit(version, access, name, signature, getSubclass(superName), interfaces);
   }
 
@@ -67,17 +53,15 @@ final class CallRewriter extends ClassVisitor {
         super.visitMethod(access, name, descriptor, signature, exceptions), startsNode);
   }
 
-  @Override
-  public void visitEnd() {
-    bridges.forEach(this::emitBridge);
-    super.visitEnd();
+  boolean rewritesCall(MethodInsnNode call) {
+    return planCall(call.getOpcode(), call.owner, call.name, call.desc, call.itf) != null;
   }
 
   private static String getSubclass(String type) {
     return Replacements.SUBCLASSES.getOrDefault(type, type);
   }
 
-  private static String prependReceiver(String receiver, String descriptor) {
+  static String prependReceiver(String receiver, String descriptor) {
     return "(" + Type.getObjectType(receiver) + descriptor.substring(1);
   }
 
@@ -111,13 +95,6 @@ final class CallRewriter extends ClassVisitor {
         next.visitLdcInsn(action);
         emitRuntimeCall(next, Escapes.class, "reportEscape", "(Ljava/lang/String;)V");
         next.visitMethodInsn(opcode, owner, name, descriptor, ownerIsInterface);
-      };
-    }
-    if (owner.equals("java/nio/MappedByteBuffer") && name.startsWith("put")) {
-      return next -> {
-        next.visitMethodInsn(opcode, owner, name, descriptor, false);
-        next.visitInsn(Opcodes.DUP);
-        emitRuntimeCall(next, MappedFiles.class, "writeChanges", "(Ljava/nio/ByteBuffer;)V");
       };
     }
     return null;
@@ -170,76 +147,8 @@ final class CallRewriter extends ClassVisitor {
         Opcodes.INVOKESTATIC, Type.getInternalName(owner), name, descriptor, false);
   }
 
-  private static int getCallOpcode(Handle handle) {
-    return switch (handle.getTag()) {
-      case Opcodes.H_INVOKESTATIC -> Opcodes.INVOKESTATIC;
-      case Opcodes.H_INVOKEVIRTUAL -> Opcodes.INVOKEVIRTUAL;
-      case Opcodes.H_INVOKEINTERFACE -> Opcodes.INVOKEINTERFACE;
-      default -> Opcodes.INVOKESPECIAL;
-    };
-  }
-
-  /**
-   * Returns a handle to a bridge if {@code target} is intercepted, and otherwise {@code target}.
-   *
-   * @param capturedTypes starts with the receiver of a bound reference, whose type the bridge must
-   *     declare exactly
-   */
-  private Handle bridgeHandle(Handle target, Type[] capturedTypes, int lineNumber) {
-    String owner = target.getOwner();
-    String descriptor = target.getDesc();
-    if (target.getTag() == Opcodes.H_INVOKESPECIAL
-        || planCall(
-                getCallOpcode(target), owner, target.getName(), descriptor, target.isInterface())
-            == null) {
-      return target;
-    }
-    String bridgeDescriptor =
-        switch (target.getTag()) {
-          case Opcodes.H_INVOKESTATIC -> descriptor;
-          case Opcodes.H_NEWINVOKESPECIAL ->
-              Type.getMethodDescriptor(
-                  Type.getObjectType(owner), Type.getArgumentTypes(descriptor));
-          default ->
-              prependReceiver(
-                  capturedTypes.length == 0 ? owner : capturedTypes[0].getInternalName(),
-                  descriptor);
-        };
-    String bridgeName = "methodReference$" + bridges.size();
-    Handle bridge =
-        new Handle(Opcodes.H_INVOKESTATIC, className, bridgeName, bridgeDescriptor, isInterface);
-    bridges.add(new Bridge(bridge, target, lineNumber));
-    return bridge;
-  }
-
-  private void emitBridge(Bridge plan) {
-    int access = Opcodes.ACC_PRIVATE | Opcodes.ACC_STATIC | Opcodes.ACC_SYNTHETIC;
-    String name = plan.bridge.getName();
-    String descriptor = plan.bridge.getDesc();
-    GeneratorAdapter method =
-        new GeneratorAdapter(
-            visitMethod(access, name, descriptor, null, null), access, name, descriptor);
-    Handle target = plan.target;
-    method.visitCode();
-    method.visitLineNumber(plan.lineNumber, method.mark());
-    if (target.getTag() == Opcodes.H_NEWINVOKESPECIAL) {
-      method.newInstance(Type.getObjectType(target.getOwner()));
-      method.dup();
-    }
-    method.loadArgs();
-    method.visitMethodInsn(
-        getCallOpcode(target),
-        target.getOwner(),
-        target.getName(),
-        target.getDesc(),
-        target.isInterface());
-    method.returnValue();
-    method.endMethod();
-  }
-
   private final class CallVisitor extends MethodVisitor {
     private final boolean startsNode;
-    private int lineNumber;
 
     CallVisitor(MethodVisitor next, boolean startsNode) {
       super(Opcodes.ASM9, next);
@@ -256,12 +165,6 @@ final class CallRewriter extends ClassVisitor {
     }
 
     @Override
-    public void visitLineNumber(int line, Label start) {
-      lineNumber = line;
-      super.visitLineNumber(line, start);
-    }
-
-    @Override
     public void visitTypeInsn(int opcode, String type) {
       super.visitTypeInsn(opcode, opcode == Opcodes.NEW ? getSubclass(type) : type);
     }
@@ -275,17 +178,6 @@ final class CallRewriter extends ClassVisitor {
       } else {
         plan.accept(mv);
       }
-    }
-
-    @Override
-    public void visitInvokeDynamicInsn(
-        String name, String descriptor, Handle bootstrap, Object... arguments) {
-      Object[] rewritten = arguments.clone();
-      if (bootstrap.getOwner().equals("java/lang/invoke/LambdaMetafactory")) {
-        rewritten[1] =
-            bridgeHandle((Handle) arguments[1], Type.getArgumentTypes(descriptor), lineNumber);
-      }
-      super.visitInvokeDynamicInsn(name, descriptor, bootstrap, rewritten);
     }
   }
 }

@@ -34,6 +34,10 @@ final class ClassHierarchy {
         .orElse(owner);
   }
 
+  boolean isTargetClass(String internalName) {
+    return declarations.computeIfAbsent(internalName, this::readDeclaration).isPresent();
+  }
+
   private Optional<Declaration> readDeclaration(String internalName) {
     ClassReader reader = classFiles.apply(internalName);
     if (reader == null) {

@@ -1,5 +1,7 @@
 package io.crashpoint.sandbox.rewriting;
 
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -11,6 +13,18 @@ import org.objectweb.asm.commons.SimpleRemapper;
 
 /** Applies every rewriter of this package to the classes of one target. */
 public final class ClassRewriter {
+  /** An exempted class needs rewriting only if its constant pool contains one of these. */
+  private static final List<String> FILE_ACCESS_NAMES =
+      List.of(
+          "File",
+          "java/io/Print",
+          "java/nio/",
+          "java/util/Formatter",
+          "java/util/prefs/",
+          "StreamResult",
+          "HotSpotDiagnostic",
+          "invokeCleaner");
+
   private final ClassHierarchy hierarchy;
   private final InterceptionPolicy policy;
 
@@ -28,11 +42,39 @@ public final class ClassRewriter {
         new ClassRemapper(writer, new SimpleRemapper(Opcodes.ASM9, Replacements.RENAMED_CLASSES));
     visitor = new StaticInitializerRewriter(visitor, name);
     visitor = HashCodeRewriter.wrapIfNeeded(visitor, reader, hierarchy);
-    visitor = new CallRewriter(visitor, hierarchy, policy.allowsThreads(name));
+    CallInstrumenter realFiles = new RealFileRewriter(visitor, hierarchy, policy, false);
+    CallInstrumenter mappedBuffers = new MappedBufferRewriter(realFiles);
+    CallRewriter calls = new CallRewriter(mappedBuffers, hierarchy, policy.allowsThreads(name));
+    visitor =
+        new MethodReferenceRewriter(
+            calls,
+            call ->
+                calls.rewritesCall(call)
+                    || mappedBuffers.instrumentsCall(call)
+                    || realFiles.instrumentsCall(call));
     if (countsLoops) {
       visitor = new LoopRewriter(visitor);
     }
     reader.accept(visitor, ClassReader.EXPAND_FRAMES);
+    return writer.toByteArray();
+  }
+
+  /** Returns whether the {@code classFile} of an exempted class needs {@link #guardClass}. */
+  public static boolean canAccessFiles(byte[] classFile) {
+    String text = new String(classFile, StandardCharsets.ISO_8859_1);
+    return FILE_ACCESS_NAMES.stream().anyMatch(text::contains);
+  }
+
+  /** Rewrites an exempted class only so that it cannot write a real file or bypass a mapping. */
+  public byte[] guardClass(ClassReader reader) {
+    ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
+    CallInstrumenter realFiles = new RealFileRewriter(writer, hierarchy, policy, true);
+    CallInstrumenter mappedBuffers = new MappedBufferRewriter(realFiles);
+    reader.accept(
+        new MethodReferenceRewriter(
+            mappedBuffers,
+            call -> mappedBuffers.instrumentsCall(call) || realFiles.instrumentsCall(call)),
+        0);
     return writer.toByteArray();
   }
 }

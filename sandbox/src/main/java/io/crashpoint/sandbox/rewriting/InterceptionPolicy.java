@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * An adapter's exceptions from interception, read from {@value #RESOURCE_NAME}. Each value is a
  * comma-separated list of class name prefixes.
  *
- * @param unmodifiedClasses loaded as they are, for example a JDBC driver over native code
+ * @param unmodifiedClasses not redirected, for example a JDBC driver over native code
  * @param harmlessThreadClasses may start threads, which must not affect a run
  */
 public record InterceptionPolicy(

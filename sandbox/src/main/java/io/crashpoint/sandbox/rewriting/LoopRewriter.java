@@ -56,7 +56,7 @@ final class LoopRewriter extends ClassVisitor {
     if (backEdges.isEmpty()) {
       return;
     }
-    int counterSlot = method.maxLocals;
+    int counterSlot = method.maxLocals++;
     for (AbstractInsnNode instruction : instructions) {
       if (instruction instanceof FrameNode frame) {
         declareCounter(frame.local, counterSlot);

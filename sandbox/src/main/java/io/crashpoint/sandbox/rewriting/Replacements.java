@@ -1,8 +1,9 @@
 package io.crashpoint.sandbox.rewriting;
 
+import io.crashpoint.sandbox.files.DirectoryProperties;
 import io.crashpoint.sandbox.files.FileCalls;
-import io.crashpoint.sandbox.files.MappedFiles;
 import io.crashpoint.sandbox.files.PathCalls;
+import io.crashpoint.sandbox.files.PermissionCalls;
 import io.crashpoint.sandbox.files.SimulatedFileDescriptor;
 import io.crashpoint.sandbox.files.SimulatedFileInputStream;
 import io.crashpoint.sandbox.files.SimulatedFileOutputStream;
@@ -87,10 +88,8 @@ final class Replacements {
           "java/util/(Date|GregorianCalendar|SplittableRandom)\\.<init>\\(\\)",
           "java/util/(Calendar\\.getInstance|random/RandomGenerator\\.(of|getDefault))",
           "java/security/SecureRandom\\.get(Instance|Seed)",
-          "java/io/File\\.(createTempFile|listRoots|get\\w+Space|set\\w+able|canExecute)",
-          "java/nio/file/(Files\\.createTemp|Paths\\.get|Path\\.of)",
-          "java/io/Print(Stream|Writer)\\.<init>\\(Ljava/lang/String;",
-          "java/(io/Print\\w+|util/(Scanner|Formatter))\\.<init>\\(Ljava/io/File;",
+          "java/io/File\\.(listRoots|get\\w+Space)",
+          "java/nio/file/(FileSystems\\.getFileSystem|Paths\\.get|Path\\.of)",
           "java/util/(zip/Zip|jar/Jar)File\\.<init>",
           "java/net/((Server|Datagram)?Socket\\.<init>|InetAddress\\.get(All)?(ByName|LocalHost))",
           "java/nio/channels/(\\w*SocketChannel|DatagramChannel|Selector|Asynchronous\\w+)\\.open",
@@ -100,11 +99,12 @@ final class Replacements {
   private static final Map<String, String> METHODS =
       indexMethods(
           ClockCalls.class,
+          DirectoryProperties.class,
           FileCalls.class,
           HashCodes.class,
-          MappedFiles.class,
           OrderedCollections.class,
           PathCalls.class,
+          PermissionCalls.class,
           ProcessCalls.class,
           SimulatedRandom.class,
           StreamCalls.class);
@@ -123,7 +123,7 @@ final class Replacements {
         || (!allowsThreads && THREAD_CALLS.matcher(call).lookingAt());
   }
 
-  private static Pattern compileAlternatives(String... alternatives) {
+  static Pattern compileAlternatives(String... alternatives) {
     return Pattern.compile(String.join("|", alternatives));
   }
 

@@ -2,6 +2,7 @@ package io.crashpoint.sandbox.runtime;
 
 import java.util.Collections;
 import java.util.Map;
+import java.util.Optional;
 import java.util.WeakHashMap;
 
 /** Turns a call that would make a run nondeterministic into an error that names its call site. */
@@ -22,28 +23,44 @@ public final class Escapes {
    *     its class unusable
    */
   public static void reportEscape(String action) {
-    Sandbox sandbox = Sandbox.getCurrent();
-    boolean inTask = sandbox.getEnvironment() != null;
-    if (!inTask && !StaticInitializers.isRunning()) {
-      return;
+    if (Sandbox.getCurrent().getEnvironment() != null) {
+      throw blockEscape(action);
+    } else if (StaticInitializers.isRunning()) {
+      recordEscape(action);
     }
-    StackWalker.StackFrame caller =
-        STACK_WALKER
-            .walk(frames -> frames.filter(Sandbox::isTargetFrame).findFirst())
-            .orElseThrow();
+  }
+
+  /**
+   * Records an action that must not happen anywhere, not even in a static initializer or on another
+   * thread, and returns the error to throw.
+   */
+  public static EscapeError blockEscape(String action) {
+    return new EscapeError(recordEscape(action));
+  }
+
+  private static String recordEscape(String action) {
+    Optional<StackWalker.StackFrame> caller =
+        STACK_WALKER.walk(frames -> frames.filter(Sandbox::isTargetFrame).findFirst());
     String description =
-        "%s.%s(%s:%d) escapes the simulation: %s"
-            .formatted(
-                caller.getClassName(),
-                caller.getMethodName(),
-                caller.getFileName(),
-                caller.getLineNumber(),
-                action);
+        caller.map(Escapes::formatFrame).orElse("The target")
+            + " escapes the simulation: "
+            + action;
+    Sandbox sandbox = Sandbox.getCurrent();
     sandbox.recordEscape(description);
-    if (inTask) {
-      throw new EscapeError(description);
+    if (sandbox.getEnvironment() == null && caller.isPresent()) {
+      INITIALIZER_ESCAPES.putIfAbsent(
+          caller.get().getDeclaringClass().getClassLoader(), description);
     }
-    INITIALIZER_ESCAPES.putIfAbsent(caller.getDeclaringClass().getClassLoader(), description);
+    return description;
+  }
+
+  private static String formatFrame(StackWalker.StackFrame frame) {
+    return "%s.%s(%s:%d)"
+        .formatted(
+            frame.getClassName(),
+            frame.getMethodName(),
+            frame.getFileName(),
+            frame.getLineNumber());
   }
 
   /** Fails the run if a static initializer of {@code target}'s class loader has escaped. */

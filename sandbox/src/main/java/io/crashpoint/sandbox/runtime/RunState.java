@@ -1,14 +1,12 @@
 package io.crashpoint.sandbox.runtime;
 
 import io.crashpoint.trace.Digests;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
-/** The counters and mappings of one run, one probe or one static initializer. */
+/** The counters of one run, one probe or one static initializer. */
 public final class RunState {
   private final long seed;
 
@@ -18,7 +16,6 @@ public final class RunState {
   /** For each class name, the number of its instances that have received a hash code. */
   private final Map<String, Integer> hashedObjectCounts = new HashMap<>();
 
-  public final IdentityHashMap<ByteBuffer, Object> mappings = new IdentityHashMap<>(2);
   private long temporaryNameCount;
 
   /** In a static initializer, the sandbox state to restore at its end; otherwise null. */

@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.runtime;
 
+import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.target.NodeEnvironment;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,10 @@ public final class Sandbox {
       boolean budgetExceeded,
       @Nullable String escape) {}
 
-  private Sandbox() {}
+  private Sandbox() {
+    SimulatedDisk.setUnsupportedCallListener(
+        callName -> Escapes.reportEscape("the simulated disk does not support " + callName));
+  }
 
   /** Returns the calling thread's sandbox. */
   public static Sandbox getCurrent() {

@@ -16,13 +16,15 @@ import java.util.Random;
 final class FileRecovery {
   private final CrashPlan plan;
   private final FileLoss loss;
+  private final int atomicSize;
   private Content content;
   private long size;
 
   /** The end of the blocks that a lost truncation left in place for later writes. */
   private long retainedBlockEnd = Long.MAX_VALUE;
 
-  private FileRecovery(CrashPlan plan, InodeState file) {
+  private FileRecovery(CrashPlan plan, InodeState file, int atomicSize) {
+    this.atomicSize = atomicSize;
     this.plan = plan;
     loss = plan.getFileLoss(file.id());
     content = file.durable();
@@ -36,11 +38,16 @@ final class FileRecovery {
   }
 
   static Content applyLoss(CrashPlan plan, InodeState file) {
+    return applyLoss(plan, file, plan.work.getAtomicSize());
+  }
+
+  /** Applies the loss as if {@code atomicSize} bytes reached the disk together. */
+  static Content applyLoss(CrashPlan plan, InodeState file, int atomicSize) {
     Change last = file.lastChange();
     if (last == null) {
       return file.durable();
     }
-    FileRecovery recovery = new FileRecovery(plan, file);
+    FileRecovery recovery = new FileRecovery(plan, file, atomicSize);
     if (!last.hasTruncation) {
       if (recovery.loss.equals(FileLoss.DROP_ALL)) {
         return file.durable();
@@ -101,16 +108,16 @@ final class FileRecovery {
     if (!isKept(last)) {
       return;
     }
-    int unit = plan.work.getAtomicSize();
+
     for (Range range : loss.keptRanges()) {
-      long keptStart = Math.max(range.start(), Range.alignDown(start, unit));
-      long keptEnd = Math.min(Math.min(range.end(), limit), Range.alignUp(last.end, unit));
+      long keptStart = Range.alignDown(Math.max(range.start(), start), atomicSize);
+      long keptEnd = Math.min(limit, Range.alignUp(Math.min(range.end(), last.end), atomicSize));
       if (keptStart < keptEnd) {
         content = content.copyRange(last.result, keptStart, keptEnd);
         size = Math.max(size, Math.min(keptEnd, last.result.getSize()));
       }
     }
-    if (loss.garbageOffset() >= 0) {
+    if (loss.garbageOffset() >= 0 && atomicSize == 1) {
       writeGarbage(
           Math.max(start, loss.garbageOffset()),
           Math.min(Math.min(last.end, limit), loss.garbageOffset() + Range.BLOCK_SIZE));

@@ -2,6 +2,7 @@ package io.crashpoint.disk.internal.crash;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.LossKind;
 import io.crashpoint.disk.internal.content.Hashes;
 import io.crashpoint.disk.internal.state.InodeState;
 import io.crashpoint.disk.internal.state.Journal;
@@ -16,6 +17,13 @@ import java.util.List;
 public final class ImageBuilder {
   private ImageBuilder() {}
 
+  /**
+   * The page cache outlives a process, so a kill alone keeps the bytes of a failed sync readable.
+   */
+  static boolean evictsDiscardedBytes(DiskModel model, Loss loss) {
+    return model != DiskModel.PROCESS || loss.kind() != LossKind.NONE;
+  }
+
   public static VolumeState buildImage(VolumeState state, DiskModel model, Loss loss) {
     long lineageHash =
         Hashes.combineHashes(
@@ -24,7 +32,9 @@ public final class ImageBuilder {
             loss.parameter());
     if (model == DiskModel.PROCESS) {
       List<InodeState> inodes = new ArrayList<>(state.getInodes());
-      inodes.replaceAll(InodeState::evictDiscardedBytes);
+      if (evictsDiscardedBytes(model, loss)) {
+        inodes.replaceAll(InodeState::evictDiscardedBytes);
+      }
       return new VolumeState(state.getJournal(), inodes, state.getNextInodeId(), lineageHash);
     }
     CrashPlan plan = new CrashPlan(new PendingWork(state, model), loss);

@@ -4,6 +4,7 @@ import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.LossKind;
 import io.crashpoint.disk.internal.state.Change;
+import io.crashpoint.disk.internal.state.InodeState;
 import io.crashpoint.disk.internal.state.VolumeState;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,7 +32,9 @@ public final class LossCatalog {
 
   public static List<Loss> listLosses(VolumeState state, DiskModel model) {
     if (model == DiskModel.PROCESS) {
-      return List.of(Loss.NONE);
+      return state.getInodes().stream().anyMatch(InodeState::hasDiscardedBytes)
+          ? List.of(Loss.NONE, Loss.ALL)
+          : List.of(Loss.NONE);
     }
     LossCatalog catalog = new LossCatalog(new PendingWork(state, model));
     catalog.addLosses();

@@ -21,6 +21,9 @@ public final class LossDescriber {
 
   public static List<String> describeLoss(VolumeState state, DiskModel model, Loss loss) {
     List<String> lines = new ArrayList<>();
+    if (!ImageBuilder.evictsDiscardedBytes(model, loss)) {
+      return lines;
+    }
     CrashPlan plan =
         new CrashPlan(new PendingWork(state, model), model == DiskModel.PROCESS ? Loss.NONE : loss);
     List<Operation> operations = state.getJournal().getOperations();
@@ -53,7 +56,7 @@ public final class LossDescriber {
 
   private static void describeFile(
       CrashPlan plan, String path, InodeState file, List<String> lines) {
-    if (file.visible() != file.current()) {
+    if (file.hasDiscardedBytes()) {
       describeRanges(
           path, file.current().listDifferences(file.visible()), "lost by a failed sync", lines);
     }

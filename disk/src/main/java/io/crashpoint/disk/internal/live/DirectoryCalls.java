@@ -1,6 +1,7 @@
 package io.crashpoint.disk.internal.live;
 
 import io.crashpoint.disk.CallKind;
+import io.crashpoint.disk.MappedBuffers;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.internal.content.Hashes;
 import io.crashpoint.disk.internal.state.Attributes;
@@ -35,6 +36,10 @@ public final class DirectoryCalls {
   public DirectoryCalls(Volume volume) {
     this.volume = volume;
     gate = volume.getGate();
+  }
+
+  public MappedBuffers getMappedBuffers() {
+    return volume.getMappingTable();
   }
 
   /** Resolves {@code names} from the root; all but the last must be directories. */

@@ -17,6 +17,7 @@ public final class Inode {
   final int id;
   final Map<String, Inode> children = new HashMap<>();
   final List<FileLock> locks = new ArrayList<>();
+  final List<Mapping> mappings = new ArrayList<>();
   final PageWriter writer;
   InodeState state;
 

@@ -5,9 +5,11 @@ import io.crashpoint.disk.IoFault;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.internal.content.Content;
 import io.crashpoint.disk.internal.content.Range;
+import io.crashpoint.disk.internal.state.InodeState;
 import io.crashpoint.disk.internal.state.Operation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.FileSystemException;
 import java.util.List;
@@ -16,6 +18,8 @@ import java.util.List;
 public final class OpenFile {
   /** The largest file of ext4 with 4 KiB blocks. */
   private static final long MAXIMUM_FILE_SIZE = (1L << 44) - Range.BLOCK_SIZE;
+
+  private static final Range WHOLE_FILE = new Range(0, MAXIMUM_FILE_SIZE);
 
   private final Volume volume;
   private final CallGate gate;
@@ -28,7 +32,7 @@ public final class OpenFile {
     inode.openCount++;
   }
 
-  public OpenFile duplicateHandle() {
+  OpenFile duplicateHandle() {
     return new OpenFile(volume, inode);
   }
 
@@ -56,6 +60,7 @@ public final class OpenFile {
     if (inode.isDirectory()) {
       throw new IOException("Is a directory");
     }
+    flushMappings();
     if (inode.recorder != null) {
       inode.recorder.recordRead(offset, Math.min(offset, MAXIMUM_FILE_SIZE) + length);
     }
@@ -68,6 +73,9 @@ public final class OpenFile {
       int count = (int) Math.min(target.remaining(), content.getSize() - position);
       content.readBytes(position, count, target);
       position += count;
+      if (target.isDirect()) {
+        volume.getMappingTable().beginStore(target);
+      }
     }
     return position - offset;
   }
@@ -89,6 +97,7 @@ public final class OpenFile {
           };
     }
     if (storedCount > 0) {
+      flushMappings();
       storeBytes(offset, offset + storedCount, sources);
     }
     if (fault != null && fault != IoFault.SHORT_WRITE) {
@@ -97,7 +106,18 @@ public final class OpenFile {
     return storedCount;
   }
 
-  private void storeBytes(long start, long end, ByteBuffer[] sources) {
+  /** Writes one page of a mapping as a storage call. A store cannot be short. */
+  void storePage(Range page, ByteBuffer source) throws IOException {
+    StorageCall call =
+        new StorageCall(CallKind.WRITE, inode.path, null, page.start(), source.remaining());
+    IoFault fault = gate.interceptCall(call);
+    if (fault != null && fault != IoFault.SHORT_WRITE) {
+      throw CallGate.createException(call, fault);
+    }
+    storeBytes(page.start(), page.end(), source);
+  }
+
+  void storeBytes(long start, long end, ByteBuffer... sources) {
     Content content = inode.state.visible();
     long position = start;
     for (ByteBuffer source : sources) {
@@ -107,6 +127,33 @@ public final class OpenFile {
     }
     long transaction = volume.getJournal().getLastTransaction();
     volume.updateInode(inode, inode.state.addWrite(content, start, end, transaction));
+    updateMappings(start, end);
+  }
+
+  /** Maps a range that the file covers. A private mapping is a copy that nothing updates. */
+  public ByteBuffer mapRange(FileChannel.MapMode mode, long offset, int size) throws IOException {
+    ByteBuffer memory = ByteBuffer.allocateDirect(size);
+    if (size > 0) {
+      readBytes(offset, new ByteBuffer[] {memory.duplicate()}, size);
+    }
+    if (mode == FileChannel.MapMode.PRIVATE) {
+      return memory;
+    }
+    return volume
+        .getMappingTable()
+        .addMapping(this, offset, memory, mode == FileChannel.MapMode.READ_WRITE);
+  }
+
+  private void flushMappings() {
+    for (int index = 0; index < inode.mappings.size(); index++) {
+      MappingTable.flushStores(inode.mappings.get(index), inode.mappings.get(index).range);
+    }
+  }
+
+  private void updateMappings(long start, long end) {
+    for (int index = 0; index < inode.mappings.size(); index++) {
+      inode.mappings.get(index).loadBytes(new Range(start, end));
+    }
   }
 
   /** Shortens the file to {@code size}; makes no call if it is not longer than that. */
@@ -115,9 +162,11 @@ public final class OpenFile {
     if (size < inode.readSize()) {
       StorageCall call =
           gate.admitCall(new StorageCall(CallKind.TRUNCATE, inode.path, null, size, 0));
+      flushMappings();
       long transaction = volume.getNextTransaction();
       volume.updateInode(inode, inode.state.addTruncation(size, transaction));
       volume.addOperation(Operation.createTruncation(call, transaction, inode.id));
+      updateMappings(size, MAXIMUM_FILE_SIZE);
     }
   }
 
@@ -128,15 +177,26 @@ public final class OpenFile {
       volume.updateJournal(volume.getJournal().syncDirectory(inode.id));
       return;
     }
+    syncRange(WHOLE_FILE, includesMetadata);
+  }
+
+  void syncRange(Range range, boolean includesMetadata) throws IOException {
     CallKind kind = includesMetadata ? CallKind.SYNC : CallKind.DATA_SYNC;
     StorageCall call = new StorageCall(kind, inode.path, null, 0, 0);
     IoFault fault = gate.interceptCall(call);
+    flushMappings();
+    InodeState state = inode.state;
+    if (fault == null || !state.isCoveredBy(range)) {
+      volume.updateJournal(volume.getJournal().syncFile(state, includesMetadata));
+    }
+    if (!state.isCoveredBy(range)) {
+      volume.updateInode(inode, state.syncRange(range, fault != null));
+    } else {
+      volume.updateInode(inode, fault == null ? state.completeSync() : state.failSync());
+    }
     if (fault != null) {
-      volume.updateInode(inode, inode.state.failSync());
       throw CallGate.createException(call, fault);
     }
-    volume.updateJournal(volume.getJournal().syncFile(inode.state, includesMetadata));
-    volume.updateInode(inode, inode.state.completeSync());
   }
 
   public void closeFile() {

@@ -33,7 +33,7 @@ final class ReadRecorder {
     this.listingHash = listingHash;
     isDirectory = state.isDirectory();
     attributes = state.attributes();
-    content = state.current();
+    content = state.visible();
   }
 
   void recordPresence() {

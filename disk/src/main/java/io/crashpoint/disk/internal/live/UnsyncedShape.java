@@ -36,7 +36,7 @@ public final class UnsyncedShape {
     for (Inode inode : volume.dirtyInodes) {
       InodeState state = inode.state;
       Change change = state.lastChange();
-      boolean hasFailedSync = state.visible() != state.current();
+      boolean hasFailedSync = state.hasDiscardedBytes();
       if (inode.hasName()) {
         long role = roleOfPath.applyAsLong(inode.path);
         addFeature(role, FAILED_SYNC, hasFailedSync ? 1 : 0);

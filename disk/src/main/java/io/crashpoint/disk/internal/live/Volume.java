@@ -30,6 +30,7 @@ public final class Volume {
 
   private final List<Inode> unnamedInodes = new ArrayList<>();
   private final CallGate gate;
+  private final MappingTable mappingTable;
   private final PageAllocator allocator;
   private final long lineageHash;
   private final Namespace initialNames;
@@ -41,6 +42,7 @@ public final class Volume {
   public Volume(VolumeState image, CallInterceptor interceptor, PageAllocator allocator) {
     this.allocator = allocator;
     gate = new CallGate(interceptor);
+    mappingTable = new MappingTable(gate);
     lineageHash = image.getLineageHash();
     journal = image.getJournal();
     initialNames = journal.getCurrentNamespace();
@@ -86,6 +88,10 @@ public final class Volume {
 
   public CallGate getGate() {
     return gate;
+  }
+
+  public MappingTable getMappingTable() {
+    return mappingTable;
   }
 
   public long getVersion() {
@@ -147,7 +153,10 @@ public final class Volume {
     List<InodeState> states = new ArrayList<>(inodes.size());
     for (Inode inode : inodes) {
       if (inode.hasName() || journal.referencesInode(inode.id)) {
-        states.add(inode.state);
+        states.add(
+            inode.mappings.isEmpty()
+                ? inode.state
+                : mappingTable.captureInode(inode, journal.getLastTransaction()));
       }
     }
     return new VolumeState(

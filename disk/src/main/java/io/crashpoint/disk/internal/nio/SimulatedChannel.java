@@ -1,6 +1,6 @@
 package io.crashpoint.disk.internal.nio;
 
-import io.crashpoint.disk.DuplicableChannel;
+import io.crashpoint.disk.DiskChannel;
 import io.crashpoint.disk.internal.live.OpenFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,7 +16,7 @@ import java.util.Arrays;
 import java.util.Objects;
 
 /** A file channel in which each read, write, truncation or force is one storage call. */
-final class SimulatedChannel extends FileChannel implements DuplicableChannel {
+final class SimulatedChannel extends FileChannel implements DiskChannel {
   private static final int TRANSFER_SIZE = 64 * 1024;
 
   private final OpenFile file;
@@ -70,6 +70,11 @@ final class SimulatedChannel extends FileChannel implements DuplicableChannel {
 
   private long readAt(long offset, ByteBuffer... targets) throws IOException {
     checkUsable(true, false);
+    for (ByteBuffer target : targets) {
+      if (target.isReadOnly()) {
+        throw new IllegalArgumentException("Read-only buffer");
+      }
+    }
     long length = countRemaining(targets);
     return length == 0 ? 0 : file.readBytes(offset, targets, length);
   }
@@ -220,13 +225,27 @@ final class SimulatedChannel extends FileChannel implements DuplicableChannel {
   }
 
   @Override
-  public FileChannel duplicateChannel() {
-    return new SimulatedChannel(file.duplicateHandle(), mode);
+  public boolean isDirectory() {
+    return file.getInode().isDirectory();
   }
 
   @Override
-  public MappedByteBuffer map(MapMode mode, long offset, long size) {
-    throw Unsupported.createException("FileChannel.map");
+  public MappedByteBuffer map(MapMode mapMode, long offset, long size) throws IOException {
+    checkUsable(false, false);
+    checkNotNegative("position", offset);
+    if (checkNotNegative("size", size) > Integer.MAX_VALUE || offset + size < 0) {
+      throw new IllegalArgumentException(
+          "size " + size + " at position " + offset + " is too large");
+    }
+    checkUsable(false, Objects.requireNonNull(mapMode) != MapMode.READ_ONLY);
+    checkUsable(true, false);
+    if (size() < offset + size) {
+      if (!isWritable) {
+        throw new IOException("Channel not open for writing - cannot extend file to required size");
+      }
+      file.writeBytes(offset + size - 1, new ByteBuffer[] {ByteBuffer.allocate(1)}, 1);
+    }
+    return (MappedByteBuffer) file.mapRange(mapMode, offset, (int) size);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.crashpoint.disk.internal.nio;
 
+import io.crashpoint.disk.DiskFileSystem;
+import io.crashpoint.disk.MappedBuffers;
 import io.crashpoint.disk.internal.live.DirectoryCalls;
 import io.crashpoint.disk.internal.live.Volume;
 import java.nio.file.FileStore;
@@ -13,18 +15,47 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 
-/** The {@code FileSystem} of one volume. Its root is "/", which is also the working directory. */
-public final class SimulatedFileSystem extends FileSystem {
-  private final SimulatedProvider provider;
+/**
+ * The {@code FileSystem} of one volume, or of whichever volume is current. Its root is "/", which
+ * is also the working directory.
+ */
+public final class SimulatedFileSystem extends FileSystem implements DiskFileSystem {
+  /** {@code Files.move} is atomic only within one provider, so all file systems share this one. */
+  private static final SimulatedProvider PROVIDER = new SimulatedProvider();
+
+  private final Supplier<DirectoryCalls> calls;
+  private final boolean isForwarding;
 
   public SimulatedFileSystem(Volume volume) {
-    provider = new SimulatedProvider(new DirectoryCalls(volume));
+    DirectoryCalls volumeCalls = new DirectoryCalls(volume);
+    calls = () -> volumeCalls;
+    isForwarding = false;
+  }
+
+  public SimulatedFileSystem(Supplier<Path> currentRoot) {
+    calls = () -> SimulatedPath.castPath(currentRoot.get()).getFileSystem().getCalls();
+    isForwarding = true;
+  }
+
+  DirectoryCalls getCalls() {
+    return calls.get();
+  }
+
+  /** Returns whether equal names mean the same file here and in {@code other}. */
+  boolean sharesNamesWith(SimulatedFileSystem other) {
+    return other == this || isForwarding || other.isForwarding;
+  }
+
+  @Override
+  public MappedBuffers getMappedBuffers() {
+    return getCalls().getMappedBuffers();
   }
 
   @Override
   public SimulatedProvider provider() {
-    return provider;
+    return PROVIDER;
   }
 
   @Override

@@ -220,7 +220,7 @@ final class SimulatedPath implements Path {
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof SimulatedPath path
-        && path.fileSystem == fileSystem
+        && path.fileSystem.sharesNamesWith(fileSystem)
         && path.text.equals(text);
   }
 

@@ -45,24 +45,20 @@ import java.util.concurrent.ExecutorService;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** The provider of one volume. */
+/** The provider of every volume. A path determines its volume. */
 public final class SimulatedProvider extends FileSystemProvider {
-  private final DirectoryCalls calls;
+  SimulatedProvider() {}
 
-  SimulatedProvider(DirectoryCalls calls) {
-    this.calls = calls;
+  private static DirectoryCalls getCalls(Path path) {
+    return SimulatedPath.castPath(path).getFileSystem().getCalls();
   }
 
-  private Location resolvePath(Path path) throws IOException {
-    SimulatedPath simulated = SimulatedPath.castPath(path);
-    if (simulated.getFileSystem().provider() != this) {
-      throw new ProviderMismatchException(path + " is on another simulated disk");
-    }
-    return calls.resolvePath(simulated.getNames(), simulated.toString());
+  private static Location resolvePath(Path path) throws IOException {
+    return getCalls(path).resolvePath(SimulatedPath.castPath(path).getNames(), path.toString());
   }
 
   Inode statInode(Path path) throws IOException {
-    return calls.statInode(resolvePath(path));
+    return getCalls(path).statInode(resolvePath(path));
   }
 
   private Location resolveDirectory(Path directory) throws IOException {
@@ -76,7 +72,7 @@ public final class SimulatedProvider extends FileSystemProvider {
   }
 
   void updateAttributes(Path path, UnaryOperator<Attributes> update) throws IOException {
-    calls.updateAttributes(resolvePath(path), update);
+    getCalls(path).updateAttributes(resolvePath(path), update);
   }
 
   private static @Nullable Set<PosixFilePermission> findPermissions(FileAttribute<?>[] attributes) {
@@ -97,7 +93,7 @@ public final class SimulatedProvider extends FileSystemProvider {
 
     OpenMode mode = new OpenMode(options);
     return new SimulatedChannel(
-        mode.openFile(calls, resolvePath(path), findPermissions(attributes)), mode);
+        mode.openFile(getCalls(path), resolvePath(path), findPermissions(attributes)), mode);
   }
 
   @Override
@@ -119,7 +115,7 @@ public final class SimulatedProvider extends FileSystemProvider {
   public DirectoryStream<Path> newDirectoryStream(
       Path directory, DirectoryStream.Filter<? super Path> filter) throws IOException {
     List<Path> entries = new ArrayList<>();
-    for (String name : calls.listNames(resolveDirectory(directory))) {
+    for (String name : getCalls(directory).listNames(resolveDirectory(directory))) {
       Path entry = directory.resolve(name);
       if (filter.accept(entry)) {
         entries.add(entry);
@@ -131,12 +127,12 @@ public final class SimulatedProvider extends FileSystemProvider {
   @Override
   public void createDirectory(Path directory, FileAttribute<?>... attributes) throws IOException {
 
-    calls.createDirectory(resolvePath(directory), findPermissions(attributes));
+    getCalls(directory).createDirectory(resolvePath(directory), findPermissions(attributes));
   }
 
   @Override
   public void delete(Path path) throws IOException {
-    calls.deleteEntry(resolvePath(path));
+    getCalls(path).deleteEntry(resolvePath(path));
   }
 
   @Override
@@ -163,10 +159,12 @@ public final class SimulatedProvider extends FileSystemProvider {
   public void move(Path source, Path target, CopyOption... options) throws IOException {
     if (Arrays.asList(options).contains(StandardCopyOption.COPY_ATTRIBUTES)) {
       throw Unsupported.createException("COPY_ATTRIBUTES in Files.move");
+    } else if (getCalls(source) != getCalls(target)) {
+      throw new ProviderMismatchException(target + " is on another simulated disk");
     }
     if (Arrays.asList(options).contains(StandardCopyOption.ATOMIC_MOVE)
         || clearTarget(resolvePath(source).requireInode(), target, options)) {
-      calls.renameEntry(resolvePath(source), resolvePath(target));
+      getCalls(source).renameEntry(resolvePath(source), resolvePath(target));
     }
   }
 
@@ -179,7 +177,7 @@ public final class SimulatedProvider extends FileSystemProvider {
       if (!Arrays.asList(options).contains(StandardCopyOption.REPLACE_EXISTING)) {
         throw new FileAlreadyExistsException(location.text());
       }
-      calls.deleteEntry(location);
+      getCalls(target).deleteEntry(location);
     }
     return true;
   }

@@ -3,6 +3,8 @@ package io.crashpoint.disk.internal.state;
 import io.crashpoint.disk.internal.content.Content;
 import io.crashpoint.disk.internal.content.Hashes;
 import io.crashpoint.disk.internal.content.Range;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +36,12 @@ public record InodeState(
 
   /** Returns whether reads see anything that is not durable. */
   public boolean isDirty() {
-    return lastChange != null || visible != current;
+    return lastChange != null || hasDiscardedBytes();
+  }
+
+  /** Returns whether reads see bytes that a failed sync discarded. */
+  public boolean hasDiscardedBytes() {
+    return visible != current;
   }
 
   public List<Change> listChanges() {
@@ -126,6 +133,66 @@ public record InodeState(
         modifiedTransaction);
   }
 
+  /** Returns whether {@code range} contains every unsynced write. */
+  public boolean isCoveredBy(Range range) {
+    return lastChange == null
+        || lastChange.writeCount == 0
+        || (range.start() <= lastChange.lowestOffset
+            && Math.min(lastChange.highestOffset, current.getSize()) <= range.end());
+  }
+
+  /**
+   * Returns the state after a sync of the whole blocks in {@code range}. The size becomes durable,
+   * and writes outside the range stay unsynced. If the sync failed, the writes inside it are
+   * discarded.
+   */
+  public InodeState syncRange(Range range, boolean hasFailed) {
+    long size = current.getSize();
+    long start = Math.min(range.start(), size);
+    long end = Math.min(range.end(), size);
+    Deque<Change> writes = new ArrayDeque<>();
+    Deque<Long> survivingSizes = new ArrayDeque<>();
+    long survivingSize = size;
+    List<Change> changes = listChanges();
+    for (int index = changes.size() - 1; index >= 0; index--) {
+      Change change = changes.get(index);
+      if (change.kind == Change.Kind.TRUNCATE) {
+        survivingSize = Math.min(survivingSize, change.end);
+      } else {
+        writes.push(change);
+        survivingSizes.push(survivingSize);
+      }
+    }
+    Change last = null;
+    for (Change write : writes) {
+      long limit = survivingSizes.pop();
+      Content result = write.result.setSize(limit).setSize(size);
+      Change.Kind kind = write.kind == Change.Kind.OVERWRITE ? write.kind : Change.Kind.FILL_HOLE;
+      long writeEnd = Math.min(write.end, limit);
+      for (Range part :
+          List.of(
+              new Range(write.start, Math.min(writeEnd, start)),
+              new Range(Math.max(write.start, end), writeEnd))) {
+        if (part.start() < part.end()) {
+          last = new Change(last, kind, part.start(), part.end(), result, write.transaction);
+        }
+      }
+    }
+    Content base = durable.setSize(survivingSize).setSize(size);
+    Content newDurable = hasFailed ? base : base.copyRange(current, start, end);
+    Content newCurrent = hasFailed ? current.copyRange(base, start, end) : current;
+    return new InodeState(
+        id,
+        isDirectory,
+        attributes,
+        newDurable,
+        newCurrent,
+        visible,
+        last,
+        getDamageableSize(),
+        modifiedTransaction);
+  }
+
   /** A file that was synced in one batch and then renamed has no tail that could be torn. */
   public InodeState recordRename() {
     return lastChange != null || damageLimit != 0
@@ -174,6 +241,9 @@ public record InodeState(
 
   long getHash() {
     long contentHash = (isDirectory ? 1 : current.getHash()) + attributes.getHash();
+    if (hasDiscardedBytes()) {
+      contentHash = Hashes.combineHashes(contentHash, visible.getHash());
+    }
     return lastChange == null
         ? contentHash
         : Hashes.combineHashes(contentHash, durable.getHash(), lastChange.getHash());

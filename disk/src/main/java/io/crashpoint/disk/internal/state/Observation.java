@@ -40,7 +40,7 @@ public sealed interface Observation {
     @Override
     public boolean matches(VolumeState state) {
       InodeState inode = state.findInode(path);
-      return inode != null && inode.current().getSize() == size;
+      return inode != null && inode.visible().getSize() == size;
     }
   }
 
@@ -50,8 +50,8 @@ public sealed interface Observation {
     public boolean matches(VolumeState state) {
       InodeState inode = state.findInode(path);
       return inode != null
-          && inode.current().getSize() >= range.end()
-          && inode.current().hashRange(range.start(), range.end()) == hash;
+          && inode.visible().getSize() >= range.end()
+          && inode.visible().hashRange(range.start(), range.end()) == hash;
     }
   }
 }

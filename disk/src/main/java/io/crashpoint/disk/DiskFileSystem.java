@@ -1,0 +1,6 @@
+package io.crashpoint.disk;
+
+/** Implemented by the {@code FileSystem} of every simulated disk. */
+public interface DiskFileSystem {
+  MappedBuffers getMappedBuffers();
+}

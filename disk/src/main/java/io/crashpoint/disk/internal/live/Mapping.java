@@ -1,0 +1,133 @@
+package io.crashpoint.disk.internal.live;
+
+import io.crashpoint.disk.internal.content.Content;
+import io.crashpoint.disk.internal.content.Range;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A range of a file in a direct buffer. Stores are found by comparing the buffer with a copy. */
+final class Mapping {
+  /** The largest unit for which a direct buffer reveals its address. */
+  private static final int ADDRESS_MODULUS = 1 << 30;
+
+  final OpenFile file;
+  final Range range;
+  int referenceCount;
+
+  /** While true, the changed bytes belong to a storage call that has not taken effect. */
+  boolean isStoring;
+
+  private final ByteBuffer memory;
+
+  /** The range as the file holds it; null until a writable buffer exists. */
+  private @Nullable ByteBuffer fileBytes;
+
+  Mapping(OpenFile file, long start, ByteBuffer memory) {
+    this.file = file;
+    this.memory = memory;
+    range = new Range(start, start + memory.capacity());
+  }
+
+  ByteBuffer sliceMemory(Range part) {
+    return slicePart(memory, part);
+  }
+
+  private ByteBuffer slicePart(ByteBuffer buffer, Range part) {
+    return buffer.slice((int) (part.start() - range.start()), (int) (part.end() - part.start()));
+  }
+
+  void allowStores() {
+    if (fileBytes == null) {
+      fileBytes = ByteBuffer.allocate(memory.capacity()).put(0, memory, 0, memory.capacity());
+    }
+  }
+
+  /**
+   * Returns the file range that {@code view} shows, or null if it is not a view of this mapping.
+   */
+  @Nullable Range locateView(ByteBuffer view) {
+    long distance =
+        view.alignmentOffset(0, ADDRESS_MODULUS)
+            - (long) memory.alignmentOffset(0, ADDRESS_MODULUS);
+    for (long offset = Math.floorMod(distance, ADDRESS_MODULUS);
+        view.capacity() > 0 && offset + view.capacity() <= memory.capacity();
+        offset += ADDRESS_MODULUS) {
+      if (sharesByte(view.duplicate().clear(), (int) offset)) {
+        return new Range(range.start() + offset, range.start() + offset + view.capacity());
+      }
+    }
+    return null;
+  }
+
+  /** Addresses that are equal modulo 2^30 may differ, so this changes the byte and observes it. */
+  private boolean sharesByte(ByteBuffer view, int offset) {
+    byte viewValue = view.get(0);
+    byte value = memory.get(offset);
+    memory.put(offset, (byte) ~value);
+    boolean isShared = view.get(0) != viewValue;
+    memory.put(offset, value);
+    return isShared;
+  }
+
+  /** Returns the pages in {@code part} that hold stores, clipped to the mapping and the file. */
+  List<Range> listChangedPages(Range part) {
+    List<Range> pages = new ArrayList<>();
+    long limit = Math.min(range.end(), file.getInode().peekSize());
+    long end = Math.min(part.end(), limit);
+    for (long start = part.start(); fileBytes != null && start < end; ) {
+      Range rest = new Range(start, end);
+      int mismatch = sliceMemory(rest).mismatch(slicePart(fileBytes, rest));
+      if (mismatch < 0) {
+        break;
+      }
+      long pageStart = Range.alignDown(start + mismatch, Range.BLOCK_SIZE);
+      start = Math.min(pageStart + Range.BLOCK_SIZE, limit);
+      pages.add(new Range(Math.max(pageStart, range.start()), start));
+    }
+    return pages;
+  }
+
+  /** Copies the bytes of {@code page} that were stored, and no others, to {@code target}. */
+  void copyStores(Range page, byte[] target) {
+    ByteBuffer stored = sliceMemory(page);
+    ByteBuffer previous = slicePart(Objects.requireNonNull(fileBytes), page);
+    for (int index = 0; index < target.length; index++) {
+      if (stored.get(index) != previous.get(index)) {
+        target[index] = stored.get(index);
+      }
+    }
+  }
+
+  void undoStores(Range part) {
+    sliceMemory(part).put(slicePart(Objects.requireNonNull(fileBytes), part));
+  }
+
+  /**
+   * Loads the file's bytes in {@code changed}, and keeps the stores that it has not received yet.
+   */
+  void loadBytes(Range changed) {
+    Range part =
+        new Range(Math.max(changed.start(), range.start()), Math.min(changed.end(), range.end()));
+    if (part.start() >= part.end()) {
+      return;
+    }
+    ByteBuffer target = sliceMemory(part);
+    Content content = file.getInode().state.visible();
+    if (fileBytes == null) {
+      content.readBytes(part.start(), target.capacity(), target);
+      return;
+    }
+    ByteBuffer loaded = ByteBuffer.allocate(target.capacity());
+    content.readBytes(part.start(), loaded.capacity(), loaded);
+    ByteBuffer previous = slicePart(fileBytes, part);
+    for (int index = 0; index < loaded.capacity(); index++) {
+      if (loaded.get(index) != previous.get(index)) {
+        previous.put(index, loaded.get(index));
+        target.put(index, loaded.get(index));
+      }
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package io.crashpoint.disk.internal.live;
+
+import io.crashpoint.disk.MappedBuffers;
+import io.crashpoint.disk.internal.content.Range;
+import io.crashpoint.disk.internal.state.InodeState;
+import java.io.IOException;
+import java.nio.Buffer;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The mappings of one volume, which it keeps coherent with their files in both directions. */
+public final class MappingTable implements MappedBuffers {
+  private final List<Mapping> mappings = new ArrayList<>();
+  private final CallGate gate;
+
+  private record View(Mapping mapping, Range range) {}
+
+  MappingTable(CallGate gate) {
+    this.gate = gate;
+  }
+
+  /**
+   * Maps the bytes at {@code start}, which {@code memory} holds. A range within a mapping shares
+   * its memory.
+   */
+  ByteBuffer addMapping(OpenFile file, long start, ByteBuffer memory, boolean isWritable) {
+    Range range = new Range(start, start + memory.capacity());
+    Mapping mapping =
+        file.getInode().mappings.stream()
+            .filter(other -> other.range.start() <= start && range.end() <= other.range.end())
+            .findFirst()
+            .orElse(null);
+    if (mapping == null) {
+      mapping = new Mapping(file.duplicateHandle(), start, memory);
+      mappings.add(mapping);
+      file.getInode().mappings.add(mapping);
+    }
+    mapping.referenceCount++;
+    // A slice has no cleaner, so the library cannot free memory that the table still reads.
+    ByteBuffer buffer = mapping.sliceMemory(range);
+    if (!isWritable) {
+      return buffer.asReadOnlyBuffer();
+    }
+    mapping.allowStores();
+    return buffer;
+  }
+
+  private @Nullable View findView(ByteBuffer buffer) {
+    for (int index = mappings.size() - 1; index >= 0 && buffer.isDirect(); index--) {
+      Range range = mappings.get(index).locateView(buffer);
+      if (range != null) {
+        return new View(mappings.get(index), range);
+      }
+    }
+    return null;
+  }
+
+  /** A buffer of another element type does not reveal its address, so it may be any mapping. */
+  private List<View> listCandidates(Buffer buffer) {
+    if (mappings.isEmpty() || gate.isFenced()) {
+      return List.of();
+    } else if (buffer instanceof ByteBuffer bytes) {
+      View view = findView(bytes);
+      return view == null ? List.of() : List.of(view);
+    }
+    return mappings.stream().map(mapping -> new View(mapping, mapping.range)).toList();
+  }
+
+  @Override
+  public void beginStore(Buffer buffer) {
+    listCandidates(buffer).forEach(view -> flushStores(view.mapping, view.range));
+  }
+
+  @Override
+  public void endStore(Buffer buffer) {
+    for (View view : listCandidates(buffer)) {
+      Mapping mapping = view.mapping;
+      mapping.isStoring = true;
+      try {
+        for (Range page : mapping.listChangedPages(view.range)) {
+          mapping.file.storePage(page, mapping.sliceMemory(page));
+        }
+      } catch (IOException e) {
+        mapping.listChangedPages(view.range).forEach(mapping::undoStores);
+        throw new InternalError("a fault occurred in an unsafe memory access operation", e);
+      } finally {
+        mapping.isStoring = false;
+      }
+    }
+  }
+
+  @Override
+  public void forceRange(ByteBuffer buffer, int index, int length) throws IOException {
+    View view = findView(buffer);
+    if (view != null) {
+      Objects.checkFromIndexSize(index, length, buffer.capacity());
+      long start = Range.alignDown(view.range.start() + index, Range.BLOCK_SIZE);
+      long end = Range.alignUp(view.range.start() + index + length, Range.BLOCK_SIZE);
+      if (start < end) {
+        view.mapping.file.syncRange(new Range(start, end), false);
+      }
+    }
+  }
+
+  @Override
+  public boolean unmapBuffer(ByteBuffer buffer) {
+    View view = findView(buffer);
+    if (view != null && !gate.isFenced() && --view.mapping.referenceCount == 0) {
+      Mapping mapping = view.mapping;
+      flushStores(mapping, mapping.range);
+      mappings.remove(mapping);
+      mapping.file.getInode().mappings.remove(mapping);
+      mapping.file.closeFile();
+    }
+    return view != null;
+  }
+
+  /** Writes the stores of every mapping to its file, without a storage call. */
+  public void flushStores() {
+    if (!gate.isFenced()) {
+      mappings.forEach(mapping -> flushStores(mapping, mapping.range));
+    }
+  }
+
+  static void flushStores(Mapping mapping, Range part) {
+    if (!mapping.isStoring) {
+      for (Range page : mapping.listChangedPages(part)) {
+        mapping.file.storeBytes(page.start(), page.end(), mapping.sliceMemory(page));
+      }
+    }
+  }
+
+  /** Returns whether a buffer may hold stores that the volume's version does not count. */
+  public boolean canHoldStores() {
+    return !mappings.isEmpty() && !gate.isFenced();
+  }
+
+  /**
+   * Returns the state of {@code inode} with its mappings' stores. A capture must change nothing.
+   */
+  InodeState captureInode(Inode inode, long transaction) {
+    InodeState state = inode.state;
+    for (Mapping mapping : inode.mappings) {
+      if (mapping.isStoring || gate.isFenced()) {
+        continue;
+      }
+      for (Range page : mapping.listChangedPages(mapping.range)) {
+        byte[] bytes = new byte[(int) (page.end() - page.start())];
+        state.visible().readBytes(page.start(), bytes.length, ByteBuffer.wrap(bytes));
+        mapping.copyStores(page, bytes);
+        state =
+            state.addWrite(
+                state.visible().writeBytes(page.start(), bytes),
+                page.start(),
+                page.end(),
+                transaction);
+      }
+    }
+    return state;
+  }
+}

@@ -1,0 +1,124 @@
+package io.crashpoint.disk;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crashpoint.disk.device.DiskImage;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a crash leaves of a mapped file. */
+class MappedFileTest {
+  private static final int PAGE_SIZE = 4096;
+
+  private TestDisk disk;
+  private MappedBuffers mappedBuffers;
+  private ByteBuffer buffer;
+
+  @BeforeEach
+  void mapTwoPages() throws IOException {
+    disk = TestDisk.createDurable("append f a*8192");
+    mappedBuffers = ((DiskFileSystem) disk.disk.getRoot().getFileSystem()).getMappedBuffers();
+    buffer = mapFile(0, 2 * PAGE_SIZE);
+  }
+
+  private ByteBuffer mapFile(long position, int size) throws IOException {
+    try (FileChannel channel = FileChannel.open(disk.getPath("f"), READ, WRITE)) {
+      return channel.map(FileChannel.MapMode.READ_WRITE, position, size);
+    }
+  }
+
+  private void storeInBothPages() {
+    buffer.put(0, (byte) 'X').put(PAGE_SIZE, (byte) 'Y');
+  }
+
+  @Test
+  void captureSeesStoresWithoutChangingTheDisk() throws IOException {
+    storeInBothPages();
+    long version = disk.disk.getVersion();
+
+    assertThat(disk.collectListedOutcomes(DiskModel.PROCESS)).containsOnly("f=Xa*4095+Ya*4095");
+    assertThat(disk.collectAllOutcomes(DiskModel.LINUX)).contains("f=a*8192", "f=a*4096+Ya*4095");
+    assertThat(disk.disk.getVersion()).isEqualTo(version);
+  }
+
+  @Test
+  void forceSyncsOnlyThePagesOfItsRange() throws IOException {
+    storeInBothPages();
+
+    mappedBuffers.forceRange(buffer, 0, 0);
+    assertThat(disk.collectAllOutcomes(DiskModel.LINUX)).hasSize(4);
+    mappedBuffers.forceRange(buffer.slice(PAGE_SIZE + 100, 10), 1, 1);
+    assertThat(disk.collectAllOutcomes(DiskModel.LINUX))
+        .containsOnly("f=a*4096+Ya*4095", "f=Xa*4095+Ya*4095");
+    mappedBuffers.forceRange(buffer, 0, 1);
+    assertThat(disk.collectAllOutcomes(DiskModel.LINUX)).containsOnly("f=Xa*4095+Ya*4095");
+  }
+
+  @Test
+  void forceOfARangeKeepsTheSizeAndEarlierTruncations() throws IOException {
+    disk.runScript("write f 5000 b*10; truncate f 4097");
+    ByteBuffer grown = mapFile(0, 3 * PAGE_SIZE).put(0, (byte) 'X').put(2 * PAGE_SIZE, (byte) 'Z');
+
+    mappedBuffers.forceRange(grown, 0, 1);
+
+    assertThat(disk.collectAllOutcomes(DiskModel.LINUX))
+        .containsOnly("f=Xa*4096+0*8191", "f=Xa*4096+0*4095+Z0*4095");
+  }
+
+  @Test
+  void failedForceDiscardsOnlyItsRange() throws IOException {
+    storeInBothPages();
+    disk.interceptor = call -> IoFault.EIO;
+    assertThatThrownBy(() -> mappedBuffers.forceRange(buffer, 0, 1))
+        .isInstanceOf(IOException.class);
+    disk.interceptor = CallInterceptor.NONE;
+
+    disk.runScript("fsync f");
+
+    assertThat(disk.collectAllOutcomes(DiskModel.LINUX)).containsOnly("f=a*4096+Ya*4095");
+  }
+
+  @Test
+  void crashAtAStoreKeepsOnlyEarlierStores() throws IOException {
+    List<DiskImage> images = new ArrayList<>();
+    disk.interceptor =
+        call -> {
+          images.add(disk.createImage(DiskModel.PROCESS, Loss.NONE));
+          return null;
+        };
+    buffer.put(0, (byte) 'X');
+
+    mappedBuffers.beginStore(buffer);
+    mappedBuffers.endStore(buffer.put(1, (byte) 'Y'));
+
+    assertThat(images).hasSize(1);
+    assertThat(TestDisk.describeImage(images.get(0))).isEqualTo("f=Xa*8191");
+  }
+
+  @Test
+  void failedStoreChangesNothing() throws IOException {
+    disk.interceptor = call -> IoFault.ENOSPC;
+
+    assertThatThrownBy(() -> mappedBuffers.endStore(buffer.put(0, (byte) 'X')))
+        .isInstanceOf(InternalError.class);
+
+    assertThat(disk.collectAllOutcomes(DiskModel.LINUX)).containsOnly("f=a*8192");
+  }
+
+  @Test
+  void fenceEndsTheEffectOfStores() throws IOException {
+    buffer.put(0, (byte) 'X');
+    disk.disk.fence();
+    buffer.put(1, (byte) 'Y');
+
+    assertThat(disk.collectListedOutcomes(DiskModel.PROCESS)).containsOnly("f=Xa*8191");
+  }
+}

@@ -1,0 +1,133 @@
+package io.crashpoint.sandbox.rewriting;
+
+import io.crashpoint.sandbox.files.FileCalls;
+import io.crashpoint.sandbox.files.RealFiles;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.MethodInsnNode;
+
+/** Calls {@link RealFiles} before each call that was not redirected and may use a real file. */
+final class RealFileRewriter extends CallInstrumenter {
+  /**
+   * Matches {@code owner.name(descriptor)} of the calls that write a real file, whatever their
+   * arguments.
+   */
+  private static final Pattern REAL_WRITES =
+      Replacements.compileAlternatives(
+          "java/io/(FileOutputStream|FileWriter|RandomAccessFile|PrintStream|PrintWriter)\\.<init>\\(Ljava/(lang/String|io/File);",
+          "(java/util/Formatter|javax/xml/transform/stream/StreamResult)\\.<init>\\(Ljava/(lang/String|io/File);",
+          "java/io/File\\.(create|mkdir|delete|renameTo|set)",
+          "java/nio/file/Files\\.createTemp\\w+\\(Ljava/lang/String;",
+          "java/nio/file/FileSystems\\.newFileSystem\\(Ljava/net/URI;",
+          "java/util/logging/FileHandler\\.<init>",
+          "java/util/prefs/Preferences\\.(user|system)",
+          "javax/imageio/(ImageIO\\.write|stream/FileImageOutputStream\\.<init>).*Ljava/io/File;",
+          "com/sun/management/HotSpotDiagnosticMXBean\\.dump");
+
+  /** Matches the calls that can write the file at a given path. */
+  private static final Pattern PATH_WRITES =
+      Replacements.compileAlternatives(
+          "java/nio/file/(Files|spi/FileSystemProvider)\\.(write|create|delete|move|copy|set|new(Out|BufferedW|\\w*Channel))",
+          "java/nio/channels/\\w*FileChannel\\.open",
+          "java/nio/file/FileSystems\\.newFileSystem",
+          "jdk/jfr/Recording\\.(dump|setDestination)");
+
+  /**
+   * Matches the JDK classes that use a {@code File} only as a name, or inherit the called method.
+   */
+  private static final Pattern NAME_USERS =
+      Pattern.compile("java/io/File(Filter|nameFilter)?|java/lang/Object|java/lang/invoke/\\w+");
+
+  private final ClassHierarchy hierarchy;
+  private final InterceptionPolicy policy;
+  private final boolean isExempted;
+
+  /**
+   * A call of {@link RealFiles}.
+   *
+   * @param problem says why the call is refused, and what to do instead
+   */
+  private record Check(String method, String problem) {}
+
+  RealFileRewriter(
+      ClassVisitor next, ClassHierarchy hierarchy, InterceptionPolicy policy, boolean isExempted) {
+    super(next);
+    this.hierarchy = hierarchy;
+    this.policy = policy;
+    this.isExempted = isExempted;
+  }
+
+  @Override
+  boolean instrumentsCall(MethodInsnNode call) {
+    return findCheck(call) != null;
+  }
+
+  private @Nullable Check findCheck(MethodInsnNode call) {
+    String owner = hierarchy.findDeclaringClass(call.owner, call.name, call.desc);
+    if (!isExempted && Replacements.RENAMED_CLASSES.containsKey(owner)) {
+      return null;
+    }
+    String signature = owner + '.' + call.name + call.desc;
+    String advice =
+        isExempted
+            ? "; remove the calling class from unmodifiedClasses, or give it a Path below the data directory"
+            : "; use a Path, stream or channel below the data directory";
+    if (REAL_WRITES.matcher(signature).lookingAt()) {
+      return new Check("checkCall", ", which writes to the real disk" + advice);
+    } else if (PATH_WRITES.matcher(signature).lookingAt()
+        || (!isExempted && owner.equals("java/nio/file/Files"))) {
+      return new Check("checkPaths", " with a Path on the real disk" + advice);
+    } else if (!isExempted
+        && call.desc.substring(0, call.desc.indexOf(')')).contains("Ljava/io/File;")
+        && seesRealFiles(owner)) {
+      return new Check(
+          "checkCall",
+          " with a File, which names a real file in the JDK and in unmodifiedClasses" + advice);
+    }
+    return null;
+  }
+
+  private boolean seesRealFiles(String owner) {
+    return hierarchy.isTargetClass(owner)
+        ? policy.isUnmodified(owner.replace('/', '.'))
+        : !owner.startsWith(Type.getInternalName(FileCalls.class).replaceFirst("\\w+$", ""))
+            && !NAME_USERS.matcher(owner).matches();
+  }
+
+  @Override
+  void emitCall(MethodInsnNode call, MethodVisitor next, int freeSlot) {
+    Check check = Objects.requireNonNull(findCheck(call));
+    int[] slots = storeArguments(call, next, freeSlot);
+    Type[] types = Type.getArgumentTypes(call.desc);
+    // The last element is the receiver, if that is a File.
+    boolean hasFileReceiver =
+        call.owner.equals("java/io/File") && call.getOpcode() == Opcodes.INVOKEVIRTUAL;
+    next.visitInsn(hasFileReceiver ? Opcodes.DUP : Opcodes.ACONST_NULL);
+    next.visitLdcInsn(types.length + 1);
+    next.visitTypeInsn(Opcodes.ANEWARRAY, "java/lang/Object");
+    // receiver, array -> array, array, index, receiver -> array
+    next.visitInsn(Opcodes.DUP_X1);
+    next.visitInsn(Opcodes.SWAP);
+    next.visitLdcInsn(types.length);
+    next.visitInsn(Opcodes.SWAP);
+    next.visitInsn(Opcodes.AASTORE);
+    for (int index = 0; index < types.length; index++) {
+      if (types[index].getSort() == Type.OBJECT) {
+        next.visitInsn(Opcodes.DUP);
+        next.visitLdcInsn(index);
+        next.visitVarInsn(Opcodes.ALOAD, slots[index]);
+        next.visitInsn(Opcodes.AASTORE);
+      }
+    }
+    next.visitLdcInsn("call of " + call.owner.replace('/', '.') + '.' + call.name + check.problem);
+    CallRewriter.emitRuntimeCall(
+        next, RealFiles.class, check.method, "([Ljava/lang/Object;Ljava/lang/String;)V");
+    loadArguments(call, next, slots);
+    call.accept(next);
+  }
+}
