@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.LogEntry;
 import io.crashpoint.trace.ProtocolProfile;
+import io.crashpoint.trace.SnapshotMetadata;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -115,5 +116,29 @@ class RecoveryCheckTest {
                 .finish()
                 .verdict())
         .isEqualTo(Verdict.INCONCLUSIVE);
+  }
+
+  @Test
+  void comparesTheSnapshotsVotersWhenOnlyTheyAreWrong() {
+    Violation violation =
+        checkRecovery(newHistory, 4, state -> state.snapshot = new SnapshotMetadata(4, 1, ABC))
+            .violation();
+    assertThat(violation)
+        .extracting(Violation::rule, Violation::expectedVoters, Violation::actualVoters)
+        .containsExactly(Rule.WRONG_SNAPSHOT_VOTERS, "A,B,D", "A,B,C");
+  }
+
+  @Test
+  void expectsTheSavedVotersWhereAConfigurationTakesEffectOnApply() {
+    Violation violation =
+        Script.createCluster(Scenarios.ON_APPLY)
+            .change(Script.A, Scenarios.ABCD)
+            .sync(Script.A)
+            .restart(Script.A, state -> state.configuration = Scenarios.ABCD)
+            .validateInOrder()
+            .getFirstViolation();
+    assertThat(violation)
+        .extracting(Violation::rule, Violation::expectedVoters, Violation::actualVoters)
+        .containsExactly(Rule.WRONG_RECOVERED_VOTERS, "A,B,C", "A,B,C,D");
   }
 }

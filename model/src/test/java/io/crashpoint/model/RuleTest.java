@@ -26,6 +26,22 @@ class RuleTest {
         .containsExactly(testCase.rule(), testCase.cause());
   }
 
+  @ParameterizedTest
+  @MethodSource("listCases")
+  void reportsDifferentValuesExactlyForAnIncorrectAnswer(RuleCase testCase) {
+    Violation violation = testCase.trace().apply(true).validateInOrder().getFirstViolation();
+    assertComparison(violation.data(), violation.expectedData(), violation.actualData());
+    assertComparison(violation.voters(), violation.expectedVoters(), violation.actualVoters());
+  }
+
+  private static void assertComparison(Answer answer, String expected, String actual) {
+    if (answer != Answer.UNKNOWN) {
+      assertThat(expected.equals(actual))
+          .as("%s: expected %s, actual %s", answer, expected, actual)
+          .isEqualTo(answer == Answer.CORRECT);
+    }
+  }
+
   @Test
   void hasACaseForEveryRule() {
     assertThat(listCases().map(RuleCase::rule)).contains(Rule.values());

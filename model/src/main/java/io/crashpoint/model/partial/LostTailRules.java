@@ -3,7 +3,6 @@ package io.crashpoint.model.partial;
 import io.crashpoint.model.RecoveryObligation;
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.rules.AcknowledgementRules;
-import io.crashpoint.model.rules.MembershipRules;
 import io.crashpoint.model.rules.RecoveryRules;
 import io.crashpoint.model.state.Comparison;
 import io.crashpoint.model.state.Defect;
@@ -152,10 +151,8 @@ final class LostTailRules {
                   Comparison.createIncorrect(
                       RecoveryRules.formatExpectedData(owed),
                       RecoveryRules.formatData(recovery.state())),
-                  MembershipRules.compareVoters(
-                      RecoveryRules.findExpectedMembership(owed, recovery.tip()),
-                      recovery.state().configuration(),
-                      obligation.joining)));
+                  RecoveryRules.compareVoters(
+                      model, obligation, recovery.state(), owed, recovery.tip())));
     }
   }
 }

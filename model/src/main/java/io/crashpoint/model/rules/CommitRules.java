@@ -115,7 +115,10 @@ public final class CommitRules {
               + entry
               + " in term "
               + term.number
-              + ", but that term's entries are durable only on {"
+              + (entry.term == term
+                  ? ", but it knows that entry"
+                  : ", but it knows an entry of that term")
+              + " to be durable only on {"
               + NodeSet.formatNodes(holders)
               + "} and its voters are "
               + configuration);

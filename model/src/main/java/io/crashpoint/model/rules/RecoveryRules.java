@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * history's state and newest configuration, and a term and vote that honour its promises.
  */
 public final class RecoveryRules {
+  /** A defect, and the two values whose difference it is. */
+  private record Mismatch(Defect defect, Object expected, Object actual) {}
+
   private RecoveryRules() {}
 
   /** Judges {@code state} without changing the model. */
@@ -35,15 +38,14 @@ public final class RecoveryRules {
       RecoveryObligation obligation,
       RecoveredState state,
       RecoveredHistory recovered) {
-    Defect dataDefect = checkData(model, obligation, state, recovered);
-    Membership expected = findExpectedMembership(obligation.owed, recovered.tip());
-    Defect votersDefect = checkVoters(model, obligation, state, recovered, expected);
-    Defect defect = dataDefect == null ? votersDefect : dataDefect;
-    if (defect == null) {
-      defect = checkVote(model, obligation, state, recovered.tip());
-    }
-    Answer data = getAnswer(dataDefect, recovered.tip().state != null);
-    Answer voters = getAnswer(votersDefect, expected != null);
+    Mismatch dataMismatch = checkData(model, obligation, state, recovered);
+    Mismatch votersMismatch = checkVoters(model, obligation, state, recovered);
+    Mismatch mismatch = dataMismatch == null ? votersMismatch : dataMismatch;
+    Defect defect =
+        mismatch == null ? checkVote(model, obligation, state, recovered.tip()) : mismatch.defect();
+    Answer data = getAnswer(dataMismatch, recovered.tip().state != null);
+    Answer voters =
+        getAnswer(votersMismatch, findExpectedMembership(obligation.owed, recovered.tip()) != null);
     Violation violation =
         defect == null
             ? null
@@ -51,11 +53,8 @@ public final class RecoveryRules {
                 obligation.node,
                 obligation.incarnation,
                 obligation.sequence,
-                new Comparison(data, formatExpectedData(obligation.owed), formatData(state)),
-                new Comparison(
-                    voters,
-                    expected == null ? "" : expected.configuration().toString(),
-                    state.configuration().toString()));
+                getComparison(dataMismatch, data, formatData(state)),
+                getComparison(votersMismatch, voters, state.configuration().toString()));
     Entry snapshot = recovered.snapshot();
     boolean installedHistory =
         obligation.lastInstall != null
@@ -69,75 +68,109 @@ public final class RecoveryRules {
         RecoveryShape.computeShape(obligation, state, recovered));
   }
 
-  private static Answer getAnswer(@Nullable Defect defect, boolean known) {
-    if (defect != null) {
+  private static Comparison getComparison(
+      @Nullable Mismatch mismatch, Answer answer, String actual) {
+    return mismatch == null
+        ? new Comparison(answer, answer == Answer.CORRECT ? actual : "", actual)
+        : Comparison.createIncorrect(mismatch.expected(), mismatch.actual());
+  }
+
+  private static Answer getAnswer(@Nullable Mismatch mismatch, boolean known) {
+    if (mismatch != null) {
       return Answer.INCORRECT;
     }
     return known ? Answer.CORRECT : Answer.UNKNOWN;
   }
 
-  private static @Nullable Defect checkData(
+  private static @Nullable Mismatch checkData(
       Model model,
       RecoveryObligation obligation,
       RecoveredState state,
       RecoveredHistory recovered) {
     Entry tip = recovered.tip();
-    Entry snapshot = recovered.snapshot();
-    if (recovered.defect() != null || snapshot == null) {
-      return recovered.defect();
+    Entry snapshot = Objects.requireNonNullElse(recovered.snapshot(), model.history.root);
+    if (recovered.defect() != null) {
+      return new Mismatch(
+          recovered.defect(),
+          "a snapshot and a log that form one history of entries which leaders created, without holes",
+          formatData(state));
     } else if (obligation.owed.isMissingFrom(tip)) {
       boolean acknowledged = obligation.acknowledged.isMissingFrom(tip);
-      return new Defect(
-          Rule.DURABLE_ENTRY_LOST,
-          acknowledged ? "acknowledged-entries-missing" : "durable-entries-missing",
-          "recovered a history through "
-              + tip
-              + ", but it had "
-              + (acknowledged
-                  ? "acknowledged " + obligation.acknowledged
-                  : "reported " + obligation.owed + " durable"));
+      return new Mismatch(
+          new Defect(
+              Rule.DURABLE_ENTRY_LOST,
+              acknowledged ? "acknowledged-entries-missing" : "durable-entries-missing",
+              "recovered a history through "
+                  + tip
+                  + ", but it had "
+                  + (acknowledged
+                      ? "acknowledged " + obligation.acknowledged
+                      : "reported " + obligation.owed + " durable")),
+          formatExpectedData(obligation.owed),
+          formatData(state));
     } else if (!obligation.mayHaveHeld(tip)) {
-      return RecoveredHistory.createDefect(
-          "history-never-held",
-          "a history through " + tip + " that it never held or had replaced durably");
+      return new Mismatch(
+          RecoveredHistory.createDefect(
+              "history-never-held",
+              "a history through " + tip + " that it never held or had replaced durably"),
+          "a prefix of a history that the node still held at the crash",
+          formatData(state));
     } else if (isUnsaved(model, obligation, snapshot)) {
-      return RecoveredHistory.createDefect(
-          "snapshot-not-saved", "a snapshot at " + snapshot + ", which is not a saved entry");
-    } else if (state.commitIndex() > tip.index) {
-      return RecoveredHistory.createDefect(
-          "commit-beyond-history",
-          "commit index " + state.commitIndex() + " and a history through " + tip);
-    } else if (isUnsaved(model, obligation, tip.findAncestor(state.commitIndex()))) {
-      return RecoveredHistory.createDefect(
-          "commit-not-saved",
-          "commit index " + state.commitIndex() + ", where its log holds an unsaved entry");
+      return new Mismatch(
+          RecoveredHistory.createDefect(
+              "snapshot-not-saved", "a snapshot at " + snapshot + ", which is not a saved entry"),
+          "a snapshot of a saved entry",
+          formatData(state));
     }
-    return checkState(model, obligation, state.state(), snapshot, tip);
+    Defect defect = checkCommit(model, obligation, state.commitIndex(), tip);
+    return defect == null
+        ? checkState(model, obligation, state.state(), snapshot, tip)
+        : new Mismatch(
+            defect,
+            "a commit index of a saved entry in the recovered history",
+            "commit index " + state.commitIndex() + ", " + formatData(state));
   }
 
-  private static @Nullable Defect checkState(
+  private static @Nullable Defect checkCommit(
+      Model model, RecoveryObligation obligation, long commitIndex, Entry tip) {
+    if (commitIndex > tip.index) {
+      return RecoveredHistory.createDefect(
+          "commit-beyond-history", "commit index " + commitIndex + " and a history through " + tip);
+    } else if (isUnsaved(model, obligation, tip.findAncestor(commitIndex))) {
+      return RecoveredHistory.createDefect(
+          "commit-not-saved",
+          "commit index " + commitIndex + ", where its log holds an unsaved entry");
+    }
+    return null;
+  }
+
+  private static @Nullable Mismatch checkState(
       Model model, RecoveryObligation obligation, StateDigest state, Entry snapshot, Entry tip) {
     Entry applied = tip.findAncestor(state.lastCommandIndex());
-    String cause = null;
+    String cause;
+    String expected;
     if (!state.intact()) {
       cause = "snapshot-bytes-damaged";
+      expected = "a state from intact snapshot bytes";
     } else if (state.lastCommandIndex() > tip.index || isUnsaved(model, obligation, applied)) {
       cause = "state-ahead-of-history";
+      expected = "a state after a saved entry of the history through " + tip;
     } else if (snapshot.state != null
         && state.lastCommandIndex() < snapshot.state.lastCommandIndex()) {
       cause = "state-behind-snapshot";
+      expected = StateMachineRules.formatState(snapshot.state) + ", or a later one";
     } else if (applied != null && applied.state != null && !applied.state.equals(state)) {
       cause = "state-differs";
+      expected = StateMachineRules.formatState(applied.state);
+    } else {
+      return null;
     }
-    return cause == null
-        ? null
-        : RecoveredHistory.createDefect(
-            cause,
-            StateMachineRules.formatState(state)
-                + " with a snapshot at "
-                + snapshot
-                + " and a history through "
-                + tip);
+    String actual = StateMachineRules.formatState(state);
+    return new Mismatch(
+        RecoveredHistory.createDefect(
+            cause, actual + " with a snapshot at " + snapshot + " and a history through " + tip),
+        expected,
+        actual);
   }
 
   private static boolean isUnsaved(
@@ -151,33 +184,39 @@ public final class RecoveryRules {
   }
 
   /** A configuration entry that the node owes binds it even if recovery lost the entry. */
-  public static @Nullable Membership findExpectedMembership(Entry lastOwed, Entry tip) {
+  private static @Nullable Membership findExpectedMembership(Entry lastOwed, Entry tip) {
     Membership owed = lastOwed.membership;
     return owed != null && owed.entry().isMissingFrom(tip) ? owed : tip.membership;
   }
 
-  private static @Nullable Defect checkVoters(
+  private static @Nullable Mismatch checkVoters(
       Model model,
       RecoveryObligation obligation,
       RecoveredState state,
-      RecoveredHistory recovered,
-      @Nullable Membership expected) {
+      RecoveredHistory recovered) {
     Configuration actual = state.configuration();
     Entry snapshot = Objects.requireNonNullElse(recovered.snapshot(), model.history.root);
-    if (expected != null && !isInForce(model, obligation, expected, snapshot, actual)) {
+    Membership newest = findExpectedMembership(obligation.owed, recovered.tip());
+    Membership expected = findViolatedMembership(model, obligation, newest, state);
+    if (newest != null && expected != null) {
       String cause =
-          expected.matchesSince(0, actual, true)
+          newest.matchesSince(0, actual, true)
               ? "voters-older-than-history"
               : "voters-not-in-history";
-      return new Defect(
-          Rule.WRONG_RECOVERED_VOTERS,
-          cause,
-          "recovered the voters "
-              + actual
-              + ", but its history through "
-              + recovered.tip()
-              + " gives "
-              + expected.configuration());
+      return new Mismatch(
+          new Defect(
+              Rule.WRONG_RECOVERED_VOTERS,
+              cause,
+              "recovered the voters "
+                  + actual
+                  + ", but "
+                  + (expected == newest ? "its" : "the saved part of its")
+                  + " history through "
+                  + recovered.tip()
+                  + " gives "
+                  + expected.configuration()),
+          expected.configuration(),
+          actual);
     }
     SnapshotMetadata metadata = state.snapshot();
     if (metadata != null
@@ -185,33 +224,53 @@ public final class RecoveryRules {
         && snapshot.membership != null
         && !snapshot.membership.matches(
             metadata.configuration(), obligation.joining || snapshot.index == 0)) {
-      return new Defect(
-          Rule.WRONG_SNAPSHOT_VOTERS,
-          "recovered-snapshot-configuration",
-          "recovered a snapshot at "
-              + snapshot
-              + " with the voters "
-              + metadata.configuration()
-              + ", but that index has "
-              + snapshot.membership.configuration());
+      return new Mismatch(
+          new Defect(
+              Rule.WRONG_SNAPSHOT_VOTERS,
+              "recovered-snapshot-configuration",
+              "recovered a snapshot at "
+                  + snapshot
+                  + " with the voters "
+                  + metadata.configuration()
+                  + ", but that index has "
+                  + snapshot.membership.configuration()),
+          snapshot.membership.configuration(),
+          metadata.configuration());
     }
     return null;
   }
 
-  private static boolean isInForce(
+  /** Compares the recovered voters with those of {@code tip}, for a node that owes {@code owed}. */
+  public static Comparison compareVoters(
+      Model model, RecoveryObligation obligation, RecoveredState state, Entry owed, Entry tip) {
+    Membership newest = findExpectedMembership(owed, tip);
+    Membership expected = findViolatedMembership(model, obligation, newest, state);
+    if (expected != null) {
+      return Comparison.createIncorrect(expected.configuration(), state.configuration());
+    }
+    return newest == null ? Comparison.UNKNOWN : Comparison.createCorrect(state.configuration());
+  }
+
+  /** Returns the configuration in force if {@code state} is known to report another one. */
+  private static @Nullable Membership findViolatedMembership(
       Model model,
       RecoveryObligation obligation,
-      Membership newest,
-      Entry snapshot,
-      Configuration actual) {
+      @Nullable Membership newest,
+      RecoveredState state) {
+    Configuration actual = state.configuration();
     if (model.isEffectiveOnAppend()) {
-      return newest.matches(actual, obligation.joining);
+      return newest == null || newest.matches(actual, obligation.joining) ? null : newest;
     }
     Membership committed = newest;
     while (committed != null && isUnsaved(model, obligation, committed.entry())) {
       committed = committed.previous();
     }
-    return committed == null || committed.matchesSince(snapshot.index, actual, obligation.joining);
+    SnapshotMetadata snapshot = state.snapshot();
+    return committed == null
+            || committed.matchesSince(
+                snapshot == null ? 0 : snapshot.index(), actual, obligation.joining)
+        ? null
+        : committed;
   }
 
   private static @Nullable Defect checkVote(

@@ -20,28 +20,24 @@ import org.jspecify.annotations.Nullable;
  * install keeps the log only where it continues that entry.
  */
 public final class SnapshotRules {
+  private static final String SAVED = "saved";
+
   private SnapshotRules() {}
 
   public static void checkSaved(Model model, NodeState node, SnapshotMetadata snapshot) {
-    Entry entry = checkMetadata(model, node, snapshot, "saved");
+    Entry entry = checkMetadata(model, node, snapshot, SAVED);
     if (entry == null) {
       return;
     }
-    Set<StateDigest> captures = node.apply.captures;
-    if (!captures.isEmpty()
-        && entry.state != null
-        && !node.gap.captures.mayInclude(entry.state)
-        && !captures.contains(entry.state)) {
-      StateDigest captured =
-          Collections.max(captures, Comparator.comparingLong(StateDigest::lastCommandIndex));
+    Comparison data = compareCaptures(node, entry);
+    if (data.answer() == Answer.INCORRECT) {
       model.reject(
           node,
           new Defect(
               Rule.WRONG_SNAPSHOT_DATA,
               "index-disagrees-with-content",
               "saved a snapshot at " + entry + " without capturing the state at that index"),
-          Comparison.createIncorrect(
-              StateMachineRules.formatState(entry.state), StateMachineRules.formatState(captured)),
+          data,
           MembershipRules.compareVoters(entry.membership, snapshot.configuration(), node.joining));
     }
     if (entry.index > node.log.snapshot.index) {
@@ -53,6 +49,25 @@ public final class SnapshotRules {
         && entry.isPrefixOf(node.log.tip)) {
       node.log.durable = entry;
     }
+  }
+
+  /**
+   * Compares the state at {@code entry} with those that the node captured for its own snapshots.
+   */
+  private static Comparison compareCaptures(NodeState node, Entry entry) {
+    Set<StateDigest> captures = node.apply.captures;
+    if (entry.state != null && captures.contains(entry.state)) {
+      return Comparison.createCorrect("snapshot at " + entry);
+    } else if (entry.state == null
+        || captures.isEmpty()
+        || node.gap.captures.mayInclude(entry.state)) {
+      return Comparison.UNKNOWN;
+    }
+    StateDigest newest =
+        Collections.max(captures, Comparator.comparingLong(StateDigest::lastCommandIndex));
+    return Comparison.createIncorrect(
+        StateMachineRules.formatState(entry.state),
+        "no capture of that state; the newest is " + StateMachineRules.formatState(newest));
   }
 
   public static void checkInstallStarted(Model model, NodeState node, SnapshotMetadata snapshot) {
@@ -161,7 +176,9 @@ public final class SnapshotRules {
                   + voters.actual()
                   + ", but that index has "
                   + voters.expected()),
-          Comparison.createCorrect("snapshot at " + entry),
+          action.equals(SAVED)
+              ? compareCaptures(node, entry)
+              : Comparison.createCorrect("snapshot at " + entry),
           voters);
     }
     return entry;

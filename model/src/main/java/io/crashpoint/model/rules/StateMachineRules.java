@@ -53,8 +53,7 @@ public final class StateMachineRules {
             cause,
             "applied a command at index "
                 + actual.lastCommandIndex()
-                + " after index "
-                + node.apply.index
+                + (node.apply.indexKnown ? " after index " + node.apply.index : "")
                 + "; expected "
                 + expected),
         Comparison.createIncorrect(expected, formatState(actual)),
@@ -63,7 +62,12 @@ public final class StateMachineRules {
 
   public static void checkRestored(Model model, NodeState node, StateDigest state) {
     if (!mayBeSaved(model, state)) {
-      Entry snapshot = node.log.install == null ? node.log.snapshot : node.log.install;
+      // A restore may precede the notice of its install, so the node's own snapshot is no
+      // reference.
+      Entry snapshot =
+          node.log.install == null && state.intact()
+              ? model.history.findSaved(state.lastCommandIndex())
+              : node.log.install;
       model.reject(
           node,
           new Defect(
@@ -71,7 +75,9 @@ public final class StateMachineRules {
               state.intact() ? "restored-state-not-saved" : "restored-bytes-damaged",
               "restored " + formatState(state)),
           Comparison.createIncorrect(
-              snapshot.state == null ? "a saved state" : formatState(snapshot.state),
+              snapshot == null || snapshot.state == null
+                  ? "a saved state"
+                  : formatState(snapshot.state),
               formatState(state)),
           compareCurrentVoters(node));
     }
