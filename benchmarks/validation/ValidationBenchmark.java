@@ -62,6 +62,7 @@ public final class ValidationBenchmark {
     DROP_1_PERCENT,
     DROP_10_PERCENT,
     DROP_30_PERCENT,
+    NO_CRASH_RECORDS,
     LOST_TAILS,
     BURSTS,
     LOST_NOTICES,
@@ -77,6 +78,7 @@ public final class ValidationBenchmark {
               case DROP_1_PERCENT -> random.nextInt(100) < 1;
               case DROP_10_PERCENT -> random.nextInt(100) < 10;
               case DROP_30_PERCENT -> random.nextInt(100) < 30;
+              case NO_CRASH_RECORDS -> event instanceof Event.Crashed;
               case LOST_NOTICES ->
                   event instanceof Event.LogDurable || event instanceof Event.VoteDurable;
               case SILENT_NODE -> records.get(index).node() == silentNode;
@@ -237,6 +239,9 @@ public final class ValidationBenchmark {
         if (result.verdict() == Verdict.VIOLATION) {
           System.out.println(
               "false alarm: " + trace.seed() + " " + pattern + " " + result.violations().get(0));
+        } else if (result.verdict() == Verdict.INCONCLUSIVE && pattern != GapPattern.SILENT_NODE) {
+          System.out.println(
+              "undecided: " + pattern + " " + result.undecidedReasons().get(0) + " " + trace.seed());
         }
       }
     }
@@ -259,8 +264,13 @@ public final class ValidationBenchmark {
       String cause = trace.violation().rule().getId() + "/" + trace.violation().cause();
       List<TraceRecord> records = trace.sortByNode();
       for (GapPattern pattern :
-          List.of(GapPattern.NONE, GapPattern.DROP_1_PERCENT, GapPattern.LOST_TAILS)) {
-        for (int attempt = 0; attempt < (pattern == GapPattern.NONE ? 1 : 10); attempt++) {
+          List.of(
+              GapPattern.NONE,
+              GapPattern.NO_CRASH_RECORDS,
+              GapPattern.DROP_1_PERCENT,
+              GapPattern.LOST_TAILS)) {
+        boolean fixed = pattern == GapPattern.NONE || pattern == GapPattern.NO_CRASH_RECORDS;
+        for (int attempt = 0; attempt < (fixed ? 1 : 10); attempt++) {
           List<TraceRecord> kept = pattern.removeEvents(records, random);
           BitSet dropped = new BitSet();
           dropped.set(0, records.size());
@@ -277,8 +287,9 @@ public final class ValidationBenchmark {
 
   private static String classifyTrace(Trace trace, List<TraceRecord> kept, BitSet dropped)
       throws IOException {
-    if (trace.validate(kept).verdict() == Verdict.VIOLATION) {
-      return "rejected";
+    Verdict verdict = trace.validate(kept).verdict();
+    if (verdict != Verdict.PASS) {
+      return verdict == Verdict.VIOLATION ? "rejected" : "inconclusive";
     }
     String filling = new FillingSearch(trace.manifest(), trace.records(), dropped).findFilling();
     return filling == null ? "missed" : "explained:" + filling.replace(' ', '-');

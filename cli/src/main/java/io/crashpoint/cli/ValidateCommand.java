@@ -87,6 +87,8 @@ final class ValidateCommand implements Callable<Integer> {
           .put("voters", ValueType.formatName(violation.voters()))
           .put("message", violation.message());
     }
+    ArrayNode reasons = root.putArray("undecided_reasons");
+    result.undecidedReasons().forEach(reasons::add);
     ArrayNode nodes = root.putArray("nodes");
     for (NodeCoverage node : result.coverage()) {
       nodes
@@ -117,14 +119,10 @@ final class ValidateCommand implements Callable<Integer> {
       lines.add(
           "not observed: an order across nodes, so reads and followers' commits were not compared with the time of a leader's commit");
     }
-    lines.add(
-        ValueType.formatName(result.verdict())
-            + ": "
-            + countEvents(result)
-            + " events"
-            + (result.verdict() == Verdict.INCONCLUSIVE
-                ? "; the trace shows no saved entry or no quorum of voters, or lacks at least half of its events"
-                : ""));
+    if (result.verdict() == Verdict.INCONCLUSIVE) {
+      result.undecidedReasons().forEach(reason -> lines.add("undecided: " + reason));
+    }
+    lines.add(ValueType.formatName(result.verdict()) + ": " + countEvents(result) + " events");
     return String.join("\n", lines);
   }
 

@@ -127,6 +127,24 @@ class ValidateCommandTest {
     writeTrace(List.of(ENTRY));
     editTrace(".*committed.*\n", "");
     assertThat(runValidate()).isEqualTo(ExitStatus.UNDECIDED);
+    assertThat(output.toString()).contains("undecided: the trace shows no saved entry");
+  }
+
+  @Test
+  void isInconclusiveWhenOnlyAnUnknownDiskOriginExcusesALoss() throws IOException {
+    writeTrace(List.of());
+    editTrace("retained", "unknown");
+    assertThat(runValidate("--json")).isEqualTo(ExitStatus.UNDECIDED);
+    assertThat(output.toString())
+        .contains("\"undecided_reasons\":[\"durable-entry-lost at incarnation 2");
+  }
+
+  @Test
+  void refusesAFileOfAnUnknownType() throws IOException {
+    writeTrace(List.of(ENTRY));
+    Files.copy(directory.resolve("A.ndjson"), directory.resolve("B.log"));
+    assertThat(runValidate()).isEqualTo(ExitStatus.BAD_INPUT);
+    assertThat(errors.toString()).contains("B.log: unknown file type");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.crashpoint.model;
 
 import io.crashpoint.model.partial.GapTracker;
+import io.crashpoint.model.partial.TraceCoverage;
 import io.crashpoint.model.rules.ElectionRules;
 import io.crashpoint.model.rules.LifecycleRules;
 import io.crashpoint.model.rules.RecoveredHistory;
@@ -109,13 +110,12 @@ public final class TraceValidator implements EventSink {
       }
       node.incarnation = incarnation;
       node.sequence = -1;
-      LifecycleRules.startIncarnation(
+      GapTracker.startIncarnation(
           model,
           node,
           skippedCount == 0 && event instanceof Event.Started started
               ? started.diskOrigin()
               : Event.DiskOrigin.UNKNOWN);
-      GapTracker.startIncarnation(model, node);
     }
     if (sequence != node.sequence + 1) {
       node.counters.missingEventCount += sequence - node.sequence - 1;
@@ -153,7 +153,7 @@ public final class TraceValidator implements EventSink {
 
   /**
    * Runs the checks that need the whole trace. Without a violation, a trace is inconclusive if it
-   * shows no saved entry, shows no quorum of voters or lacks at least half of its events.
+   * shows too little, or if a rule is undecided at one of its events.
    */
   public ValidationResult finish() {
     return finish(this);
@@ -165,33 +165,18 @@ public final class TraceValidator implements EventSink {
     if (violation != null) {
       addViolation(violation);
     }
-    List<NodeCoverage> coverage = new ArrayList<>();
-    double surplusCount = 0;
-    long members = model.history.getMembers();
-    long participants = 0;
+    var coverage = new TraceCoverage(model.history, recordedPass.model);
     for (int id = 0; id < nodes.length; id++) {
-      NodeState node = recordedPass.getNode(id);
-      participants |= node.counters.participated ? NodeSet.createSingleton(id) : 0;
-      if (node.counters.eventCount > 0 || NodeSet.contains(members, node.id)) {
-        coverage.add(
-            new NodeCoverage(
-                node.id,
-                node.counters.eventCount,
-                node.counters.missingEventCount,
-                node.counters.lostTailCount,
-                Math.max(0, node.incarnation - 1),
-                node.counters.recoveryCount));
-        surplusCount += node.counters.eventCount - node.counters.missingEventCount;
-      }
+      coverage.addNode(recordedPass.getNode(id));
     }
-    Verdict verdict =
-        surplusCount > 0 && model.history.saved.index > 0 && model.history.hasQuorum(participants)
-            ? Verdict.PASS
-            : Verdict.INCONCLUSIVE;
+    List<String> reasons = new ArrayList<>(coverage.listShortfalls());
+    reasons.addAll(model.undecidedReasons);
+    Verdict verdict = reasons.isEmpty() ? Verdict.PASS : Verdict.INCONCLUSIVE;
     return new ValidationResult(
         violations.isEmpty() ? verdict : Verdict.VIOLATION,
         List.copyOf(violations),
-        List.copyOf(coverage));
+        coverage.getNodes(),
+        List.copyOf(reasons));
   }
 
   /** Returns what {@code node} would owe if it crashed now. */

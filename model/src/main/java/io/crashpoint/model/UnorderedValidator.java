@@ -1,9 +1,12 @@
 package io.crashpoint.model;
 
+import io.crashpoint.model.partial.CommitOriginCheck;
 import io.crashpoint.model.partial.SendRestorer;
 import io.crashpoint.model.partial.VoteOriginCheck;
 import io.crashpoint.model.state.History;
 import io.crashpoint.model.state.Model;
+import io.crashpoint.model.state.UnverifiedCommit;
+import io.crashpoint.model.state.UnverifiedVote;
 import io.crashpoint.trace.EventSink;
 import io.crashpoint.trace.codec.TraceManifest;
 import java.io.IOException;
@@ -22,8 +25,8 @@ public final class UnorderedValidator {
     void readEvents(EventSink sink) throws IOException;
   }
 
-  /** Each unverified vote costs another pass, so only the first few are checked. */
-  private static final int MAX_UNVERIFIED_VOTE_COUNT = 3;
+  /** Each unverified vote or commit costs another pass; those past this count stay undecided. */
+  private static final int MAX_EXTRA_PASS_COUNT = 20;
 
   private UnorderedValidator() {}
 
@@ -52,15 +55,48 @@ public final class UnorderedValidator {
   private static TraceValidator checkEvents(Model model, TraceSource source) throws IOException {
     TraceValidator validator = new TraceValidator(model);
     source.readEvents(validator);
-    for (var unverified :
-        model.unverifiedVotes.stream().limit(MAX_UNVERIFIED_VOTE_COUNT).toList()) {
-      var check = new VoteOriginCheck(unverified);
+    int voteCount = Math.min(model.unverifiedVotes.size(), MAX_EXTRA_PASS_COUNT);
+    int commitCount = Math.min(model.unverifiedCommits.size(), MAX_EXTRA_PASS_COUNT - voteCount);
+    for (UnverifiedVote vote : model.unverifiedVotes.subList(0, voteCount)) {
+      var check = new VoteOriginCheck(vote);
       source.readEvents(check);
       if (!check.hasChain()) {
-        validator.addViolation(unverified.violation());
+        validator.addViolation(vote.violation());
       }
     }
+    for (UnverifiedCommit commit : model.unverifiedCommits.subList(0, commitCount)) {
+      checkCommit(model, validator, commit, source);
+    }
+    int unverifiedCount = model.unverifiedVotes.size() + model.unverifiedCommits.size();
+    if (unverifiedCount > MAX_EXTRA_PASS_COUNT) {
+      model.undecidedReasons.add(
+          "gaps hide the origin of "
+              + unverifiedCount
+              + " recovered votes and leaders' commits; the limit of such checks is "
+              + MAX_EXTRA_PASS_COUNT);
+    }
     return validator;
+  }
+
+  private static void checkCommit(
+      Model model, TraceValidator validator, UnverifiedCommit commit, TraceSource source)
+      throws IOException {
+    var check = new CommitOriginCheck(commit);
+    source.readEvents(check);
+    if (check.hasOrigin()) {
+      return;
+    } else if (commit.violation() != null && !check.mayHideOrigin()) {
+      validator.addViolation(commit.violation());
+    } else {
+      model.addUndecided(
+          Rule.COMMIT_WITHOUT_QUORUM,
+          commit.node(),
+          commit.incarnation(),
+          commit.sequence(),
+          "committed index "
+              + commit.index()
+              + " of an earlier term than the one it won, and a gap may hide the quorum or the commit that allows it");
+    }
   }
 
   private static Model createModel(TraceManifest manifest, History history) {

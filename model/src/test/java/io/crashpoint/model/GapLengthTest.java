@@ -73,7 +73,7 @@ class GapLengthTest {
   @CsvSource({"0,entry-of-earlier-term", "1,"})
   void hidesAnEarlierLeadersCommitOnlyInItsGap(int missingCount, String expectedCause) {
     Script script = Script.createCluster().write(A).sync(A).replicate(A, B, C);
-    skipEvents(script, A, missingCount).crash(A).elect(B, 2, C);
+    skipEvents(script, A, missingCount).contact(A, B, Kind.HEARTBEAT, 0).crash(A).elect(B, 2, C);
     assertCause(script.acknowledge(C, B, 2).commit(B, 2), expectedCause);
   }
 

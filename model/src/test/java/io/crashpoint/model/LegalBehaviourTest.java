@@ -420,7 +420,10 @@ class LegalBehaviourTest {
   @MethodSource("listCases")
   void acceptsTheTrace(Script script) {
     for (ValidationResult result :
-        List.of(script.validateInOrder().finish(), script.validateByNode(script.records))) {
+        List.of(
+            script.validateInOrder().finish(),
+            script.validateByNode(script.records),
+            script.validateByNode(script.listWithoutCrashRecords()))) {
       assertThat(result.violations()).isEmpty();
       assertThat(result.verdict()).isEqualTo(Verdict.PASS);
     }

@@ -42,6 +42,25 @@ class RuleTest {
     }
   }
 
+  static Stream<RuleCase> listDataLossCases() {
+    return listCases().filter(testCase -> testCase.rule().getSeverity() == Severity.DATA_LOSS);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listDataLossCases")
+  void passesNoDataLossWithoutAnOrderAndCrashRecords(RuleCase testCase) {
+    Script script = testCase.trace().apply(true);
+    assertThat(script.validateByNode(script.listWithoutCrashRecords()).verdict())
+        .isNotEqualTo(Verdict.PASS);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCases")
+  void acceptsTheGoodTraceWithoutAnOrderAndCrashRecords(RuleCase testCase) {
+    Script script = testCase.trace().apply(false);
+    assertThat(script.validateByNode(script.listWithoutCrashRecords()).violations()).isEmpty();
+  }
+
   @Test
   void hasACaseForEveryRule() {
     assertThat(listCases().map(RuleCase::rule)).contains(Rule.values());

@@ -387,4 +387,9 @@ final class Script {
       throw new UncheckedIOException(exception);
     }
   }
+
+  /** Returns the records as a real recorder writes them. */
+  List<TraceRecord> listWithoutCrashRecords() {
+    return records.stream().filter(record -> !(record.event() instanceof Event.Crashed)).toList();
+  }
 }

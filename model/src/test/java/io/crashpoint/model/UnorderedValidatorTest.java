@@ -107,14 +107,6 @@ class UnorderedValidatorTest {
   }
 
   @Test
-  void reportsASilentMember() {
-    ValidationResult result =
-        validateWithout(Scenarios.createSavedWrite(), record -> record.node() == C);
-    assertThat(result.verdict()).isEqualTo(Verdict.PASS);
-    assertThat(result.coverage()).contains(new NodeCoverage(C, 0, 0, 0, 0, 0));
-  }
-
-  @Test
   void isInconclusiveWithoutAQuorumOfVoters() {
     // The files of B and C end with their first recovery.
     ValidationResult result =
@@ -123,18 +115,11 @@ class UnorderedValidatorTest {
     assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
   }
 
-  @Test
-  void passesWithAQuorumOfALaterConfiguration() {
-    ValidationResult result =
-        validateWithout(
-            Scenarios.createRetainedVoter(), record -> record.node() == B || record.node() == C);
-    assertThat(result.verdict()).isEqualTo(Verdict.PASS);
-  }
-
   /** B votes for D in term 2, loses its disk, and then elects C in that term. */
   @ParameterizedTest
-  @CsvSource({"true,PASS", "false,VIOLATION"})
-  void findsASecondVoteAfterALostDisk(boolean savedAfterLoss, Verdict expected) {
+  @CsvSource({"true,PASS,INCONCLUSIVE", "false,VIOLATION,VIOLATION"})
+  void findsASecondVoteAfterALostDisk(
+      boolean savedAfterLoss, Verdict expected, Verdict expectedUnordered) {
     Script script = Script.createCluster();
     script.receive(A, D).storeVote(D, 2, D).grantVote(B, D);
     script.crash(B).start(B, Event.DiskOrigin.REPLACED).recover(B, 0).replicate(A, B);
@@ -145,7 +130,7 @@ class UnorderedValidatorTest {
     assertThat(script.validateInOrder().finish().verdict()).isEqualTo(expected);
     ValidationResult result =
         validateWithout(script, record -> record.event() instanceof Event.Crashed);
-    assertThat(result.verdict()).isEqualTo(expected);
+    assertThat(result.verdict()).isEqualTo(expectedUnordered);
     assertThat(result.violations()).allMatch(violation -> violation.rule() == Rule.DOUBLE_VOTE);
   }
 
@@ -164,5 +149,111 @@ class UnorderedValidatorTest {
     script.nodes[C].sequence += script.records.size() + 1;
     assertThat(script.validateByNode(script.emit(C, new Event.TimerFired()).records).verdict())
         .isEqualTo(Verdict.INCONCLUSIVE);
+  }
+
+  @Test
+  void isInconclusiveWithoutAnEventOfAMember() {
+    ValidationResult result =
+        validateWithout(Scenarios.createSavedWrite(), record -> record.node() == C);
+    assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(result.undecidedReasons())
+        .singleElement()
+        .asString()
+        .contains("no file holds an event of C");
+    assertThat(result.coverage()).contains(new NodeCoverage(C, 0, 0, 0, 0, 0));
+  }
+
+  @Test
+  void isInconclusiveWhenANodesFileEndsLongBeforeItsMessages() {
+    ValidationResult result =
+        validateWithout(
+            Scenarios.createSavedWrite(), record -> record.node() == B && record.sequence() > 1);
+    assertThat(result.undecidedReasons())
+        .containsExactly(
+            "peers received 3 messages from B, but the trace holds only 2 of its events");
+  }
+
+  @Test
+  void findsAQuorumInALaterConfiguration() {
+    ValidationResult result =
+        validateWithout(
+            Scenarios.createRetainedVoter(),
+            record -> (record.node() == B || record.node() == C) && record.sequence() > 1);
+    assertThat(result.undecidedReasons()).doesNotContain("the trace shows no quorum of voters");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,INCONCLUSIVE", "2,PASS"})
+  void leavesALossUndecidedOnADiskOfUnknownOrigin(int lastIndex, Verdict expected) {
+    Script script =
+        Scenarios.createSavedWrite()
+            .crash(B)
+            .start(B, Event.DiskOrigin.UNKNOWN)
+            .recover(B, lastIndex);
+    assertThat(script.validateInOrder().finish().verdict()).isEqualTo(expected);
+    assertThat(validateWithout(script, record -> record.event() instanceof Event.Crashed).verdict())
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void leavesALostVoteUndecidedOnADiskOfUnknownOrigin() {
+    Script script =
+        Scenarios.createSavedWrite().storeVote(B, 2, B).crash(B).start(B, Event.DiskOrigin.UNKNOWN);
+    script.nodes[B].term = 1;
+    assertThat(script.validateByNode(script.recover(B, 2).records).undecidedReasons())
+        .singleElement()
+        .asString()
+        .startsWith("wrong-recovered-vote");
+  }
+
+  @Test
+  void leavesAVoteUndecidedThatMayPrecedeTheCommitOfALostEntry() {
+    Script script = Script.createCluster().write(A).sync(A).replicate(A, B).commit(A, 2);
+    script
+        .crash(B)
+        .start(B, Event.DiskOrigin.REPLACED)
+        .recover(B, 0)
+        .storeVote(C, 2, C)
+        .grantVote(B, C);
+    assertThat(script.validateByNode(script.records).undecidedReasons())
+        .singleElement()
+        .asString()
+        .startsWith("vote-for-stale-log");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,VIOLATION", "1,PASS"})
+  void findsAWriteThatALeaderAcknowledgesBeforeItsCommit(int missingCount, Verdict expected) {
+    Script script = Script.createCluster().write(A).sync(A).replicate(A, B);
+    script.nodes[A].sequence += missingCount;
+    script.emit(A, new Event.WriteAcknowledged(1, script.nodes[A].log.get(1).commandHash(), 2));
+    assertThat(script.validateByNode(script.records).verdict()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,PASS", "false,INCONCLUSIVE"})
+  void excusesALostUncommittedEntryOnlyByAConflictingLeader(boolean conflicting, Verdict expected) {
+    Script script = Script.createCluster().write(A).sync(A);
+    if (conflicting) {
+      script.elect(B, 2, C).contact(B, A, Kind.HEARTBEAT, 0);
+    }
+    script.crash(A).start(A).recover(A, 1);
+    assertThat(script.validateByNode(script.listWithoutCrashRecords()).verdict())
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void leavesASecondVoteUndecidedOnADiskOfUnknownOrigin() {
+    Script script = Script.createCluster();
+    script
+        .receive(A, D)
+        .storeVote(D, 2, D)
+        .grantVote(B, D)
+        .crash(B)
+        .start(B, Event.DiskOrigin.UNKNOWN);
+    script.nodes[B].term = 1;
+    script.recover(B, 1).elect(C, 2, B).save(C, B);
+    assertThat(script.validateInOrder().finish().verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(script.validateByNode(script.records).verdict()).isEqualTo(Verdict.INCONCLUSIVE);
   }
 }

@@ -43,6 +43,7 @@ public final class GapTracker {
       node.phase = NodeState.Phase.UNKNOWN;
     } else if (node.phase == NodeState.Phase.SERVING) {
       node.gap.restart = null;
+      HiddenTruncationRules.recordGap(node);
     }
     node.forgetLog(model.history);
     node.configurationJustAppended = true;
@@ -55,8 +56,19 @@ public final class GapTracker {
     node.apply.indexKnown = false;
   }
 
-  /** Runs after the rules have started an incarnation. */
-  public static void startIncarnation(Model model, NodeState node) {
+  /** Starts an incarnation whose disk has {@code origin}. */
+  public static void startIncarnation(Model model, NodeState node, Event.DiskOrigin origin) {
+    DiskOriginRules.recordStart(model, node, origin);
+    LifecycleRules.startIncarnation(model, node, origin);
+    if (origin == Event.DiskOrigin.UNKNOWN && node.incarnation > 1) {
+      // The node may have been rolled back without notice, so no lost promise can prove a
+      // violation.
+      model.complete = false;
+      node.disk.heldBeforeLoss = null;
+    }
+    if (origin != Event.DiskOrigin.RETAINED) {
+      node.gap.owedBeforeGap = null;
+    }
     node.gap.claimedCommitIndex = 0;
     node.gap.boundsBeforeGap = null;
     node.gap.uncommittedTerm = null;
@@ -83,6 +95,11 @@ public final class GapTracker {
       node.configuration = node.gap.verifiedConfiguration;
     } else if (event instanceof Event.Committed committed) {
       LeaderGapRules.recordClaim(node, committed.index());
+      if (!model.complete) {
+        CommitOriginCheck.recordCommit(model, node, committed.index());
+      }
+    } else if (!model.complete) {
+      LeaderGapRules.checkUncommittedUse(model, node, event);
     }
   }
 
@@ -91,6 +108,7 @@ public final class GapTracker {
     if (event instanceof Event.MessageSent sent) {
       recordSent(model, node, sent);
     } else if (event instanceof Event.MessageReceived received) {
+      model.receiptCountsBySender[received.sender()]++;
       LostTailRules.recordReceived(model, node, received);
     } else if (event instanceof Event.Recovered recovered) {
       recordRecovered(model, node, recovered.state());
@@ -113,6 +131,9 @@ public final class GapTracker {
         && sent.receiver() != node.id) {
       model.history.getTerm(message.term()).nonCandidates |= NodeSet.createSingleton(node.id);
     }
+    if (!model.complete && node.disk.everReplaced) {
+      DiskOriginRules.checkVote(model, node, sent);
+    }
     LostTailRules.checkSent(model, node, sent);
   }
 
@@ -121,6 +142,8 @@ public final class GapTracker {
     node.gap.lastAffectedIndex = 0;
     node.gap.hiddenGrantTerm = 0;
     node.gap.captures.clear();
+    DiskOriginRules.checkRecovered(model, node, state);
+    HiddenTruncationRules.checkRecovered(model, node, state);
     LostTailRules.recordRecovery(model, node, state, Objects.requireNonNull(node.log.tip));
     if (node.gap.actionImplyingRecovery != null) {
       LifecycleRules.rejectEarlyAction(model, node, node.gap.actionImplyingRecovery);
@@ -128,6 +151,7 @@ public final class GapTracker {
   }
 
   private static void recordStateChange(Model model, NodeState node, Event event) {
+    HiddenTruncationRules.recordStateChange(node, event);
     if (event instanceof Event.EntryAppended appended) {
       SingleGapRules.recordAppend(model, node, appended);
     } else if (event instanceof Event.LogDurable durable) {

@@ -1,5 +1,6 @@
 package io.crashpoint.model.partial;
 
+import io.crashpoint.model.Rule;
 import io.crashpoint.model.rules.CommitRules;
 import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.Membership;
@@ -7,6 +8,7 @@ import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
 import io.crashpoint.model.state.Term;
 import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,64 @@ final class LeaderGapRules {
     }
     node.log.commit = Objects.requireNonNullElse(model.history.findSaved(index), node.log.commit);
     node.log.commitKnown = node.log.commit.index == index;
+  }
+
+  /**
+   * Rejects a leader that treats an entry of its own term as saved before it commits that entry. No
+   * gap of another node excuses it: until the leader hears of a later term, it can learn of no
+   * other commit.
+   */
+  static void checkUncommittedUse(Model model, NodeState node, Event event) {
+    if (event instanceof Event.WriteAcknowledged write) {
+      requireCommit(
+          model,
+          node,
+          write.index(),
+          Rule.UNSAVED_WRITE_ACKNOWLEDGED,
+          "index-not-saved",
+          "acknowledged a write");
+    } else if (event instanceof Event.Applied applied) {
+      requireCommit(
+          model, node, applied.index(), Rule.WRONG_APPLY, "entry-not-saved", "applied a command");
+    } else if (event instanceof Event.ReadAnswered read) {
+      requireCommit(
+          model,
+          node,
+          read.state().lastCommandIndex(),
+          Rule.STALE_READ,
+          "state-not-saved",
+          "answered a read from the state");
+    } else if (event instanceof Event.SnapshotSaved saved) {
+      requireCommit(
+          model,
+          node,
+          saved.snapshot().index(),
+          Rule.WRONG_SNAPSHOT_DATA,
+          "saved-snapshot-of-unsaved-entry",
+          "saved a snapshot");
+    }
+  }
+
+  private static void requireCommit(
+      Model model, NodeState node, long index, Rule rule, String cause, String action) {
+    Term term = node.leadership;
+    if (term != null
+        && node.log.commitKnown
+        && index > node.log.commit.index
+        && index >= term.firstIndex
+        && node.vote.leaderMessageTerm <= term.number) {
+      model.reject(
+          node,
+          rule,
+          cause,
+          action
+              + " at index "
+              + index
+              + " as the leader of term "
+              + term.number
+              + ", but it had committed only through "
+              + node.log.commit);
+    }
   }
 
   /** An append request that carries an entry appended after the last gap shows a leadership. */

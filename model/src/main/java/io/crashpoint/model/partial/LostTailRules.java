@@ -25,8 +25,6 @@ import org.jspecify.annotations.Nullable;
  * from an earlier incarnation, and the recovery owed it.
  */
 final class LostTailRules {
-  /** The messages of one restart that are remembered; the first few are enough. */
-  private static final int MAX_MESSAGE_COUNT = 100;
 
   private LostTailRules() {}
 
@@ -42,7 +40,7 @@ final class LostTailRules {
       return;
     }
     Restart restart = node.gap.restart;
-    if (restart != null && node.incarnation > 1 && restart.messageCount++ < MAX_MESSAGE_COUNT) {
+    if (restart != null && node.incarnation > 1) {
       model.history.restartsByMessageId.put(received.messageId(), restart);
     }
     Message message = received.message();

@@ -1,6 +1,8 @@
 package io.crashpoint.model.rules;
 
 import io.crashpoint.model.Rule;
+import io.crashpoint.model.state.Comparison;
+import io.crashpoint.model.state.Defect;
 import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
@@ -9,6 +11,7 @@ import io.crashpoint.model.state.Term;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.ProtocolProfile;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Invariant: the saved history only grows, and only when a leader commits an entry of its own term
@@ -93,39 +96,47 @@ public final class CommitRules {
     model.history.markSaved(entry);
   }
 
+  /** Returns how a commit of {@code entry} by the leader of {@code term} lacks a quorum, if so. */
+  public static @Nullable Defect findQuorumDefect(
+      Model model, NodeState node, Term term, Entry entry, Configuration configuration) {
+    long holders = getHolders(node, Math.max(entry.index, term.firstIndex));
+    if (isQuorum(model, node, configuration, holders)) {
+      return null;
+    }
+    String cause = "too-few-acknowledgements";
+    if (isQuorum(model, node, configuration, getHolders(node, entry.index))) {
+      cause = "entry-of-earlier-term";
+    } else if (isQuorum(model, node, configuration, holders | NodeSet.createSingleton(node.id))) {
+      cause = "leader-copy-not-durable";
+    }
+    return new Defect(
+        Rule.COMMIT_WITHOUT_QUORUM,
+        cause,
+        "committed "
+            + entry
+            + " in term "
+            + term.number
+            + (entry.term == term
+                ? ", but it knows that entry"
+                : ", but it knows an entry of that term")
+            + " to be durable only on {"
+            + NodeSet.formatNodes(holders)
+            + "} and its voters are "
+            + configuration);
+  }
+
   private static void checkQuorum(Model model, NodeState node, Term term, Entry entry) {
     Configuration configuration = MembershipRules.findQuorumConfiguration(model, node);
     if (configuration == null || entry.index <= node.gap.lastAffectedIndex) {
       return;
     }
-    long holders = getHolders(node, Math.max(entry.index, term.firstIndex));
-    if (!isQuorum(model, node, configuration, holders)) {
-      long self = NodeSet.createSingleton(node.id);
-      String cause = "too-few-acknowledgements";
-      if (isQuorum(model, node, configuration, getHolders(node, entry.index))) {
-        cause = "entry-of-earlier-term";
-      } else if (isQuorum(model, node, configuration, holders | self)) {
-        cause = "leader-copy-not-durable";
-      }
-      model.reject(
-          node,
-          Rule.COMMIT_WITHOUT_QUORUM,
-          cause,
-          "committed "
-              + entry
-              + " in term "
-              + term.number
-              + (entry.term == term
-                  ? ", but it knows that entry"
-                  : ", but it knows an entry of that term")
-              + " to be durable only on {"
-              + NodeSet.formatNodes(holders)
-              + "} and its voters are "
-              + configuration);
+    Defect defect = findQuorumDefect(model, node, term, entry, configuration);
+    if (defect != null) {
+      model.reject(node, defect, Comparison.UNKNOWN, Comparison.UNKNOWN);
     }
     // After a gap, node.log.durable is only an upper bound; an observed notice also raises what is
     // owed.
-    if (NodeSet.contains(holders, node.id)
+    if (node.log.durable.index >= Math.max(entry.index, term.firstIndex)
         && (model.complete || entry.isPrefixOf(node.promises.owed))) {
       node.promises.raiseAcknowledged(entry, term.number);
     }

@@ -10,6 +10,15 @@ public final class GapState {
   /** What a node's disk may return: its promises and the tip of its log. */
   public record Bounds(Promises promises, @Nullable Entry tip) {}
 
+  /** What the node owes if a disk of unknown origin is its own; null after the next recovery. */
+  public @Nullable Promises promisesIfRetained;
+
+  /** What the node owed before the gaps that hide its log; null once a change of it is observed. */
+  public @Nullable Entry owedBeforeGap;
+
+  /** The node's term when {@link #owedBeforeGap} was set. */
+  public long termBeforeGap;
+
   public final HiddenCaptures captures = new HiddenCaptures();
 
   /** Whether the trace has a gap since recovery, which may hide an install or a truncation. */

@@ -3,6 +3,7 @@ package io.crashpoint.model.state;
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.Violation;
 import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.ProtocolProfile;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,15 @@ public final class Model {
 
   /** The recovered votes whose requests no event of the voter has shown. */
   public final List<UnverifiedVote> unverifiedVotes = new ArrayList<>();
+
+  /** For each node, the messages from it that peers recorded. */
+  public final long[] receiptCountsBySender = new long[NodeSet.MAX_NODE_COUNT];
+
+  /** The commits of earlier terms' entries that no observed quorum or commit justifies. */
+  public final List<UnverifiedCommit> unverifiedCommits = new ArrayList<>();
+
+  /** The observed events that a rule could neither accept nor reject; each prevents a pass. */
+  public final List<String> undecidedReasons = new ArrayList<>();
 
   private final Set<Rule> enabledRules;
 
@@ -76,5 +86,21 @@ public final class Model {
     if (enabledRules.contains(violation.rule())) {
       throw new Rejection(violation);
     }
+  }
+
+  /**
+   * Records that {@code rule} is undecided at an event; {@code message} continues the node's name.
+   */
+  public void addUndecided(Rule rule, int node, int incarnation, long sequence, String message) {
+    undecidedReasons.add(
+        rule.getId()
+            + " at incarnation "
+            + incarnation
+            + ", sequence "
+            + sequence
+            + ": "
+            + NodeSet.formatNode(node)
+            + " "
+            + message);
   }
 }

@@ -9,8 +9,5 @@ public final class Restart {
   /** What the incarnation recovered, and what it owed at that time. */
   public record Recovery(RecoveryObligation obligation, RecoveredState state, Entry tip) {}
 
-  /** The messages that the incarnation has received. */
-  public int messageCount;
-
   public @Nullable Recovery recovery;
 }

@@ -3,12 +3,14 @@ package io.crashpoint.trace.codec;
 import io.crashpoint.trace.EventSink;
 import io.crashpoint.trace.NodeSet;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,10 @@ public final class TraceDirectoryReader {
       Comparator.comparingInt(TraceRecord::node)
           .thenComparingInt(TraceRecord::incarnation)
           .thenComparingLong(TraceRecord::sequence);
+
+  /** The manifest, the temporary copy that a recorder writes, and the index of macOS's Finder. */
+  private static final Pattern EVENTLESS_FILE_NAME =
+      Pattern.compile("manifest\\.json(\\.[0-9a-f-]{36})?|\\.DS_Store");
 
   private record TraceFile(Path path, TraceRecord firstRecord) {}
 
@@ -33,11 +39,12 @@ public final class TraceDirectoryReader {
   private final List<TraceFile> files = new ArrayList<>();
 
   /**
-   * Opens {@code directory}; throws {@link TraceFormatException} unless it holds a manifest and an
-   * event.
+   * Opens {@code directory}; throws {@link TraceFormatException} unless it holds a manifest, an
+   * event, and no file that might hold events and would not be read.
    */
   public TraceDirectoryReader(Path directory) throws IOException {
     manifest = TraceManifest.readFrom(directory);
+    requireKnownFiles(directory);
     List<Path> paths = listTraceFiles(directory);
     for (Path path : paths) {
       TraceRecord first = readFirstRecord(path);
@@ -138,6 +145,24 @@ public final class TraceDirectoryReader {
               + " of the same node");
     }
     positions[record.node()] = record;
+  }
+
+  private static void requireKnownFiles(Path directory) throws IOException {
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory)) {
+      for (Path path : paths) {
+        if (!Files.isRegularFile(path)) {
+          throw new TraceFormatException(
+              path.toString(),
+              "not a regular file; move its trace files into " + directory + " and remove it");
+        } else if (TraceEncoding.findEncoding(path) == null
+            && !EVENTLESS_FILE_NAME.matcher(directory.relativize(path).toString()).matches()
+            && Files.size(path) > 0) {
+          throw new TraceFormatException(
+              path.toString(),
+              "unknown file type, whose events would not be checked; expected a name that ends in .ndjson, .jsonl or .trace, optionally followed by a rotation number and .gz; rename or remove the file");
+        }
+      }
+    }
   }
 
   static List<Path> listTraceFiles(Path directory) throws IOException {

@@ -1,8 +1,9 @@
 package io.crashpoint.trace.codec;
 
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The encodings of a trace file, told apart by the file's extension. */
@@ -10,6 +11,10 @@ public enum TraceEncoding {
   NDJSON(".ndjson"),
   /** Smaller and faster, for a recorder under load. */
   BINARY(".trace");
+
+  /** An extension, then the number or date that log rotation adds, then gzip's extension. */
+  private static final Pattern FILE_NAME =
+      Pattern.compile("(?is).*(\\.ndjson|\\.jsonl|\\.trace)(?:[.-][0-9-]+)?(?:\\.gz)?");
 
   final String extension;
 
@@ -21,11 +26,16 @@ public enum TraceEncoding {
     return this == NDJSON ? new JsonLineCodec() : new BinaryLineCodec();
   }
 
+  /** Returns the encoding that the name of {@code file} declares, if any. */
   static @Nullable TraceEncoding findEncoding(Path file) {
-    String name = file.toString().toLowerCase(Locale.ROOT);
-    return Arrays.stream(values())
-        .filter(encoding -> name.endsWith(encoding.extension))
-        .findFirst()
-        .orElse(null);
+    Matcher matcher = FILE_NAME.matcher(file.toString());
+    if (!matcher.matches()) {
+      return null;
+    }
+    return BINARY.extension.equalsIgnoreCase(matcher.group(1)) ? BINARY : NDJSON;
+  }
+
+  static boolean isCompressed(Path file) {
+    return file.toString().toLowerCase(Locale.ROOT).endsWith(".gz");
   }
 }

@@ -2,11 +2,14 @@ package io.crashpoint.trace.codec;
 
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
 /** Streams the records of one file. */
@@ -26,7 +29,13 @@ final class TraceFileReader implements Closeable {
   TraceFileReader(Path file) throws IOException {
     this.file = file;
     codec = Objects.requireNonNull(TraceEncoding.findEncoding(file)).createCodec();
-    input = Files.newInputStream(file);
+    InputStream stored = Files.newInputStream(file);
+    try {
+      input = TraceEncoding.isCompressed(file) ? new GZIPInputStream(stored) : stored;
+    } catch (IOException exception) {
+      stored.close();
+      throw new TraceFormatException(file + ":1", "invalid gzip header: " + exception);
+    }
   }
 
   /**
@@ -81,7 +90,11 @@ final class TraceFileReader implements Closeable {
         return pendingLine.toByteArray();
       }
       position = 0;
-      limit = input.readNBytes(buffer, 0, buffer.length);
+      try {
+        limit = input.readNBytes(buffer, 0, buffer.length);
+      } catch (EOFException | ZipException exception) {
+        throw createError("truncated or damaged gzip data: " + exception);
+      }
       if (limit == 0) {
         return pendingLine.size() == 0 ? null : pendingLine.toByteArray();
       }

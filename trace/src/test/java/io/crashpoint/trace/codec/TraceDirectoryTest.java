@@ -12,6 +12,8 @@ import io.crashpoint.trace.Event;
 import io.crashpoint.trace.ProtocolProfile;
 import io.crashpoint.trace.TraceDigest;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,11 +21,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TraceDirectoryTest {
   @TempDir Path directory;
@@ -119,6 +123,64 @@ class TraceDirectoryTest {
     assertThatThrownBy(() -> readEvents(directory))
         .isInstanceOf(TraceFormatException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  /** Moves the events of the first of two incarnations from A.ndjson to {@code name}. */
+  private Path rotateFile(String name) throws IOException {
+    writeIncarnation(directory, TraceEncoding.NDJSON);
+    writeIncarnation(directory, TraceEncoding.NDJSON);
+    List<String> lines = Files.readAllLines(directory.resolve("A.ndjson"));
+    Files.write(directory.resolve("A.ndjson"), lines.subList(EVENTS.size(), lines.size()));
+    Path file = directory.resolve(name);
+    Files.createDirectories(file.getParent());
+    try (OutputStream stored = Files.newOutputStream(file);
+        OutputStream output = name.endsWith(".gz") ? new GZIPOutputStream(stored) : stored) {
+      output.write(
+          String.join("\n", lines.subList(0, EVENTS.size())).getBytes(StandardCharsets.UTF_8));
+    }
+    return file;
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "A.jsonl",
+        "a.JSONL",
+        "A.ndjson.gz",
+        "A.ndjson.1",
+        "A.ndjson.2.gz",
+        "A.ndjson-20270107",
+        "A.1.ndjson"
+      })
+  void readsRotatedAndCompressedFiles(String name) throws IOException {
+    rotateFile(name);
+    assertThat(readEvents(directory)).hasSize(2 * EVENTS.size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "A.json,A.json: unknown file type",
+    "A,A: unknown file type",
+    "A.ndjson.zst,A.ndjson.zst: unknown file type",
+    ".A.ndjson.old,.A.ndjson.old: unknown file type",
+    "old/A.ndjson,old: not a regular file",
+    "B.ndjson/A.ndjson,B.ndjson: not a regular file"
+  })
+  void refusesAFileThatItWouldNotRead(String name, String expectedMessage) throws IOException {
+    rotateFile(name);
+    assertThatThrownBy(() -> readEvents(directory))
+        .isInstanceOf(TraceFormatException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 300})
+  void refusesATruncatedGzipFile(int length) throws IOException {
+    Path file = rotateFile("A.ndjson.gz");
+    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), length));
+    assertThatThrownBy(() -> readEvents(directory))
+        .isInstanceOf(TraceFormatException.class)
+        .hasMessageMatching(".*A.ndjson.gz:1: .*gzip.*");
   }
 
   @Test

@@ -1,0 +1,71 @@
+package io.crashpoint.model.partial;
+
+import io.crashpoint.model.Rule;
+import io.crashpoint.model.state.Entry;
+import io.crashpoint.model.state.Model;
+import io.crashpoint.model.state.NodeState;
+import io.crashpoint.model.state.Term;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.RecoveredState;
+import java.util.Objects;
+
+/**
+ * A gap before a restart may hide a truncation, which releases the node from uncommitted entries.
+ * If a recovery lacks such an entry, and the trace shows no leader that would have made the node
+ * remove it, the loss is undecided.
+ */
+final class HiddenTruncationRules {
+  private HiddenTruncationRules() {}
+
+  /** Runs before a gap of a serving node weakens its promises. */
+  static void recordGap(NodeState node) {
+    if (node.log.tip != null) {
+      node.gap.owedBeforeGap = node.promises.owed;
+      node.gap.termBeforeGap = node.term;
+    }
+  }
+
+  static void recordStateChange(NodeState node, Event event) {
+    if (node.gap.owedBeforeGap != null
+        && (event instanceof Event.EntryAppended
+            || event instanceof Event.LogTruncated
+            || event instanceof Event.InstallStarted
+            || event instanceof Event.InstallFinished)) {
+      node.gap.owedBeforeGap = null;
+    }
+  }
+
+  /** Runs after the rules have adopted {@code state}. */
+  static void checkRecovered(Model model, NodeState node, RecoveredState state) {
+    Entry owed = node.gap.owedBeforeGap;
+    node.gap.owedBeforeGap = null;
+    Entry tip = Objects.requireNonNull(node.log.tip);
+    if (owed == null || !owed.isMissingFrom(tip)) {
+      return;
+    }
+    Entry removed =
+        Objects.requireNonNullElse(
+            owed.findAncestor(model.history.getCommonPrefix(owed, tip).index + 1), owed);
+    long firstTerm = Math.min(node.gap.termBeforeGap, state.term());
+    if (model.history.terms.subMap(firstTerm, true, state.term(), true).values().stream()
+        .noneMatch(term -> mayConflict(term, removed))) {
+      model.addUndecided(
+          Rule.DURABLE_ENTRY_LOST,
+          node.id,
+          node.incarnation,
+          node.sequence,
+          "recovered a history through "
+              + tip
+              + ", but owed "
+              + owed
+              + " before a gap, and the trace shows no leader whose log lacks "
+              + removed);
+    }
+  }
+
+  private static boolean mayConflict(Term term, Entry entry) {
+    return (term.leader != NodeSet.NO_NODE || !term.entries.isEmpty())
+        && !term.isInLeaderLog(entry);
+  }
+}
