@@ -1,6 +1,7 @@
 package io.crashpoint.launcher;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -14,7 +15,17 @@ public final class PrivateDirectories {
    * too, so {@code directory} must hold only this program's files.
    */
   public static Path createDirectory(Path directory) throws IOException {
-    return Files.setPosixFilePermissions(
-        Files.createDirectories(directory), PosixFilePermissions.fromString("rwx------"));
+    Files.createDirectories(directory);
+    try {
+      Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
+    } catch (FileSystemException exception) {
+      // For example a mount point that root owns, whose permissions an administrator has chosen.
+      System.getLogger(PrivateDirectories.class.getName())
+          .log(
+              System.Logger.Level.WARNING,
+              "cannot restrict a directory to its owner: {0}",
+              exception.getMessage());
+    }
+    return directory;
   }
 }

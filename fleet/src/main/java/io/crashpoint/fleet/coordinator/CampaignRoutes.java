@@ -39,6 +39,14 @@ final class CampaignRoutes {
       throw new IllegalArgumentException(
           "every jar must be named by its SHA-256 hash, in hexadecimal");
     }
+    for (String hash : specification.listHashes()) {
+      if (ledger.artifacts().findArtifact(hash).isEmpty()) {
+        throw new IllegalArgumentException(
+            "the ledger lacks the jar "
+                + hash
+                + ", so no worker could run the campaign; submit it again");
+      }
+    }
     context.result(
         Codec.encodeValue(
             ledger

@@ -279,6 +279,25 @@ final class CoordinatorTest {
     assertThat(leaseAssignment(client).batch()).isEqualTo(batch);
   }
 
+  @Test
+  void refusesCampaignWhoseJarLedgerLacks() {
+    CampaignSpecification specification =
+        new CampaignSpecification(
+            "raft",
+            "build",
+            "runs: 1",
+            new TreeMap<>(),
+            List.of(SEED),
+            List.of("0".repeat(64)),
+            List.of(),
+            List.of());
+    assertThatThrownBy(
+            () ->
+                createClient(settings.submitterToken(), CHECKER_ID)
+                    .submitCampaign(new Messages.Submission("0".repeat(12), specification, 0, 0)))
+        .hasMessageContaining("the ledger lacks the jar");
+  }
+
   private void restartWithoutTls() {
     coordinator.close();
     coordinator =
