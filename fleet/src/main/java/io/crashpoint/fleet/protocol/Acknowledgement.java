@@ -36,7 +36,7 @@ public record Acknowledgement(
   private static final ObjectMapper MAPPER =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
-  public static Acknowledgement create(
+  public static Acknowledgement createEntry(
       Messages.BatchResults completed,
       CompletionOutcome outcome,
       long startedAtMillis,
@@ -63,7 +63,7 @@ public record Acknowledgement(
     return acknowledgement;
   }
 
-  public void appendTo(Path file) throws IOException {
+  public void appendLine(Path file) throws IOException {
     try (OutputStream output =
         Channels.newOutputStream(
             Files.newByteChannel(

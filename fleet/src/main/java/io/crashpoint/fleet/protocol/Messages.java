@@ -77,7 +77,7 @@ public final class Messages {
       return buffer.array();
     }
 
-    public void addTo(CoverageMap coverage) {
+    public void addToCoverage(CoverageMap coverage) {
       for (int offset = 0; offset < rounds.size(); offset++) {
         long[] keys = new long[rounds.get(offset).length / Long.BYTES];
         ByteBuffer.wrap(rounds.get(offset)).asLongBuffer().get(keys);

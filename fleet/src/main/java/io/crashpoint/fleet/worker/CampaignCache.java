@@ -18,7 +18,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The specifications, jars and knowledge of the campaigns that this worker has served last. */
+/** The specifications, jars and coverage of the campaigns that this worker has served last. */
 final class CampaignCache {
   static final int MAX_ENTRY_COUNT = 8;
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(3);

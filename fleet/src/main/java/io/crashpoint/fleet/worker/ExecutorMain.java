@@ -96,7 +96,7 @@ public final class ExecutorMain {
         campaigns.put(request.keys().campaignId(), loadCampaign(request.specification()));
       }
       LoadedCampaign campaign = Objects.requireNonNull(campaigns.get(request.keys().campaignId()));
-      request.keys().addTo(campaign.coverage());
+      request.keys().addToCoverage(campaign.coverage());
       pool.execute(
           () ->
               sendResponse(

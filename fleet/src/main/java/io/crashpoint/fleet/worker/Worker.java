@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Leases batches and returns their results. One thread talks to coordinators while the others
- * execute, and a spare batch is always on hand, so that a round trip idles no core.
+ * execute, and one more batch is always prefetched, so that a round trip idles no core.
  */
 public final class Worker {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
@@ -46,10 +46,10 @@ public final class Worker {
   private final CampaignCache campaigns;
 
   /** The leased batches, each with the thread count of its campaign. */
-  private final Map<Batch, Integer> executing = new ConcurrentHashMap<>();
+  private final Map<Batch, Integer> leasedBatches = new ConcurrentHashMap<>();
 
-  private final Queue<ExecutedBatch> unanswered = new LinkedBlockingQueue<>();
-  private final Semaphore wakeUps = new Semaphore(0);
+  private final Queue<ExecutedBatch> unacknowledgedBatches = new LinkedBlockingQueue<>();
+  private final Semaphore completionSignals = new Semaphore(0);
   private long nextLogNanos = System.nanoTime();
 
   private Worker(WorkerSettings settings, CoordinatorClient client, Path directory)
@@ -59,7 +59,7 @@ public final class Worker {
     spool = new Spool(directory.resolve("spool").resolve(client.getCheckerId()));
     artifactDirectory = Files.createDirectories(directory.resolve("artifacts"));
     campaigns = new CampaignCache(client, artifactDirectory);
-    unanswered.addAll(spool.loadBatches());
+    unacknowledgedBatches.addAll(spool.loadBatches());
   }
 
   /**
@@ -78,20 +78,20 @@ public final class Worker {
           FileChannel.open(
               directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
         if (lock.tryLock() != null) {
-          new Worker(settings, client, directory).exchangeForever(onFirstContact);
+          new Worker(settings, client, directory).runExchangeLoop(onFirstContact);
         }
       }
     }
   }
 
-  private void exchangeForever(Runnable onFirstContact) throws IOException, InterruptedException {
+  private void runExchangeLoop(Runnable onFirstContact) throws IOException, InterruptedException {
     ExecutorService pool = Executors.newFixedThreadPool(settings.threadCount());
     try (IsolatedExecutor executor = new IsolatedExecutor(settings, artifactDirectory)) {
       boolean contacted = false;
       while (true) {
         try {
-          wakeUps.drainPermits();
-          boolean idle = executing.isEmpty();
+          completionSignals.drainPermits();
+          boolean idle = leasedBatches.isEmpty();
           Messages.ExchangeResponse response = exchangeBatches(idle && contacted);
           if (!contacted) {
             contacted = true;
@@ -102,10 +102,10 @@ public final class Worker {
             // This coordinator may still be rebuilding its plans from the ledger.
             client.switchCoordinator();
             Thread.sleep(10);
-          } else if (unanswered.isEmpty()) {
-            boolean unusedWoken =
-                wakeUps.tryAcquire(
-                    executing.size() < getThreadCount() ? 50 : CONTACT_INTERVAL_MILLIS,
+          } else if (unacknowledgedBatches.isEmpty()) {
+            boolean unusedSignalled =
+                completionSignals.tryAcquire(
+                    leasedBatches.size() < getThreadCount() ? 50 : CONTACT_INTERVAL_MILLIS,
                     TimeUnit.MILLISECONDS);
           }
         } catch (IOException exception) {
@@ -122,13 +122,14 @@ public final class Worker {
    * An idle worker leases for one thread, because the next campaign may have memory for no more.
    */
   private int getThreadCount() {
-    return executing.values().stream().min(Integer::compare).orElse(1);
+    return leasedBatches.values().stream().min(Integer::compare).orElse(1);
   }
 
   private Messages.ExchangeResponse exchangeBatches(boolean mayWait)
       throws IOException, InterruptedException {
-    int heldCount = executing.size();
-    List<ExecutedBatch> sent = unanswered.stream().limit(MAX_COMPLETED_BATCH_COUNT).toList();
+    int heldCount = leasedBatches.size();
+    List<ExecutedBatch> sent =
+        unacknowledgedBatches.stream().limit(MAX_COMPLETED_BATCH_COUNT).toList();
     int threadCount = getThreadCount();
     int capacity = threadCount + 1 + threadCount / 4;
     int batchCount = Math.min(Messages.MAX_BATCH_COUNT, Math.max(0, capacity - heldCount));
@@ -139,18 +140,18 @@ public final class Worker {
                 sent.stream().map(ExecutedBatch::completed).toList(),
                 batchCount,
                 idleCount,
-                mayWait && sent.size() == unanswered.size(),
+                mayWait && sent.size() == unacknowledgedBatches.size(),
                 campaigns.getRoundCounts()));
     for (CompletionOutcome outcome : response.outcomes()) {
-      ExecutedBatch executed = unanswered.remove();
+      ExecutedBatch executed = unacknowledgedBatches.remove();
       if (settings.acknowledgementLog() != null) {
         try {
-          Acknowledgement.create(
+          Acknowledgement.createEntry(
                   executed.completed(),
                   outcome,
                   executed.startedAtMillis(),
                   executed.elapsedMillis())
-              .appendTo(settings.acknowledgementLog());
+              .appendLine(settings.acknowledgementLog());
         } catch (IOException exception) {
           logFailure(exception);
         }
@@ -170,7 +171,8 @@ public final class Worker {
       } catch (IllegalArgumentException campaignDeleted) {
         throw new IOException(campaignDeleted);
       }
-      if (executing.putIfAbsent(assignment.batch(), executor.getThreadCount(campaign)) == null) {
+      if (leasedBatches.putIfAbsent(assignment.batch(), executor.getThreadCount(campaign))
+          == null) {
         pool.execute(() -> executeBatch(assignment, campaign, executor));
       }
     }
@@ -191,12 +193,12 @@ public final class Worker {
               startedAtMillis,
               Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
       spool.saveBatch(executed);
-      unanswered.add(executed);
+      unacknowledgedBatches.add(executed);
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
     } finally {
-      executing.remove(assignment.batch());
-      wakeUps.release();
+      leasedBatches.remove(assignment.batch());
+      completionSignals.release();
     }
   }
 

@@ -246,21 +246,21 @@ final class CoordinatorTest {
     Messages.BatchResults completed = createResults(leaseAssignment(client));
     Path log = directory.resolve("log");
     Acknowledgement stored =
-        Acknowledgement.create(
+        Acknowledgement.createEntry(
             completed, exchangeBatches(client, List.of(completed), 0).outcomes().get(0), 0, 0);
-    stored.appendTo(log);
+    stored.appendLine(log);
     while (client.listCampaigns().get(0).state() == CampaignState.RUNNING) {
       Thread.sleep(20);
     }
     assertThat(LedgerAudit.auditCampaign(client, campaignId, List.of(log), Duration.ZERO))
         .isEqualTo(new LedgerAudit(1, 1, 0, 0, 0, 0));
-    stored.appendTo(log);
-    Acknowledgement.create(
+    stored.appendLine(log);
+    Acknowledgement.createEntry(
             new Messages.BatchResults(new Batch(campaignId, 0, 1, 1), completed.results()),
             CompletionOutcome.STORED,
             0,
             0)
-        .appendTo(log);
+        .appendLine(log);
     assertThat(LedgerAudit.auditCampaign(client, campaignId, List.of(log), Duration.ZERO))
         .isEqualTo(new LedgerAudit(1, 2, 1, 1, 0, 0));
   }

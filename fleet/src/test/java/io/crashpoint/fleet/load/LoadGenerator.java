@@ -25,7 +25,7 @@ import java.util.concurrent.atomic.LongAdder;
  * <p>Arguments: URLS CERTIFICATE CLIENT_COUNT RESULTS_PER_SECOND ACKNOWLEDGEMENT_LOG
  */
 public final class LoadGenerator {
-  private final CoverageMap knowledge = new CoverageMap();
+  private final CoverageMap coverage = new CoverageMap();
   private final LongAdder keyByteCount = new LongAdder();
   private final long runNanos;
   private final Path log;
@@ -62,7 +62,7 @@ public final class LoadGenerator {
               delta.campaignId(),
               sharedRoundCount,
               delta.rounds().subList(skippedCount, delta.rounds().size()))
-          .addTo(knowledge);
+          .addToCoverage(coverage);
       sharedRoundCount = delta.firstRoundIndex() + delta.rounds().size();
     }
   }
@@ -94,8 +94,8 @@ public final class LoadGenerator {
               CoordinatorClient.retryRequest(
                   Duration.ofHours(1), () -> client.exchangeBatches(request));
           for (CompletionOutcome outcome : response.outcomes()) {
-            Acknowledgement.create(completed.get(0), outcome, startedAtMillis, elapsedMillis)
-                .appendTo(log);
+            Acknowledgement.createEntry(completed.get(0), outcome, startedAtMillis, elapsedMillis)
+                .appendLine(log);
           }
           startedAtMillis = System.currentTimeMillis();
           long overlapMillis = completed.isEmpty() ? 0 : startedAtMillis - sentAtMillis;
@@ -137,7 +137,7 @@ public final class LoadGenerator {
               .map(
                   task ->
                       SyntheticResults.createResult(
-                          task, specification.formatSeed(task.schedule()), knowledge))
+                          task, specification.formatSeed(task.schedule()), coverage))
               .toList());
     }
 
