@@ -16,5 +16,11 @@
       <groupId>io.crashpoint</groupId>
       <artifactId>crashpoint-simulator</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.crashpoint</groupId>
+      <artifactId>crashpoint-target-raft</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,8 +1,10 @@
 package io.crashpoint.explorer;
 
+import org.jspecify.annotations.Nullable;
+
 /** Something that a run has shown, and that later runs of the campaign need not show again. */
 public record Feature(Kind kind, long hash) {
-  /** What {@code hash} describes. */
+  /** What {@code hash} describes. A key has room for 16 kinds. */
   public enum Kind {
     /** A crash point that was probed, at one level of detail. */
     CRASH_CONTEXT,
@@ -15,11 +17,34 @@ public record Feature(Kind kind, long hash) {
     /** A {@link Signature#stateHash}. */
     SIGNATURE,
     /** The id of a finding. */
-    FINDING
+    FINDING,
+    /**
+     * The finding id of a probe's violation that its run could not report, as it reports another.
+     */
+    DEFERRED_VIOLATION,
+    /** The finding id of a probe's violation that its run repeated in the whole cluster. */
+    REPEATED_VIOLATION
+  }
+
+  private static final int KIND_SHIFT = 60;
+  private static final long HASH_MASK = (1L << KIND_SHIFT) - 1;
+
+  /** Keeps the lowest 60 bits of {@code hash}. */
+  public Feature {
+    hash &= HASH_MASK;
+  }
+
+  /** Returns the feature of {@code key}, or null if it is not of {@code kind}. */
+  public static @Nullable Feature parseKey(long key, Kind kind) {
+    return key >>> KIND_SHIFT == kind.ordinal() ? new Feature(kind, key) : null;
+  }
+
+  public Feature withKind(Kind otherKind) {
+    return new Feature(otherKind, hash);
   }
 
   /** Returns the 64-bit form in which results, rounds and the {@link CoverageMap} hold this. */
   public long toKey() {
-    return hash;
+    return (long) kind.ordinal() << KIND_SHIFT | hash;
   }
 }

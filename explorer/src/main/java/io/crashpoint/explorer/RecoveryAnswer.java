@@ -3,7 +3,7 @@ package io.crashpoint.explorer;
 import io.crashpoint.model.Answer;
 
 /**
- * The judgement of the first finished recovery after a run's last addressed fault.
+ * The judgement of the first finished recovery after a run's first addressed fault.
  *
  * @param installedHistory whether the node returned with the history of the snapshot that it was
  *     installing

@@ -24,6 +24,7 @@ import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -129,10 +130,13 @@ public final class RunExecutor {
 
     // A violation in a probe becomes an explicit schedule, whose trace replaces this run's unless
     // that shows something new itself.
-    UnconfirmedViolation unconfirmed = report.violation();
-    if (unconfirmed != null
+    List<UnconfirmedViolation> deferred = new ArrayList<>(report.violations());
+    List<Feature> features = new ArrayList<>(report.features());
+    if (!deferred.isEmpty()
         && (outcome.violation() == null
             || isKnown.test(FindingId.createFeature(FindingId.compute(outcome))))) {
+      UnconfirmedViolation unconfirmed = deferred.remove(0);
+      features.add(unconfirmed.createFeature(Feature.Kind.REPEATED_VIOLATION));
       ConfirmationRun.Result explicit =
           ConfirmationRun.confirmViolation(
               target,
@@ -148,6 +152,15 @@ public final class RunExecutor {
               ? "a probe found a violation that the same crash in the whole cluster does not show"
               : outcome.message();
     }
+    if (!deferred.isEmpty()) {
+      // Later runs must probe these contexts again, to report what this run cannot.
+      features.removeIf(
+          feature ->
+              feature.kind() == Feature.Kind.CRASH_CONTEXT
+                  || feature.kind() == Feature.Kind.RECOVERY_CONTEXT);
+      deferred.forEach(
+          violation -> features.add(violation.createFeature(Feature.Kind.DEFERRED_VIOLATION)));
+    }
     return new RunResult(
         task.runId(),
         factory.formatSeed(schedule),
@@ -160,7 +173,7 @@ public final class RunExecutor {
         message,
         outcome.statistics().getSituations(),
         report.counts().add(driver.getCounts()),
-        report.features().stream().mapToLong(Feature::toKey).toArray(),
+        features.stream().mapToLong(Feature::toKey).toArray(),
         report.corpusCandidates(),
         report.recovery(),
         THREADS.getCurrentThreadCpuTime() - startNanos);

@@ -34,6 +34,7 @@ public final class CampaignTotals {
   private final long[] profileRunCounts;
   private final Map<String, FindingGroup> groups = new LinkedHashMap<>();
   private final SweepTotals sweep;
+  private final DeferredViolations deferredViolations = new DeferredViolations();
   private final List<RunResult> errorExamples = new ArrayList<>();
   private final List<RunResult> inconclusiveExamples = new ArrayList<>();
   private final List<GrowthPoint> growth = new ArrayList<>();
@@ -59,6 +60,7 @@ public final class CampaignTotals {
   void addResult(RunTask task, RunResult result, int newStateCount) {
     digest = Digests.combine(digest, result.computeDigest());
     completedCount++;
+    deferredViolations.addResult(result);
     verdictCounts[result.verdict().ordinal()]++;
     profileRunCounts[task.schedule().profileIndex()]++;
     fullSizeCount += result.fullSize() ? 1 : 0;
@@ -127,6 +129,7 @@ public final class CampaignTotals {
     if (finished && config.isSweep()) {
       gaps.addAll(sweep.listGaps());
     }
+    gaps.addAll(deferredViolations.listGaps());
     double freshShare = 1 - (double) guidedCount / Math.max(1, completedCount);
     gaps.addAll(
         ImpliedSituations.listMissingSituations(

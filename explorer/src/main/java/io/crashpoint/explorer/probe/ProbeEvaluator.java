@@ -15,9 +15,7 @@ import io.crashpoint.trace.Digests;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Probes the crashes of one run, and collects the new signatures and violations that they show. */
 public final class ProbeEvaluator {
@@ -28,13 +26,13 @@ public final class ProbeEvaluator {
   private final DiskModel model;
   private final KnownFeatures contexts;
   private final KnownFeatures signatures;
-  private final boolean logicalSignatures;
+
   private final boolean positional;
   private final long secondCrashBudget;
   private final Set<CallAddress> probedAddresses = new HashSet<>();
   private final List<CorpusCandidate> corpusCandidates = new ArrayList<>();
+  private final List<UnconfirmedViolation> violations = new ArrayList<>();
   private long secondRecoveryCount;
-  private @Nullable UnconfirmedViolation violation;
 
   /**
    * {@code secondCrashBudget} is the number of recoveries that may follow a crash in a recovery. If
@@ -45,7 +43,6 @@ public final class ProbeEvaluator {
       DiskModel model,
       KnownFeatures contexts,
       KnownFeatures signatures,
-      boolean logicalSignatures,
       boolean positional,
       long secondCrashBudget) {
     this.positional = positional;
@@ -53,7 +50,7 @@ public final class ProbeEvaluator {
     this.model = model;
     this.contexts = contexts;
     this.signatures = signatures;
-    this.logicalSignatures = logicalSignatures;
+
     this.secondCrashBudget = secondCrashBudget;
   }
 
@@ -62,7 +59,7 @@ public final class ProbeEvaluator {
     probedAddresses.add(crashPoint.address());
     Prober.Probe probe = prober.probeCrash(crashPoint, effect);
     if (!probe.findingId().isEmpty()) {
-      return addViolation(probe, new UnconfirmedViolation(crashPoint, effect, null));
+      return addViolation(new UnconfirmedViolation(probe.findingId(), crashPoint, effect, null));
     }
     probeSecondCrashes(crashPoint, effect, probe);
     Signature signature = computeSignature(crashPoint, effect, probe);
@@ -112,9 +109,11 @@ public final class ProbeEvaluator {
           Prober.Probe second = prober.probeCrash(crashPoint, point.disk(), crash);
           if (!second.findingId().isEmpty()) {
             addViolation(
-                second,
                 new UnconfirmedViolation(
-                    crashPoint, effect, new UnconfirmedViolation.SecondCrash(index, crash)));
+                    second.findingId(),
+                    crashPoint,
+                    effect,
+                    new UnconfirmedViolation.SecondCrash(index, crash)));
           }
         }
         secondRecoveryCount += prober.getRecoveryCount() - previousCount;
@@ -122,11 +121,11 @@ public final class ProbeEvaluator {
     }
   }
 
-  private boolean addViolation(Prober.Probe probe, UnconfirmedViolation found) {
-    if (!signatures.add(FindingId.createFeature(probe.findingId()))) {
+  private boolean addViolation(UnconfirmedViolation found) {
+    if (!signatures.add(FindingId.createFeature(found.findingId()))) {
       return false;
     }
-    violation = Objects.requireNonNullElse(violation, found);
+    violations.add(found);
     // A run of its own reports it even if this run reports another.
     if (found.crashPoint().chosenFaultCount() == 0) {
       corpusCandidates.add(
@@ -141,9 +140,7 @@ public final class ProbeEvaluator {
    */
   private Signature computeSignature(
       CapturedCrashPoint crashPoint, FaultEffect effect, Prober.Probe probe) {
-    if (logicalSignatures) {
-      return new Signature(probe.shape(), probe.shape());
-    }
+
     CallAddress address = crashPoint.address();
     long damage =
         switch (CrashDamageKind.classifyCrash(effect)) {
@@ -179,8 +176,8 @@ public final class ProbeEvaluator {
     return corpusCandidates;
   }
 
-  /** Returns the first probe that showed a new violation, or null. */
-  public @Nullable UnconfirmedViolation getUnconfirmedViolation() {
-    return violation;
+  /** Returns the first probe of each finding that the campaign does not know. */
+  public List<UnconfirmedViolation> getViolations() {
+    return violations;
   }
 }

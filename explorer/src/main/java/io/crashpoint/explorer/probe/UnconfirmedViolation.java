@@ -1,5 +1,7 @@
 package io.crashpoint.explorer.probe;
 
+import io.crashpoint.explorer.Feature;
+import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.scenario.generation.Branch;
 import io.crashpoint.scenario.generation.Schedule;
 import io.crashpoint.scenario.step.Fault;
@@ -10,14 +12,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * A crash whose probe showed a violation.
  *
+ * @param findingId that of the probe's violation
  * @param secondCrash a crash that follows during or right after the recovery, or null
  */
 public record UnconfirmedViolation(
-    CapturedCrashPoint crashPoint, FaultEffect effect, @Nullable SecondCrash secondCrash) {
+    String findingId,
+    CapturedCrashPoint crashPoint,
+    FaultEffect effect,
+    @Nullable SecondCrash secondCrash) {
   /**
    * A crash before the recovering incarnation's mutating call {@code callIndex}, counted from 0.
    */
   public record SecondCrash(int callIndex, FaultEffect effect) {}
+
+  /** Returns the finding's feature with another {@code kind}. */
+  public Feature createFeature(Feature.Kind kind) {
+    return FindingId.createFeature(findingId).withKind(kind);
+  }
 
   public Fault getFault() {
     return new Fault(crashPoint.address(), effect);

@@ -68,7 +68,7 @@ final class StepRelativeRun implements RunListener {
     if (movedFault == null) {
       return;
     }
-    if (currentSite == movedFault.site()) {
+    if (currentSite == movedFault.site() && address.isJdkIndependent()) {
       sitePoints.add(CapturedCrashPoint.capture(point, faultPolicy.getPosition(stepIndex)));
     }
     if (address.call().isMutation()
@@ -84,6 +84,9 @@ final class StepRelativeRun implements RunListener {
 
   private @Nullable FaultEffect chooseFault(CrashPoint point) {
     CallAddress address = point.address();
+    if (!address.isJdkIndependent()) {
+      return null;
+    }
     PendingFault due = null;
     boolean firstOfNode = true;
     for (PendingFault pending : pendingFaults) {

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Requires a run at every crash point and class of loss: of a whole scenario, or of the nodes and
- * phase that a sweep names.
+ * phase that a sweep names. It skips the reads and stats whose number depends on the JDK: a crash
+ * there leaves the disk of the next call, and its seed would not replay elsewhere.
  */
 final class ExhaustiveStrategy implements SearchStrategy {
   private final CampaignConfig config;
@@ -37,7 +38,8 @@ final class ExhaustiveStrategy implements SearchStrategy {
   private final RandomStream sample;
   private final List<CorpusCandidate> corpusCandidates = new ArrayList<>();
   private long lastDiskVersion = -1;
-  private boolean lastFaultInjected;
+  private boolean firstFaultInjected;
+  private boolean recoveryEnded;
   private @Nullable RecoveryAnswer recovery;
 
   ExhaustiveStrategy(CampaignConfig config, Schedule schedule, Scenario scenario) {
@@ -55,7 +57,8 @@ final class ExhaustiveStrategy implements SearchStrategy {
   public void onCrashPoint(CrashPoint point, RunPosition position) {
     // A recovering node promises nothing, so a second crash on an unchanged disk is an exact
     // repeat.
-    if (isInScope(point.address())
+    if (point.address().isJdkIndependent()
+        && selectAddress(point.address())
         && (faults.isEmpty() || point.disk().getVersion() != lastDiskVersion)) {
       lastDiskVersion = point.disk().getVersion();
       for (FaultEffect effect : CrashContext.listCrashes(point.disk().captureState(), model)) {
@@ -74,7 +77,8 @@ final class ExhaustiveStrategy implements SearchStrategy {
     return percent == 100 || sample.nextLong(100L * address.occurrence()) < percent;
   }
 
-  private boolean isInScope(CallAddress address) {
+  /** Returns whether the call at {@code address}, the run's next, gets a crash. */
+  private boolean selectAddress(CallAddress address) {
     if (faults.isEmpty()) {
       Nodes nodes = config.getSweepNodes();
       boolean selected =
@@ -85,23 +89,27 @@ final class ExhaustiveStrategy implements SearchStrategy {
       return selected && config.getSweepPhase().matchesPhase(address.phase());
     }
     CallAddress first = faults.get(0).address();
-    return faults.size() == 1
-        && config.isEnabled(Option.SWEEP_RECOVERY)
-        && address.phase() == Phase.RECOVERY
-        && address.node() == first.node()
-        && address.incarnation() == first.incarnation() + 1;
+    if (faults.size() > 1
+        || !config.isEnabled(Option.SWEEP_RECOVERY)
+        || address.node() != first.node()
+        || address.incarnation() != first.incarnation() + 1) {
+      return false;
+    }
+    // The first call after the recovery has the disk that the recovery's last mutation left.
+    boolean selected = address.phase() == Phase.RECOVERY || !recoveryEnded;
+    recoveryEnded = address.phase() != Phase.RECOVERY;
+    return selected;
   }
 
   @Override
   public void onFault(InjectedFault fault) {
-    lastFaultInjected |=
-        !faults.isEmpty() && faults.get(faults.size() - 1).address().equals(fault.address());
+    firstFaultInjected |= !faults.isEmpty() && faults.get(0).address().equals(fault.address());
   }
 
   @Override
   public void onRecovery(int node, RecoveredState state, RecoveryCheck check) {
     if (config.isSweep()
-        && lastFaultInjected
+        && firstFaultInjected
         && recovery == null
         && node == faults.get(0).address().node()) {
       recovery =
@@ -115,6 +123,7 @@ final class ExhaustiveStrategy implements SearchStrategy {
 
   @Override
   public SearchReport finishRun() {
-    return new SearchReport(CrashPointCounts.ZERO, List.of(), corpusCandidates, null, recovery);
+    return new SearchReport(
+        CrashPointCounts.ZERO, List.of(), corpusCandidates, List.of(), recovery);
   }
 }

@@ -77,7 +77,6 @@ final class RecoveredStateStrategy implements SearchStrategy {
             model,
             features,
             new KnownFeatures(knownBefore),
-            config.isEnabled(Option.SIGNATURE),
             budget.positional(),
             budget.secondCrashBudget());
     boolean contexts = config.isEnabled(Option.CONTEXTS);
@@ -168,7 +167,7 @@ final class RecoveredStateStrategy implements SearchStrategy {
       for (int index = 0;
           index < contexts.size()
               && evaluator.getFirstRecoveryCount() < limit
-              && evaluator.getUnconfirmedViolation() == null;
+              && evaluator.getViolations().isEmpty();
           index++) {
         probeContext(contexts.get(index), level);
       }
@@ -188,7 +187,7 @@ final class RecoveredStateStrategy implements SearchStrategy {
             .add(new CrashPointCounts(0, 0, 0, 0, uniformSample.size(), auditDifferenceCount)),
         features.listAddedFeatures(),
         evaluator.getCorpusCandidates(),
-        evaluator.getUnconfirmedViolation(),
+        evaluator.getViolations(),
         null);
   }
 

@@ -12,15 +12,15 @@ import org.jspecify.annotations.Nullable;
  * What a {@link SearchStrategy} adds to its run's result.
  *
  * @param features those that the campaign did not know
- * @param violation set if a probe showed a violation that the campaign does not know
+ * @param violations those that probes showed and the campaign does not know
  * @param recovery set only in a sweep
  */
 public record SearchReport(
     CrashPointCounts counts,
     List<Feature> features,
     List<CorpusCandidate> corpusCandidates,
-    @Nullable UnconfirmedViolation violation,
+    List<UnconfirmedViolation> violations,
     @Nullable RecoveryAnswer recovery) {
   static final SearchReport EMPTY =
-      new SearchReport(CrashPointCounts.ZERO, List.of(), List.of(), null, null);
+      new SearchReport(CrashPointCounts.ZERO, List.of(), List.of(), List.of(), null);
 }

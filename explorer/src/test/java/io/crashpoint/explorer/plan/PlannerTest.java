@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.explorer.CorpusCandidate;
+import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.Signature;
@@ -15,6 +16,8 @@ import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.step.Phase;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlannerTest {
   private static Planner createPlanner(String config) {
@@ -83,6 +86,24 @@ class PlannerTest {
     Planner sweep = createPlanner("sweep: {nodes: B}\nsteps: [settle]");
     runCampaign(sweep, task -> createResult(task, Verdict.PASS));
     assertThat(sweep.getTotals().listGaps()).singleElement().asString().contains("no crash point");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REPEATED_VIOLATION,PASS", "CRASH_CONTEXT,INCONCLUSIVE"})
+  void isAPassOnlyOnceADeferredViolationWasRepeated(
+      Feature.Kind laterKind, Verdict expectedVerdict) {
+    Planner planner = createPlanner("runs: 20");
+    runCampaign(
+        planner,
+        task ->
+            createResult(
+                task,
+                Verdict.PASS,
+                List.of(
+                    new Feature(
+                        task.runId() == 0 ? Feature.Kind.DEFERRED_VIOLATION : laterKind, -5)),
+                List.of()));
+    assertThat(planner.getTotals().getVerdict()).isEqualTo(expectedVerdict);
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.crashpoint.disk.Loss;
 import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.CrashPointCounts;
+import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.Signature;
@@ -39,6 +40,7 @@ public final class SyntheticResults {
     List<CorpusCandidate> candidates = new ArrayList<>();
     for (int probe = 0; probe < 2; probe++) {
       Arrays.stream(drawKeys(random, 1))
+          .map(hash -> new Feature(Feature.Kind.CRASH_CONTEXT, hash).toKey())
           .filter(key -> !coverage.isKnown(key, task.round()))
           .forEach(probedKeys);
       long[] hashes = drawKeys(random, 2);

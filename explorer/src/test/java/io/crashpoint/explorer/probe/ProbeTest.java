@@ -1,0 +1,119 @@
+package io.crashpoint.explorer.probe;
+
+import static io.crashpoint.explorer.TestTargets.CORRECT;
+import static io.crashpoint.explorer.TestTargets.addStartHook;
+import static io.crashpoint.explorer.TestTargets.createExecutor;
+import static io.crashpoint.explorer.TestTargets.createUnsafely;
+import static io.crashpoint.explorer.TestTargets.executeFirstRun;
+import static io.crashpoint.explorer.TestTargets.parseSeed;
+import static io.crashpoint.explorer.TestTargets.replaySeed;
+import static io.crashpoint.explorer.TestTargets.syncPath;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.explorer.Feature;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.TestResults;
+import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.finding.FindingId;
+import io.crashpoint.explorer.plan.Planner;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.simulator.RunOutcome;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+class ProbeTest {
+  private static final String CONFIG =
+      "steps: [{elect: A}, {write: 3}]\nsearch: {probes: 1000, %s}";
+
+  /** A start that finds the temporary file of an interrupted start repairs it unsafely. */
+  private static final LoadedTarget UNSAFE_REPAIR =
+      addStartHook(
+          directory -> {
+            Path temporaryFile = directory.resolve("identity.tmp");
+            if (Files.exists(temporaryFile) || Files.exists(directory.resolve("repair"))) {
+              createUnsafely(directory, "repair");
+            }
+            Files.writeString(temporaryFile, "identity");
+            syncPath(temporaryFile);
+            Files.move(
+                temporaryFile, directory.resolve("identity"), StandardCopyOption.ATOMIC_MOVE);
+            syncPath(directory);
+          });
+
+  @Test
+  void aViolationInAProbeBecomesASeedThatReplaysIt() {
+    RunExecutor executor =
+        createExecutor(
+            addStartHook(directory -> createUnsafely(directory, "identity")),
+            CONFIG.formatted("second_crashes: false"));
+    RunResult result = executeFirstRun(executor);
+    assertThat(result.findingId()).startsWith("cannot-restart");
+    assertThat(parseSeed(executor, result.seed()).faults()).hasSize(1);
+    RunOutcome replay = replaySeed(executor, result.seed());
+    assertThat(replay.traceDigest()).isEqualTo(result.traceDigest());
+    assertThat(FindingId.compute(replay)).isEqualTo(result.findingId());
+  }
+
+  @Test
+  void onlyASecondCrashFindsABugInARepair() {
+    assertThat(
+            executeFirstRun(
+                    createExecutor(UNSAFE_REPAIR, CONFIG.formatted("second_crashes: false")))
+                .verdict())
+        .isEqualTo(Verdict.PASS);
+    RunExecutor executor = createExecutor(UNSAFE_REPAIR, CONFIG.formatted("second_crashes: true"));
+    RunResult result = executeFirstRun(executor);
+    assertThat(result.verdict()).isEqualTo(Verdict.VIOLATION);
+    assertThat(parseSeed(executor, result.seed()).faults()).hasSize(2);
+    assertThat(replaySeed(executor, result.seed()).traceDigest()).isEqualTo(result.traceDigest());
+  }
+
+  @Test
+  void reusingRecoveriesChangesNoSignature() {
+    RunResult reusing =
+        executeFirstRun(createExecutor(CORRECT, CONFIG.formatted("exact_skips: true")));
+    RunResult repeating =
+        executeFirstRun(createExecutor(CORRECT, CONFIG.formatted("exact_skips: false")));
+    assertThat(reusing.crashPoints().reusedRecoveries()).isPositive();
+    assertThat(repeating.crashPoints().reusedRecoveries()).isZero();
+    assertThat(reusing.corpusCandidates()).isNotEmpty().isEqualTo(repeating.corpusCandidates());
+  }
+
+  @Test
+  void aRunWithItsOwnViolationDefersThatOfAProbe() {
+    // The third start of a node fails, which only the script reaches.
+    LoadedTarget target =
+        addStartHook(
+            directory -> {
+              createUnsafely(directory, "identity");
+              if (Files.exists(directory.resolve("second"))) {
+                throw new IllegalStateException("too many starts");
+              }
+              Files.createFile(
+                  directory.resolve(Files.exists(directory.resolve("first")) ? "second" : "first"));
+            });
+    String restart = "{crash: {nodes: B, kind: process-kill}}, {restart: B}, {wait: 1s}";
+    String config =
+        "runs: 1\nsearch: {probes: 1000, second_crashes: false}\nsteps: [%1$s, %1$s]"
+            .formatted(restart);
+    Planner planner = new Planner(TestResults.createCampaign(config));
+    RunExecutor executor = createExecutor(target, config);
+    TestResults.runCampaign(planner, task -> executor.executeRun(task, planner.getCoverageMap()));
+    assertThat(planner.getTotals().getFindingGroups())
+        .singleElement()
+        .satisfies(
+            group -> {
+              assertThat(group.violation().message()).contains("too many starts");
+              assertThat(Arrays.stream(group.example().probedKeys()))
+                  .allMatch(key -> Feature.parseKey(key, Feature.Kind.CRASH_CONTEXT) == null);
+            });
+    assertThat(planner.getTotals().listGaps())
+        .singleElement()
+        .asString()
+        .contains("further violation");
+  }
+}

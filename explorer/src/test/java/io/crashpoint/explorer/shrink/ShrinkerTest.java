@@ -1,0 +1,85 @@
+package io.crashpoint.explorer.shrink;
+
+import static io.crashpoint.explorer.TestTargets.CORRECT;
+import static io.crashpoint.explorer.TestTargets.addStartHook;
+import static io.crashpoint.explorer.TestTargets.createExecutor;
+import static io.crashpoint.explorer.TestTargets.executeFirstRun;
+import static io.crashpoint.explorer.TestTargets.parseSeed;
+import static io.crashpoint.explorer.TestTargets.replaySeed;
+import static io.crashpoint.explorer.TestTargets.syncPath;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.finding.Finding;
+import io.crashpoint.explorer.finding.FindingGroup;
+import io.crashpoint.explorer.finding.FindingId;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.simulator.RunOutcome;
+import java.nio.file.Files;
+import java.util.Objects;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+class ShrinkerTest {
+  private static final String CONFIG =
+      """
+      strategy: random
+      steps:
+        - elect: A
+        - write: 40
+        - crash: {nodes: C, kind: eio, at_call: 1}
+        - write: 5
+        - isolate: C
+        - heal
+        - crash: {nodes: B, kind: power-loss}
+        - restart: B
+        - write: 10
+      """;
+
+  /** No node can start twice, unless it lost its marker file. */
+  private static final LoadedTarget ONE_START =
+      addStartHook(
+          directory -> {
+            Files.createFile(directory.resolve("marker"));
+            syncPath(directory);
+          });
+
+  private static FindingGroup findGroup(RunExecutor executor) {
+    RunResult result = executeFirstRun(executor);
+    return new FindingGroup(
+        result.findingId(),
+        Objects.requireNonNull(result.violation()),
+        result,
+        0,
+        1,
+        new TreeSet<>());
+  }
+
+  @Test
+  void keepsOneKillAndGivesASeedThatReplaysTheFinding() {
+    RunExecutor executor = createExecutor(ONE_START, CONFIG);
+    FindingGroup group = findGroup(executor);
+    Finding finding = Shrinker.shrinkGroup(executor, group);
+    assertThat(finding.faultCount()).isEqualTo(1);
+    assertThat(finding.mildestModel()).isEqualTo(DiskModel.PROCESS);
+    assertThat(finding.scenario().steps()).hasSizeLessThanOrEqualTo(4);
+
+    RunOutcome replay = replaySeed(executor, finding.seed());
+    assertThat(replay.traceDigest()).isEqualTo(finding.traceDigest());
+    assertThat(FindingId.compute(replay)).isEqualTo(group.id());
+    assertThat(executor.getScenarioFactory().createScenario(parseSeed(executor, finding.seed())))
+        .usingRecursiveComparison()
+        .isEqualTo(finding.scenario());
+    assertThat(Shrinker.shrinkGroup(executor, group).seed()).isEqualTo(finding.seed());
+  }
+
+  @Test
+  void refusesAnExampleThatDoesNotReplay() {
+    FindingGroup group = findGroup(createExecutor(ONE_START, CONFIG));
+    assertThatThrownBy(() -> Shrinker.shrinkGroup(createExecutor(CORRECT, CONFIG), group))
+        .hasMessageContaining("not deterministic");
+  }
+}

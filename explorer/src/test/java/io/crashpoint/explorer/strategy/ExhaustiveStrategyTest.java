@@ -1,0 +1,84 @@
+package io.crashpoint.explorer.strategy;
+
+import static io.crashpoint.explorer.TestTargets.CORRECT;
+import static io.crashpoint.explorer.TestTargets.addStartHook;
+import static io.crashpoint.explorer.TestTargets.createExecutor;
+import static io.crashpoint.explorer.TestTargets.createUnsafely;
+import static io.crashpoint.explorer.TestTargets.executeFirstRun;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.disk.CallKind;
+import io.crashpoint.explorer.CorpusCandidate;
+import io.crashpoint.explorer.CoverageMap;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.model.Answer;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.Phase;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ExhaustiveStrategyTest {
+  private static final String STEPS =
+      "\nsteps: [{elect: A}, {write: 3}, {crash: {nodes: B, kind: process-kill}}, {restart: B}]";
+
+  private static List<CallAddress> listAddresses(RunResult result) {
+    assertThat(result.corpusCandidates()).isNotEmpty().allMatch(CorpusCandidate::isRequired);
+    return result.corpusCandidates().stream()
+        .map(candidate -> candidate.fault().address())
+        .toList();
+  }
+
+  private static List<CallAddress> listAddresses(LoadedTarget target, String config) {
+    return listAddresses(executeFirstRun(createExecutor(target, config + STEPS)));
+  }
+
+  @Test
+  void selectsOnlyTheNamedNodesAndPhase() {
+    assertThat(listAddresses(CORRECT, "sweep: {nodes: B, phase: recovery}"))
+        .allMatch(address -> address.node() == 1 && address.phase() == Phase.RECOVERY);
+    assertThat(listAddresses(CORRECT, "sweep: {nodes: leader}"))
+        .allMatch(address -> address.phase() == Phase.LEADER);
+  }
+
+  @Test
+  void selectsNoCallWhoseNumberDependsOnTheJdk() {
+    LoadedTarget target = addStartHook(directory -> createUnsafely(directory, "identity"));
+    assertThat(listAddresses(target, "sweep: {nodes: B}"))
+        .allMatch(CallAddress::isJdkIndependent)
+        .anyMatch(address -> address.call() == CallKind.READ);
+  }
+
+  @Test
+  void aSampleIsAProperSubsetOfTheSweep() {
+    List<CallAddress> all = listAddresses(CORRECT, "sweep: {nodes: all}");
+    assertThat(listAddresses(CORRECT, "sweep: {nodes: all, sample_percent: 30}"))
+        .isSubsetOf(all)
+        .hasSizeLessThan(all.size() / 2);
+  }
+
+  @Test
+  void secondCrashesCoverTheNextRecoveryAndEndThere() {
+    RunExecutor executor =
+        createExecutor(CORRECT, "sweep: {nodes: B, phase: follower, recovery: true}" + STEPS);
+    Fault first = executeFirstRun(executor).corpusCandidates().get(0).fault();
+    Schedule crashed = Schedule.createFresh(0, 1).withFault(first, null);
+    RunResult result = executor.executeRun(new RunTask(1, 0, crashed, 1), new CoverageMap());
+    List<CallAddress> addresses = listAddresses(result);
+    assertThat(addresses).allMatch(address -> address.node() == 1 && address.incarnation() == 2);
+    assertThat(addresses.stream().filter(address -> address.phase() != Phase.RECOVERY).distinct())
+        .hasSizeLessThan(2);
+    assertThat(result.recovery().data()).isEqualTo(Answer.CORRECT);
+
+    Schedule crashedTwice = crashed.withFault(result.corpusCandidates().get(0).fault(), null);
+    assertThat(
+            executor
+                .executeRun(new RunTask(2, 0, crashedTwice, 1), new CoverageMap())
+                .corpusCandidates())
+        .isEmpty();
+  }
+}

@@ -1,0 +1,67 @@
+package io.crashpoint.explorer.strategy;
+
+import static io.crashpoint.explorer.TestTargets.CORRECT;
+import static io.crashpoint.explorer.TestTargets.createExecutor;
+import static io.crashpoint.explorer.TestTargets.executeFirstRun;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.explorer.CoverageMap;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.scenario.generation.Schedule;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecoveredStateStrategyTest {
+  private static final String STEPS = "steps: [{elect: A}, {write: 4}, {snapshot: all}]\n";
+
+  @Test
+  void addsNothingThatItsRoundKnowsAndIgnoresLaterRounds() {
+    RunExecutor executor =
+        createExecutor(CORRECT, STEPS + "faults: {io_errors: 0}\nsearch: {probes: 10000}");
+    RunResult first = executeFirstRun(executor);
+    assertThat(first.corpusCandidates())
+        .isNotEmpty()
+        .extracting(candidate -> candidate.signature().stateHash())
+        .doesNotHaveDuplicates();
+    CoverageMap coverage = new CoverageMap();
+    coverage.addKeys(1, first.probedKeys());
+    first
+        .corpusCandidates()
+        .forEach(candidate -> coverage.addKey(1, candidate.signature().toFeature().toKey()));
+
+    RunResult sameRound =
+        executor.executeRun(new RunTask(0, 0, Schedule.createFresh(0, 1), 0), coverage);
+    assertThat(sameRound.computeDigest()).isEqualTo(first.computeDigest());
+    RunResult nextRound =
+        executor.executeRun(new RunTask(0, 1, Schedule.createFresh(0, 1), 0), coverage);
+    assertThat(nextRound.corpusCandidates()).noneMatch(first.corpusCandidates()::contains);
+    assertThat(nextRound.crashPoints().recoveries())
+        .isLessThan(first.crashPoints().recoveries() / 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void theProbeCountBoundsTheRecoveries(int probeCount) {
+    RunResult result =
+        executeFirstRun(
+            createExecutor(
+                CORRECT,
+                STEPS
+                    + "disk: {model: process}\nsearch: {second_crashes: false, probes: "
+                    + probeCount
+                    + "}"));
+    assertThat(result.crashPoints().recoveries()).isBetween((long) probeCount, 4L * probeCount);
+  }
+
+  @Test
+  void theRandomStrategyOnlyCountsCrashPoints() {
+    RunResult result = executeFirstRun(createExecutor(CORRECT, STEPS + "strategy: random"));
+    assertThat(result.crashPoints().seen()).isPositive();
+    assertThat(result.crashPoints().recoveries()).isZero();
+    assertThat(result.corpusCandidates()).isEmpty();
+    assertThat(result.probedKeys()).isEmpty();
+  }
+}
