@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.step;
 
+import io.crashpoint.model.TraceValidator;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.run.EventQueue;
@@ -14,12 +15,15 @@ final class LeaderSteps {
 
   private final RunContext context;
   private final Cluster cluster;
+  private final TraceValidator validator;
   private final ScriptMonitor monitor;
   private final EventQueue queue;
 
-  LeaderSteps(RunContext context, Cluster cluster, ScriptMonitor monitor) {
+  LeaderSteps(
+      RunContext context, Cluster cluster, TraceValidator validator, ScriptMonitor monitor) {
     this.context = context;
     this.cluster = cluster;
+    this.validator = validator;
     this.monitor = monitor;
     queue = context.queue();
   }
@@ -34,7 +38,11 @@ final class LeaderSteps {
     return monitor.runAttempts(
         () -> {
           if (!isElected(candidates, minimumTerm)) {
+            boolean firstElection = cluster.getHighestLeaderTerm() == 0;
             steerElection(candidates);
+            if (firstElection && monitor.isRetrying()) {
+              queue.runUntil(this::isFirstEntryCommitted, context.getElectionTimeouts(1));
+            }
           }
           return isElected(candidates, minimumTerm)
               ? null
@@ -63,6 +71,19 @@ final class LeaderSteps {
               ? null
               : NodeSet.formatNode(successor) + " was not a running voter";
         });
+  }
+
+  /**
+   * Returns whether every node that can reach the leader knows of a committed entry. Until then a
+   * new cluster may need all its voters, and a script that cuts one off could not go on.
+   */
+  private boolean isFirstEntryCommitted() {
+    ClusterNode leader = cluster.getLeader();
+    return leader == null
+        || cluster.getNodes().stream()
+            .filter(ClusterNode::isRunning)
+            .filter(node -> cluster.getNetwork().isConnected(leader.getId(), node.getId()))
+            .allMatch(node -> validator.getNodeView(node.getId()).commitIndex() > 0);
   }
 
   private boolean isElected(long candidates, long minimumTerm) {

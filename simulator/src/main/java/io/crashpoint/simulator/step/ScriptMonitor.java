@@ -42,6 +42,11 @@ final class ScriptMonitor {
     retrying = isScripted(step, stepIndex) && (step instanceof Step.Injecting || !step.optional());
   }
 
+  /** Returns whether the current step is scripted and may wait longer than a generated one. */
+  boolean isRetrying() {
+    return retrying;
+  }
+
   /**
    * Runs {@code attempt}, and repeats it if the current step is scripted. Only one step of a run
    * uses up its attempts, which bounds the cost of a script that cannot go on.

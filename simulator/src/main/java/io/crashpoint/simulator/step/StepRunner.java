@@ -42,7 +42,7 @@ public final class StepRunner {
     this.recorder = recorder;
     TraceValidator validator = recorder.getValidator();
     monitor = new ScriptMonitor(context, cluster);
-    leaderSteps = new LeaderSteps(context, cluster, monitor);
+    leaderSteps = new LeaderSteps(context, cluster, validator, monitor);
     progressSteps = new ProgressSteps(context, cluster, clients, validator, monitor);
     faultSteps = new FaultSteps(context, cluster, recorder);
     voterChangeSteps = new VoterChangeSteps(context, cluster, validator, monitor, faultSteps);
