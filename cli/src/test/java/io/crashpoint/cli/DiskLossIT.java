@@ -41,21 +41,47 @@ class DiskLossIT {
   }
 
   @Test
-  void rollbackThatAPeerCannotDetectIsNotInjected() throws IOException {
+  void rollbackThatNoPeerCanDetectIsInjectedAndSurvived() throws IOException {
     Launcher launcher = new Launcher(directory);
-    String script =
-        "steps: [{elect: A}, %s, {crash: B}, {wait: 200ms}, {write: 2}, {roll_back_disk: B}]";
+    Path script =
+        launcher.writeFile(
+            "script.yaml",
+            """
+            steps:
+              - [{elect: A}, {write: 2}, {isolate: C}, {copy_disk: {nodes: B, after_events: 3}}]
+              - [{write: 4}, {isolate: A}, {roll_back_disk: B}, {heal: C}, {wait: 2s}]
+            require: {situations: {disk-rollback: 100%}}
+            """);
 
-    launcher
-        .runCommand("replay", launcher.writeFile("connected.yaml", script.formatted("{heal: C}")))
-        .assertStatus(0);
-    assertThat(
-            launcher
-                .runCommand(
-                    "replay", launcher.writeFile("isolated.yaml", script.formatted("{isolate: C}")))
-                .assertStatus(3)
-                .output())
-        .contains("a peer had handled no response from the node's latest incarnation");
+    launcher.runCommand("check", script, "--strategy", "random", "--runs", 20).assertStatus(0);
+  }
+
+  @Test
+  void twoVotersSurviveAnEmptyOrOlderDisk() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path config =
+        launcher.writeFile(
+            "config.yaml",
+            """
+            runs: 200
+            cluster: {voters: 2}
+            faults: {disk_rollback_percent: 60, lost_disk_percent: 60}
+            require: {situations: {disk-rollback: 10%, lost-disk: 10%}}
+            """);
+
+    launcher.runCommand("check", config).assertStatus(0);
+  }
+
+  @Test
+  void rollbackThatNeverComesDueIsInconclusive() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path script =
+        launcher.writeFile(
+            "script.yaml",
+            "steps: [{write: 2}, {roll_back_disk: {nodes: B, after_events: 100000}}]");
+
+    assertThat(launcher.runCommand("replay", script).assertStatus(3).output())
+        .contains("fewer than after_events");
   }
 
   @Test

@@ -18,8 +18,8 @@ public enum Capability {
    */
   DURABLE_FORMAT,
   /**
-   * A node that returns with an older copy of its disk rejoins without breaking a promise, if every
-   * peer has handled a message that the lost incarnation sent after it had received one.
+   * A node that returns with an older copy of its disk rejoins without breaking a promise. The copy
+   * may be from any moment, and neither the node nor its peers are told.
    */
   DISK_ROLLBACK_RECOVERY
 }

@@ -115,6 +115,7 @@ public final class VoteRules {
     Integer earlier = node.vote.candidatesByTerm.putIfAbsent(vote.term(), vote.candidate());
     if (earlier == null
         && node.disk.lostVotes.containsKey(vote.term())
+        && mustAbstain(model, node)
         && canLostVoteWin(model, node, vote)) {
       earlier = node.disk.lostVotes.get(vote.term());
     }
@@ -161,9 +162,17 @@ public final class VoteRules {
         && term.base.isPrefixOf(node.disk.heldBeforeLoss);
   }
 
+  /**
+   * A voter set of two has no quorum without the node that lost its disk, and its other voter holds
+   * every promise. There, the node's votes are judged by their outcome.
+   */
+  private static boolean mustAbstain(Model model, NodeState node) {
+    return !NodeSet.contains(model.history.pairedNodes, node.id);
+  }
+
   /** A replaced disk does not release a node from the saved entries that it acknowledged. */
   private static void checkLostDisk(Model model, NodeState node, int candidate, Message request) {
-    if (node.disk.lostAcknowledged.index > 0) {
+    if (node.disk.lostAcknowledged.index > 0 && mustAbstain(model, node)) {
       Entry committed = model.history.getCommittedThrough(request.term() - 1);
       if (!model.complete) {
         // Without an order, only the node's own commit shows that an entry was saved by now.

@@ -28,6 +28,9 @@ public final class History {
   /** The nodes whose disk may have been replaced. */
   public long replacedNodes;
 
+  /** The nodes that some configuration, saved or not, has in a voter set of two. */
+  public long pairedNodes;
+
   /** The restarts that a message reached before the node promised anything, by message id. */
   public final Map<Long, Restart> restartsByMessageId = new HashMap<>();
 
@@ -46,6 +49,7 @@ public final class History {
     root = recentTerm.getEntry(0);
     root.content = new LogEntry(0, 0, 0, null);
     root.membership = new Membership(initialConfiguration, root, null);
+    recordVoterPairs(initialConfiguration);
     root.state = StateDigest.EMPTY;
     saved = root;
     markSaved(root);
@@ -91,9 +95,18 @@ public final class History {
     if (entry.content == null) {
       entry.content = content;
       entry.definitionOrder = ++definedCount;
+      recordVoterPairs(content.configuration());
       entry.deriveFrom(parent);
     }
     return content.equals(entry.content) ? entry : null;
+  }
+
+  private void recordVoterPairs(@Nullable Configuration configuration) {
+    if (configuration != null) {
+      pairedNodes |= Long.bitCount(configuration.voters()) == 2 ? configuration.voters() : 0;
+      pairedNodes |=
+          Long.bitCount(configuration.outgoingVoters()) == 2 ? configuration.outgoingVoters() : 0;
+    }
   }
 
   private static boolean linkParent(Entry entry, Entry parent) {

@@ -40,47 +40,88 @@ final class DiskLossGenerator {
     steps.addStep(new Step.Elect(leader));
     steps.addStep(new Step.Isolate(lagging));
     steps.addWrites(6, true);
-    addLossWithoutLeader(new Step.LoseDisk(node), node, lagging, voters);
+    addLossWithoutLeader(new Step.LoseDisk(node), node, lagging);
+  }
+
+  /** A voter returns with a copy of its disk from any earlier moment. */
+  void addRollback(VoterChangeGenerator voterChanges) {
+    Nodes voters = voterChanges.getVoters();
+    Nodes node = random.drawNodes(voters, 1);
+    steps.addStep(new Step.Heal(ALL));
+    steps.addStepSometimes(30, new Step.Elect(node));
+    Step copy = new Step.CopyDisk(node, drawEventCount());
+    if (random.drawPercent(30)) {
+      steps.insertStepAtRandom(copy);
+    } else {
+      steps.addStep(copy);
+    }
+    steps.addStepSometimes(30, new Step.Elect(random.nextBoolean() ? ALL : node));
+    if (steps.drawOption(50)) {
+      steps.addWrites(6, random.nextBoolean());
+    }
+    steps.addStepSometimes(
+        fullSize ? 0 : 25, new Step.Snapshot(random.nextBoolean() ? ALL : LEADER));
+    if (fullSize || random.drawPercent(15)) {
+      steps.addStep(new Step.RollBackDisk(node, drawEventCount()));
+    } else if (random.drawPercent(35)) {
+      addRollbackInElection(node, voters);
+    } else {
+      addRollbackAcrossPartition(node, voterChanges);
+    }
   }
 
   /**
-   * A voter returns with an older copy of its disk. The engine skips a rollback that is not
-   * detectable, so no order of steps can cause a false alarm.
+   * Returns 0 for now, or a count of the node's next events that is more often small than large.
    */
-  void addRollback(Nodes voters) {
-    Nodes node = random.drawNodes(voters, 1);
-    steps.addStep(new Step.Heal(ALL));
-    // The copy is the disk at the node's latest start, so a restart gives it a history.
-    if (random.drawPercent(80)) {
-      steps.addCrash(node, StepList.UNTIL_RESTART);
-      steps.addStep(new Step.Restart(node));
-      steps.addStep(new Step.CatchUp(node));
-      steps.addStep(new Step.Wait(settings.getValue(Setting.HEARTBEAT_INTERVAL).multipliedBy(2)));
-    }
-    steps.addStepSometimes(40, new Step.Elect(random.nextBoolean() ? ALL : node));
-    steps.addWrites(6, random.nextBoolean());
-    steps.addStepSometimes(
-        fullSize ? 0 : 25, new Step.Snapshot(random.nextBoolean() ? ALL : LEADER));
-    if (fullSize || random.drawPercent(30)) {
-      steps.addStep(new Step.RollBackDisk(node));
-      return;
-    }
-    // Only the voters that lack the lost entries can expose the rollback, perhaps after a restart.
+  private long drawEventCount() {
+    return random.drawPercent(40) ? 0 : random.drawBetween(1, 1L << random.drawBetween(2, 8));
+  }
+
+  /** Messages of the lost incarnation, and the replies to them, arrive after the rollback. */
+  private void addRollbackInElection(Nodes node, Nodes voters) {
+    Nodes delayed =
+        random.drawNodes(
+            voters.minus(node), 1 + random.nextInt(Math.max(1, voters.countNamed() / 2)));
+    steps.addStepSometimes(60, new Step.Pause(delayed, steps.drawElectionSpan()));
+    boolean duringElection = random.nextBoolean();
+    Step election = new Step.Elect(random.nextBoolean() ? ALL : node);
+    Step rollback =
+        new Step.RollBackDisk(node, duringElection ? random.drawBetween(1, 40) : drawEventCount());
+    steps.addStep(duringElection ? rollback : election);
+    steps.addStep(duringElection ? election : rollback);
+    steps.addStepSometimes(50, new Step.Elect(node));
+    steps.addStepSometimes(50, new Step.Redeliver(ALL, random.drawBetween(1, 24)));
+  }
+
+  /** The node takes part in what one side of a partition decides, and returns on the other side. */
+  private void addRollbackAcrossPartition(Nodes node, VoterChangeGenerator voterChanges) {
+    Nodes voters = voterChanges.getVoters();
     Nodes lagging = random.drawNodes(voters.minus(node), (voters.countNamed() - 1) / 2);
-    steps.addStep(new Step.Elect(random.drawNodes(voters.minus(lagging), 1)));
+    steps.addStep(new Step.Elect(random.drawNodes(voters, 1)));
     steps.addStep(new Step.Isolate(lagging));
+    // A paused leader on the lagging side does not notice that it was deposed.
+    steps.addStepSometimes(30, new Step.Pause(lagging, steps.drawElectionSpan()));
+    steps.addStep(new Step.Elect(voters.minus(lagging)));
     steps.addWrites(6, true);
-    if (random.nextBoolean()) {
+    if (voterChanges.hasRemainingChange() && steps.drawOption(25)) {
+      voterChanges.addVoterChange(node);
+    }
+    if (steps.drawOption(30)) {
       steps.addCrash(lagging, steps.drawDuration());
     }
-    addLossWithoutLeader(new Step.RollBackDisk(node), node, lagging, voters);
+    addLossWithoutLeader(new Step.RollBackDisk(node, 0), node, lagging);
   }
 
   /** After {@code loss}, {@code node} reaches only the {@code lagging} voters, and may restart. */
-  private void addLossWithoutLeader(Step loss, Nodes node, Nodes lagging, Nodes voters) {
-    steps.addStep(new Step.Isolate(voters.minus(node).minus(lagging)));
+  private void addLossWithoutLeader(Step loss, Nodes node, Nodes lagging) {
+    steps.addStep(
+        new Step.Isolate(Nodes.createRange(settings.getNodeCount()).minus(node).minus(lagging)));
     steps.addStep(loss);
     steps.addStep(new Step.Heal(lagging));
+    if (steps.drawOption(30)) {
+      steps.addStep(new Step.Wait(steps.drawDuration()));
+      steps.addStep(new Step.Burst(random.drawBetween(1, 4), ALL));
+    }
     steps.addStep(new Step.Wait(steps.drawElectionSpan()));
     if (random.nextBoolean()) {
       steps.addCrash(node, steps.drawDuration());

@@ -55,7 +55,7 @@ final class StepGenerator {
       templates.add(() -> diskLosses.addLostDisk(voterChanges.getVoters()));
     }
     if (random.drawPercent(settings.getLong(Setting.DISK_ROLLBACK_PERCENT))) {
-      templates.add(() -> diskLosses.addRollback(voterChanges.getVoters()));
+      templates.add(() -> diskLosses.addRollback(voterChanges));
     }
     long operationsPerGap = 2 * settings.getLong(Setting.WRITES) / (templates.size() + 1);
     steps.addStep(new Step.Elect(ALL));

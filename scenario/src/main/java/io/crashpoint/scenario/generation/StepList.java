@@ -53,6 +53,10 @@ final class StepList {
     steps.add(step);
   }
 
+  void insertStepAtRandom(Step step) {
+    steps.add(random.nextInt(steps.size() + 1), step);
+  }
+
   void addStepSometimes(int percent, Step step) {
     if (drawOption(percent)) {
       addStep(step);

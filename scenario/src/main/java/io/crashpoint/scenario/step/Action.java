@@ -103,8 +103,15 @@ public enum Action {
       "Ends all faults; every member must then catch up. Each scenario ends with this step."),
   ROLL_BACK_DISK(
       Step.RollBackDisk.class,
-      "Restarts the first of `nodes` with its disk as of its latest start, once every other node can [detect that](disk-models.md#lost-disks). It counts as the run's lost disk.",
+      "Restarts the first of `nodes` on its latest `copy_disk` copy, or else on its disk as of its latest start: now, or `after_events` of that node. It counts as the run's lost disk.",
       NODES,
+      Parameter.AFTER_EVENTS,
+      Parameter.OPTIONAL),
+  COPY_DISK(
+      Step.CopyDisk.class,
+      "Copies the disk of the first of `nodes` for `roll_back_disk`: now, or `after_events` of that node, which may be between two storage calls.",
+      NODES,
+      Parameter.AFTER_EVENTS,
       Parameter.OPTIONAL);
 
   private final Class<? extends Step> stepClass;

@@ -254,8 +254,8 @@ public final class Setting<T> {
       new Setting<>(
           "faults.disk_rollback_percent",
           PERCENT,
-          "0 | 5 | 2",
-          "Share of runs in which one node returns with an older copy of its disk, if the target supports it and its peers can detect it.");
+          "0 | 8 | 2",
+          "Share of runs in which one node returns with an older copy of its disk, if the target supports it.");
   public static final Setting<Long> SLOW_CALLS =
       new Setting<>(
           "faults.slow_calls",

@@ -212,15 +212,27 @@ public sealed interface Step {
     }
   }
 
+  /** See {@link Action#COPY_DISK}. */
+  record CopyDisk(Nodes nodes, long afterEvents, boolean optional) implements Injecting {
+    public CopyDisk(Nodes nodes, long afterEvents) {
+      this(nodes, afterEvents, false);
+    }
+
+    @Override
+    public CopyDisk withOptionalFault() {
+      return new CopyDisk(nodes, afterEvents, true);
+    }
+  }
+
   /** See {@link Action#ROLL_BACK_DISK}. */
-  record RollBackDisk(Nodes nodes, boolean optional) implements Injecting {
-    public RollBackDisk(Nodes nodes) {
-      this(nodes, false);
+  record RollBackDisk(Nodes nodes, long afterEvents, boolean optional) implements Injecting {
+    public RollBackDisk(Nodes nodes, long afterEvents) {
+      this(nodes, afterEvents, false);
     }
 
     @Override
     public RollBackDisk withOptionalFault() {
-      return new RollBackDisk(nodes, true);
+      return new RollBackDisk(nodes, afterEvents, true);
     }
   }
 

@@ -25,7 +25,7 @@ public final class Cluster {
   private final List<ClusterNode> nodes;
   private final Network network;
   private final FaultInjector faultInjector;
-  private final RollbackGuard rollbackGuard;
+  private final DiskFaults diskFaults;
   private Consumer<ClusterNode> restartListener = node -> {};
   private @Nullable ClusterNode leader;
   private long highestLeaderTerm;
@@ -36,13 +36,14 @@ public final class Cluster {
   public Cluster(RunContext context, Recorder recorder) {
     this.context = context;
     this.recorder = recorder;
-    rollbackGuard = new RollbackGuard(context.scenario().settings().getNodeCount());
+
     nodes =
         IntStream.range(0, context.scenario().settings().getNodeCount())
             .mapToObj(id -> new ClusterNode(this, context, recorder, id))
             .toList();
     network = new Network(context, packet -> getNode(packet.receiver()).receivePacket(packet));
     faultInjector = new FaultInjector(context.scenario().faults());
+    diskFaults = new DiskFaults(context, recorder, faultInjector);
   }
 
   /** Returns the {@link NodeSet} that {@code selector} denotes now. */
@@ -137,6 +138,12 @@ public final class Cluster {
     }
   }
 
+  /** Cancels the faults that steps have armed and that are not due yet. */
+  public void disarmSteps() {
+    faultInjector.disarmSteps();
+    diskFaults.disarmSteps();
+  }
+
   /** Turns the random network and disk faults off, or on again. */
   public void setSettling(boolean value) {
     settling = value;
@@ -185,8 +192,8 @@ public final class Cluster {
     return network;
   }
 
-  public RollbackGuard getRollbackGuard() {
-    return rollbackGuard;
+  public DiskFaults getDiskFaults() {
+    return diskFaults;
   }
 
   public FaultInjector getFaultInjector() {

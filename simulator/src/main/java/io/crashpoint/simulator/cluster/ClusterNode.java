@@ -39,13 +39,14 @@ public final class ClusterNode implements IncarnationHost {
   private final Recorder recorder;
   private final int id;
   private final StorageInterceptor storage;
-  private final RollbackGuard rollbackGuard;
+
   private final RandomStream stalls;
   private final NodeDisk disk = new NodeDisk();
   private PhaseTracker phases = new PhaseTracker();
   private @Nullable Incarnation incarnation;
   private int incarnationNumber;
   private long sequence;
+  private long eventCount;
   private boolean corrupted;
   private boolean retired;
   private long savedSnapshotCount;
@@ -57,7 +58,7 @@ public final class ClusterNode implements IncarnationHost {
     this.id = id;
     storage =
         new StorageInterceptor(cluster, recorder, id, new FileRoles(context.target().getTarget()));
-    rollbackGuard = cluster.getRollbackGuard();
+
     stalls = context.createRandom("stalls", id);
   }
 
@@ -74,7 +75,7 @@ public final class ClusterNode implements IncarnationHost {
     sequence = 0;
     phases = new PhaseTracker();
     storage.resetIncarnationState();
-    rollbackGuard.recordStart(id);
+
     Incarnation started = new Incarnation(context, this, id, incarnationNumber, disk.getImage());
     incarnation = started;
     recordEvent(new Event.Started(disk.recordStart()));
@@ -118,19 +119,30 @@ public final class ClusterNode implements IncarnationHost {
    * Cuts the power, and replaces the disk with an empty one or with the copy from the previous
    * incarnation's start.
    */
-  public void loseDisk(boolean olderCopy) {
-    replaceDisk(olderCopy ? disk.getPreviousStartImage() : DiskImage.EMPTY);
+  void loseDisk(boolean olderCopy) {
+    if (olderCopy) {
+      replaceDisk(disk.getPreviousStartImage(), Event.DiskOrigin.ROLLED_BACK);
+    } else {
+      replaceDisk(DiskImage.EMPTY, Event.DiskOrigin.REPLACED);
+    }
   }
 
-  /** Cuts the power, and restores the disk with which the latest incarnation started. */
-  public void rollBackDisk() {
-    replaceDisk(disk.getCurrentStartImage());
-    rollbackGuard.recordRollback(id, cluster.getNetwork().getNextMessageId());
+  /** Copies what the node's files hold at this instant, synced or not. */
+  void copyDisk() {
+    disk.setCopy(
+        incarnation != null && incarnation.isAlive()
+            ? incarnation.getDisk().captureState().createImage(DiskModel.PROCESS, Loss.NONE)
+            : disk.getImage());
   }
 
-  private void replaceDisk(DiskImage replacement) {
+  /** Cuts the power, and restores the latest copy of the disk. */
+  void rollBackDisk() {
+    replaceDisk(disk.getLatestCopy(), Event.DiskOrigin.ROLLED_BACK);
+  }
+
+  private void replaceDisk(DiskImage replacement, Event.DiskOrigin origin) {
     crash(FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL), null, -1);
-    disk.replaceImage(replacement);
+    disk.replaceImage(replacement, origin);
   }
 
   private void scheduleRestart(DiskImage nextImage, long downtimeMicros) {
@@ -176,31 +188,15 @@ public final class ClusterNode implements IncarnationHost {
   }
 
   void receivePacket(Packet packet) {
-    updateWitnessState();
-    if (incarnation != null && !rollbackGuard.isPacketDropped(packet)) {
+    if (incarnation != null) {
       Incarnation receiver = incarnation;
       receiver.submitCall(
           node -> {
             receiver.recordEvent(
                 new Event.MessageReceived(packet.id(), packet.sender(), packet.message()));
-            if (phases.isRecovered()) {
-              rollbackGuard.recordHandledPacket(packet, cluster.getNetwork().getNextMessageId());
-            }
+
             node.receiveMessage(packet.sender(), packet.payload());
           });
-    }
-  }
-
-  /**
-   * Tells the {@link RollbackGuard} if this node has finished the work for the packets it handled.
-   */
-  public void updateWitnessState() {
-    if (rollbackGuard.hasUnsavedPackets(id)
-        && incarnation != null
-        && incarnation.isAlive()
-        && incarnation.getScheduler().isIdle()
-        && !storage.hasIoFault()) {
-      rollbackGuard.recordIdleNode(id);
     }
   }
 
@@ -208,6 +204,8 @@ public final class ClusterNode implements IncarnationHost {
   public void recordEvent(Event event) {
     recorder.recordEvent(id, incarnationNumber, sequence++, event);
     phases.recordEvent(event);
+    eventCount++;
+    cluster.getDiskFaults().runDueActions(this);
     if (event instanceof Event.BecameLeader || event instanceof Event.SteppedDown) {
       cluster.updateLeader();
     } else if (event instanceof Event.SnapshotSaved) {
@@ -251,6 +249,11 @@ public final class ClusterNode implements IncarnationHost {
     return incarnation != null && incarnation.isAlive() && phases.isRecovered()
         ? incarnation.getStateMachine().getDigest().lastCommandIndex()
         : -1;
+  }
+
+  /** Returns the number of events in all incarnations. */
+  long getEventCount() {
+    return eventCount;
   }
 
   public int getId() {

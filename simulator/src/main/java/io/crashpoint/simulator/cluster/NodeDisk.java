@@ -2,6 +2,8 @@ package io.crashpoint.simulator.cluster;
 
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.trace.Event;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A node's disk between incarnations: the image of its next start, and older copies. */
 final class NodeDisk {
@@ -9,6 +11,7 @@ final class NodeDisk {
   private DiskImage currentStartImage = DiskImage.EMPTY;
   private DiskImage previousStartImage = DiskImage.EMPTY;
   private Event.DiskOrigin origin = Event.DiskOrigin.RETAINED;
+  private @Nullable DiskImage copy;
   private boolean replaced;
 
   /** Sets the image of the node's first start. */
@@ -22,9 +25,9 @@ final class NodeDisk {
     image = value;
   }
 
-  void replaceImage(DiskImage replacement) {
+  void replaceImage(DiskImage replacement, Event.DiskOrigin replacementOrigin) {
     image = replacement;
-    origin = Event.DiskOrigin.REPLACED;
+    origin = replacementOrigin;
     replaced = true;
   }
 
@@ -41,9 +44,13 @@ final class NodeDisk {
     return image;
   }
 
-  /** Returns the image on which the latest incarnation started. */
-  DiskImage getCurrentStartImage() {
-    return currentStartImage;
+  void setCopy(DiskImage value) {
+    copy = value;
+  }
+
+  /** Returns the latest copy, or else the image on which the latest incarnation started. */
+  DiskImage getLatestCopy() {
+    return Objects.requireNonNullElse(copy, currentStartImage);
   }
 
   /** Returns the image on which the incarnation before the latest started, if there was one. */

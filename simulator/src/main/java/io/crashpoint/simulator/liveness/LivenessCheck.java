@@ -58,7 +58,7 @@ public final class LivenessCheck {
 
   public void checkLiveness() {
     cluster.setSettling(true);
-    cluster.getFaultInjector().disarmSteps();
+    cluster.disarmSteps();
     clients.dropBacklog();
     cluster.getNetwork().healNodes(cluster.resolveNodes(Nodes.ALL));
     long blockedMicros =

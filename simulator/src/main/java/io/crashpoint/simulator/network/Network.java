@@ -55,10 +55,6 @@ public final class Network {
     return ++messageCount;
   }
 
-  public long getNextMessageId() {
-    return messageCount + 1;
-  }
-
   public void sendPacket(Packet packet, long departureMicros) {
     if (packet.receiver() < 0 || packet.receiver() >= nodeCount || isDropped(packet)) {
       return;

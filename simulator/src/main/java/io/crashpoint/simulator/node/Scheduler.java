@@ -91,16 +91,6 @@ public final class Scheduler {
     return runner.isAlive();
   }
 
-  /** Returns whether no executor has a running or queued task. */
-  public boolean isIdle() {
-    for (SimulatedExecutor executor : backgroundExecutors) {
-      if (!executor.isIdle()) {
-        return false;
-      }
-    }
-    return protocolExecutor.isIdle();
-  }
-
   /** Returns virtual time plus the time that the running task has spent in storage calls. */
   public long getTaskTimeMicros() {
     return queue.getNowMicros() + taskElapsedMicros;

@@ -52,11 +52,6 @@ final class SimulatedExecutor implements TaskExecutor {
     }
   }
 
-  /** Returns whether no task is running or queued. Timers do not count. */
-  boolean isIdle() {
-    return !scheduled;
-  }
-
   /** Runs no task before {@code timeMicros}. */
   void blockUntil(long timeMicros) {
     availableMicros = Math.max(availableMicros, timeMicros);

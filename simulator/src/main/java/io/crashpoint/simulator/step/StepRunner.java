@@ -44,8 +44,8 @@ public final class StepRunner {
     monitor = new ScriptMonitor(context, cluster);
     leaderSteps = new LeaderSteps(context, cluster, validator, monitor);
     progressSteps = new ProgressSteps(context, cluster, clients, validator, monitor);
-    faultSteps = new FaultSteps(context, cluster, recorder);
-    voterChangeSteps = new VoterChangeSteps(context, cluster, validator, monitor, faultSteps);
+    faultSteps = new FaultSteps(cluster);
+    voterChangeSteps = new VoterChangeSteps(context, cluster, validator, monitor);
   }
 
   public void runStep(Step step, int stepIndex) {
@@ -125,8 +125,8 @@ public final class StepRunner {
       faultSteps.injectFault(nodes, crash, stepIndex);
     } else if (step instanceof Step.Restart) {
       selected.forEach(ClusterNode::start);
-    } else if (step instanceof Step.LoseDisk || step instanceof Step.RollBackDisk) {
-      faultSteps.loseDisk(selected, step, stepIndex);
+    } else if (step instanceof Step.Injecting diskStep) {
+      faultSteps.runDiskStep(selected, diskStep, stepIndex);
     } else {
       throw new IllegalArgumentException("no case for step " + step.format());
     }

@@ -19,30 +19,22 @@ final class VoterChangeSteps {
   private final Cluster cluster;
   private final TraceValidator validator;
   private final ScriptMonitor monitor;
-  private final FaultSteps faultSteps;
 
   /** The started nodes that some voter change has left out. */
   private long removedNodes;
 
   VoterChangeSteps(
-      RunContext context,
-      Cluster cluster,
-      TraceValidator validator,
-      ScriptMonitor monitor,
-      FaultSteps faultSteps) {
+      RunContext context, Cluster cluster, TraceValidator validator, ScriptMonitor monitor) {
     this.context = context;
     this.cluster = cluster;
     this.validator = validator;
     this.monitor = monitor;
-    this.faultSteps = faultSteps;
   }
 
   /** Returns why {@code step} is incomplete, or null. */
   @Nullable String changeVoters(Step.ChangeVoters step) {
     long voters = excludeRemovedNodes(step.to().named());
-    if (!faultSteps.waitForRollbackDetection()) {
-      return "a rolled-back node was still unknown to its peers";
-    }
+
     cluster.startNewNodes(voters);
     cluster.waitForLeader();
     long previousVoters = cluster.getSavedVoters();

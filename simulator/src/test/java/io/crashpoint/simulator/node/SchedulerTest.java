@@ -31,7 +31,6 @@ class SchedulerTest implements Scheduler.TaskRunner {
     runQueue();
 
     assertThat(log).containsExactly("before@2", "successor@502", "after@502");
-    assertThat(scheduler.isIdle()).isTrue();
   }
 
   @Test
@@ -69,7 +68,6 @@ class SchedulerTest implements Scheduler.TaskRunner {
     protocol.execute(createTask("protocol"));
     scheduler.pauseUntil(900);
 
-    assertThat(scheduler.isIdle()).isFalse();
     runQueue();
     assertThat(log).containsExactly("background@900", "protocol@900");
   }

@@ -1,0 +1,112 @@
+package io.crashpoint.simulator.cluster;
+
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Step;
+import io.crashpoint.simulator.fault.FaultInjector;
+import io.crashpoint.simulator.recording.Recorder;
+import io.crashpoint.simulator.run.RunContext;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs the steps that copy a disk or replace it, now or after a count of the node's events. */
+public final class DiskFaults {
+  /**
+   * An action that runs within the event of {@code node} that brings its count to {@code dueCount}.
+   */
+  private record Trigger(
+      ClusterNode node, long dueCount, Runnable action, Step step, int stepIndex) {}
+
+  private final RunContext context;
+  private final Recorder recorder;
+  private final FaultInjector injector;
+  private final List<Trigger> triggers = new ArrayList<>();
+  private boolean diskLost;
+
+  DiskFaults(RunContext context, Recorder recorder, FaultInjector injector) {
+    this.context = context;
+    this.recorder = recorder;
+    this.injector = injector;
+  }
+
+  public void copyDisk(ClusterNode node, Step.CopyDisk step, int stepIndex) {
+    if (step.afterEvents() == 0) {
+      node.copyDisk();
+    } else {
+      addTrigger(node, step.afterEvents(), node::copyDisk, step, stepIndex);
+    }
+  }
+
+  public void loseDisk(ClusterNode node, Step.LoseDisk step, int stepIndex) {
+    if (reserveLoss(step, stepIndex)) {
+      recorder.getStatistics().noteSituation(Situation.LOST_DISK, true);
+      node.loseDisk(step.olderCopy());
+    }
+  }
+
+  public void rollBackDisk(ClusterNode node, Step.RollBackDisk step, int stepIndex) {
+    if (!reserveLoss(step, stepIndex)) {
+      return;
+    }
+    Runnable rollback =
+        () -> {
+          recorder.getStatistics().noteSituation(Situation.DISK_ROLLBACK, true);
+          node.rollBackDisk();
+        };
+    if (step.afterEvents() == 0) {
+      rollback.run();
+    } else {
+      // The event's task ends first. It can only send more, since its writes are rolled back.
+      addTrigger(
+          node,
+          step.afterEvents(),
+          () -> context.queue().scheduleAfter(0, rollback),
+          step,
+          stepIndex);
+    }
+  }
+
+  /** Returns whether {@code step} may replace a disk: no library survives two, or its only one. */
+  private boolean reserveLoss(Step step, int stepIndex) {
+    if (diskLost) {
+      injector.recordSkippedStep(step, stepIndex, "at most one disk is lost in a run");
+      return false;
+    }
+    if (context.getSetting(Setting.VOTERS) == 1
+        || context.scenario().steps().stream()
+            .anyMatch(
+                other ->
+                    other instanceof Step.ChangeVoters change && change.to().countNamed() == 1)) {
+      injector.recordSkippedStep(step, stepIndex, "the scenario has a group of one voter");
+      return false;
+    }
+    diskLost = true;
+    return true;
+  }
+
+  private void addTrigger(
+      ClusterNode node, long eventCount, Runnable action, Step step, int stepIndex) {
+    triggers.add(new Trigger(node, node.getEventCount() + eventCount, action, step, stepIndex));
+  }
+
+  /** Runs the actions that are due at the event that {@code node} has just recorded. */
+  void runDueActions(ClusterNode node) {
+    for (int index = triggers.size() - 1; index >= 0; index--) {
+      Trigger trigger = triggers.get(index);
+      if (trigger.node() == node && trigger.dueCount() <= node.getEventCount()) {
+        triggers.remove(index).action().run();
+      }
+    }
+  }
+
+  /** Cancels the actions that are not due yet. */
+  void disarmSteps() {
+    for (Trigger trigger : triggers) {
+      injector.recordSkippedStep(
+          trigger.step(),
+          trigger.stepIndex(),
+          "its node had fewer than after_events events before settle");
+    }
+    triggers.clear();
+  }
+}
