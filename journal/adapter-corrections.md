@@ -30,3 +30,7 @@ imitation hides the defect as well as the filled field did.
 
 The adapter therefore lets the exception end the node. That overstates the effect, which
 `docs/findings.md` says, but a library that returns a response which cannot be sent has a bug.
+
+It has a cost. Of 1,500 default runs (seed 2027), 728 now end in a violation, 315 of them at K20; the
+release's figure was 470. The campaign has 19 findings instead of 18. Masking a known cause is the
+remedy, not a correction in the adapter.
