@@ -8,7 +8,7 @@
 @param CampaignReport report
 @param boolean live
 !{CampaignTotals totals = report.totals();}
-!{String verdict = live ? (totals.listGaps().isEmpty() ? "finished" : "running") : formatName(report.getVerdict());}
+!{String verdict = live ? (totals.isFinished() ? "finished" : "running") : formatName(report.getVerdict());}
 <!DOCTYPE html>
 <html lang="en">
 <head>

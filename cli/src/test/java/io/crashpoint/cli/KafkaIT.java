@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crashpoint.campaign.Build;
+import io.crashpoint.report.evidence.Evidence;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.generation.ScenarioFactory;
@@ -13,6 +14,7 @@ import io.crashpoint.simulator.recording.RunListener;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -80,6 +82,29 @@ class KafkaIT {
                 .filter(violation -> violation.message().contains(text))
                 .findFirst())
         .isPresent();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "k1-install-leaves-hole | power-loss, loss: none | process: needs no power loss",
+        "k2-recovered-log-is-not-synced | process-kill | linux: a power loss on ext4 or XFS can",
+        "k3-io-error-empties-log | process-kill | the run also has an I/O error",
+        "k6-torn-base-offset | process-kill | not measured on ext4 or XFS"
+      })
+  void describesTheDiskModelByWhatWasLost(String name, String killReplacement, String expected)
+      throws IOException {
+    String text =
+        Files.readString(FINDINGS.resolve("kafka-" + name + ".yaml"))
+            .replace("process-kill", killReplacement);
+    Evidence evidence =
+        build.collectEvidence(
+            build.createScenario(ConfigReader.parse(name, text)),
+            (node, incarnation, sequence, event) -> {});
+
+    assertThat(evidence.outcome().violation()).isNotNull();
+    assertThat(evidence.describeDiskModel()).contains(expected);
   }
 
   @Test

@@ -128,7 +128,7 @@ public final class SummaryWriter {
         .put("voters", ValueType.formatName(violation.voters()))
         .put("message", violation.message())
         .put("first_run_id", finding.group().firstRunId())
-        .put("disk_model", ValueType.formatName(finding.mildestModel()))
+        .put("disk_model", ValueType.formatName(reported.evidence().diskRequirement().model()))
         .put("step_count", finding.scenario().steps().size())
         .put("crash_count", finding.faultCount())
         .put("shrink_cpu_seconds", reported.shrinkCpuSeconds())

@@ -39,7 +39,9 @@ public final class DeclaredStore<C extends Enum<C>> {
 
   private record Entry(int callOrdinal, byte[] payload, long endOffset) {}
 
-  private static final String FILE_NAME = "store-journal";
+  /** The name of the journal in a node's data directory. */
+  public static final String FILE_NAME = "store-journal";
+
   private static final int FORMAT_VERSION = 1;
   private static final int HEADER_BYTES = Integer.BYTES + Short.BYTES + 1;
 

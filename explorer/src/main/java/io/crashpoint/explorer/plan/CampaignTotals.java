@@ -168,6 +168,11 @@ public final class CampaignTotals {
     return List.copyOf(growth);
   }
 
+  /** Returns whether every planned run has a result, whether or not the campaign has gaps. */
+  public boolean isFinished() {
+    return finished;
+  }
+
   public long getCampaignDigest() {
     return digest;
   }

@@ -1,6 +1,5 @@
 package io.crashpoint.report.evidence;
 
-import io.crashpoint.disk.DiskModel;
 import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.step.Scenario;
@@ -11,7 +10,6 @@ import io.crashpoint.trace.Event;
 import io.crashpoint.trace.EventSink;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * What one run shows.
  *
  * @param faults the run's last faults, oldest first
+ * @param faultCount all of the run's faults, including those before {@code faults}
+ * @param diskRequirement what all of them require; {@link DiskRequirement#NONE} without a violation
  * @param events the run's last events, without timers and heartbeats
  * @param violationFrames the library code that was running when the rule was broken
  * @param lastCall the last call with which the violating node changed its disk, or null
@@ -28,6 +28,8 @@ public record Evidence(
     Scenario scenario,
     RunOutcome outcome,
     List<FaultEvidence> faults,
+    int faultCount,
+    DiskRequirement diskRequirement,
     List<TimedEvent> events,
     List<SourceLine> violationFrames,
     @Nullable TracedCall lastCall) {
@@ -62,17 +64,7 @@ public record Evidence(
 
   /** Names the disk model that the run's faults need, and says where such faults happen. */
   public String describeDiskModel() {
-    return switch (faults.stream()
-        .map(FaultEvidence::model)
-        .max(Comparator.naturalOrder())
-        .orElse(DiskModel.PROCESS)) {
-      case PROCESS -> "process: needs no power loss, so it happens on any file system";
-      case LINUX -> "linux: a power loss on ext4 or XFS can do this";
-      case PORTABLE ->
-          "portable: a power loss can do this where only a directory sync makes a name durable";
-      case TORN -> "torn: needs a device that tears sectors or exposes garbage";
-      case CORRUPT -> "corrupt: needs damage to synced data";
-    };
+    return diskRequirement.formatDescription(outcome.statistics().getSituations());
   }
 
   /** Returns the scenario's steps as a finding file spells them. */

@@ -52,6 +52,8 @@ final class EvidenceRecorder implements RunListener {
   private @Nullable CapturedCall pendingCall;
   private @Nullable TraceValidator validator;
   private List<SourceLine> violationFrames = List.of();
+  private DiskRequirement earlierRequirement = DiskRequirement.NONE;
+  private int earlierFaultCount;
   private int stepIndex;
 
   EvidenceRecorder(SourceLookup sources, Scenario scenario, EventSink sink) {
@@ -87,7 +89,8 @@ final class EvidenceRecorder implements RunListener {
                 : null,
             null));
     if (faults.size() > MAX_FAULT_COUNT) {
-      faults.remove(0);
+      earlierRequirement = earlierRequirement.addFault(faults.remove(0));
+      earlierFaultCount++;
     }
   }
 
@@ -147,9 +150,19 @@ final class EvidenceRecorder implements RunListener {
         scenario,
         outcome,
         List.copyOf(faults),
+        earlierFaultCount + faults.size(),
+        violation == null ? DiskRequirement.NONE : computeDiskRequirement(),
         List.copyOf(events),
         violationFrames,
         lastCall == null ? null : resolveCall(lastCall));
+  }
+
+  private DiskRequirement computeDiskRequirement() {
+    DiskRequirement requirement = earlierRequirement;
+    for (FaultEvidence fault : faults) {
+      requirement = requirement.addFault(fault);
+    }
+    return requirement;
   }
 
   /**

@@ -73,11 +73,11 @@ public final class ViolationText {
         "node", NodeSet.formatNode(violation.node()) + ", incarnation " + violation.incarnation());
     result.appendFrames(evidence.violationFrames());
     evidence.selectFaults(MAX_FAULT_COUNT).forEach(result::appendFault);
-    if (evidence.faults().size() > MAX_FAULT_COUNT) {
+    if (evidence.faultCount() > MAX_FAULT_COUNT) {
       result.appendField(
           "",
           "and "
-              + (evidence.faults().size() - MAX_FAULT_COUNT)
+              + (evidence.faultCount() - MAX_FAULT_COUNT)
               + " more; the finding's file lists every fault");
     }
     if (evidence.faults().isEmpty()) {

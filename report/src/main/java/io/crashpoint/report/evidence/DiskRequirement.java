@@ -1,0 +1,82 @@
+package io.crashpoint.report.evidence;
+
+import io.crashpoint.disk.CrashRequirement;
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.target.DeclaredStore;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What the crashes of one run require of a disk. It follows from what they lost, not from their
+ * kind: a power loss that loses nothing requires only a process kill.
+ *
+ * @param model {@link DiskModel#PROCESS} if no crash lost anything
+ * @param declaredStore whether a loss hit the journal of a {@link DeclaredStore}, which says
+ *     nothing about a real file system
+ */
+public record DiskRequirement(DiskModel model, CrashRequirement crash, boolean declaredStore) {
+  static final DiskRequirement NONE =
+      new DiskRequirement(DiskModel.PROCESS, CrashRequirement.PROCESS_KILL, false);
+
+  /** Returns the requirement of a run that also has {@code evidence}. */
+  DiskRequirement addFault(FaultEvidence evidence) {
+    CrashRequirement added =
+        evidence.model() == DiskModel.PROCESS
+            ? CrashRequirement.PROCESS_KILL
+            : evidence
+                .fault()
+                .disk()
+                .classifyLoss(evidence.model(), evidence.fault().effect().loss());
+    if (added == CrashRequirement.PROCESS_KILL) {
+      return this;
+    }
+    boolean hasJournal =
+        evidence.fault().disk().listFiles().stream()
+            .anyMatch(file -> file.path().equals(DeclaredStore.FILE_NAME));
+    return new DiskRequirement(
+        evidence.model(), added.compareTo(crash) > 0 ? added : crash, declaredStore || hasJournal);
+  }
+
+  /**
+   * Names the disk model, and says where such faults happen.
+   *
+   * @param situations the {@link Situation#getBit} of each situation that the run reached
+   */
+  String formatDescription(long situations) {
+    List<String> otherFaults = new ArrayList<>();
+    if ((situations & Situation.IO_ERROR.getBit()) != 0) {
+      otherFaults.add("an I/O error");
+    }
+    if ((situations & Situation.LOST_DISK.getBit()) != 0) {
+      otherFaults.add("a lost disk");
+    }
+    if ((situations & Situation.DISK_ROLLBACK.getBit()) != 0) {
+      otherFaults.add("a disk rollback");
+    }
+    return describeCrashes()
+        + (otherFaults.isEmpty() ? "" : "; the run also has " + String.join(" and ", otherFaults));
+  }
+
+  private String describeCrashes() {
+    String name = ValueType.formatName(model) + ": ";
+    if (declaredStore) {
+      return name + "a power loss drops store calls that were not flushed";
+    }
+    boolean tornPage = crash == CrashRequirement.TORN_PAGE;
+    return name
+        + switch (model) {
+          case PROCESS -> "needs no power loss, so it happens on any file system";
+          case LINUX ->
+              tornPage
+                  ? "a power loss stores part of a 4 KiB page, which drives allow but which was not measured on ext4 or XFS"
+                  : "a power loss on ext4 or XFS can do this";
+          case PORTABLE ->
+              "a power loss can do this where only a directory sync makes a name durable"
+                  + (tornPage ? ", and a 4 KiB page can be stored in part" : "");
+          case TORN -> "the power loss may tear sectors or expose garbage";
+          case CORRUPT -> "the power loss may damage synced data";
+        };
+  }
+}
