@@ -131,7 +131,7 @@ public final class ClusterNode implements IncarnationHost {
   void copyDisk() {
     disk.setCopy(
         incarnation != null && incarnation.isAlive()
-            ? incarnation.getDisk().captureState().createImage(DiskModel.PROCESS, Loss.NONE)
+            ? incarnation.getDisk().captureState().createImage(DiskModel.PROCESS, Loss.ALL)
             : disk.getImage());
   }
 
