@@ -7,9 +7,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -57,6 +59,25 @@ public final class ConfigReader {
 
   /** Parses {@code text}; errors name {@code fileName}. */
   public static CampaignConfig parse(String fileName, String text) {
+    try {
+      return parseConfig(fileName, text, true);
+    } catch (ConfigException exception) {
+      int index = text.indexOf('\u00a0');
+      if (index < 0) {
+        throw exception;
+      }
+      throw new ConfigException(
+          "%s; line %d has a no-break space (U+00A0), which is no space in YAML"
+              .formatted(exception.getMessage(), text.substring(0, index + 1).lines().count()));
+    }
+  }
+
+  /** Parses the text of a campaign in a ledger, which may have keys that a file must not have. */
+  public static CampaignConfig parseStored(String description, String text) {
+    return parseConfig(description, text, false);
+  }
+
+  private static CampaignConfig parseConfig(String fileName, String text, boolean strict) {
     YamlValue root = YamlValue.parseDocument(fileName, text);
     root.getEntries("").stream()
         .filter(entry -> entry.key().equals("version"))
@@ -65,6 +86,7 @@ public final class ConfigReader {
         Stream.of(
                 OWN_KEYS.stream(),
                 PolicyReader.KEYS.stream(),
+                IneffectiveKeys.REMOVED_KEYS.keySet().stream(),
                 Arrays.stream(Option.values()).map(Option::getKey),
                 ProfileReader.listKeys())
             .flatMap(Function.identity())
@@ -75,14 +97,18 @@ public final class ConfigReader {
     SortedMap<String, String> finding = new TreeMap<>();
     List<YamlValue> inherited = new ArrayList<>();
     List<YamlValue> profileValues = List.of();
-    for (YamlValue entry : flattenSections(root, "", keys)) {
+    List<YamlValue> entries = flattenSections(root, "", keys);
+    for (YamlValue entry : entries) {
+      if (IneffectiveKeys.REMOVED_KEYS.containsKey(entry.key())) {
+        continue;
+      }
       if (PolicyReader.KEYS.contains(entry.key())) {
         policy.readEntry(entry);
         continue;
       }
       switch (entry.key()) {
         case "version" -> {}
-        case "target" -> target = entry.getText();
+        case "target" -> target = entry.getNonEmptyText();
         case "profiles" -> profileValues = entry.getChoices(Function.identity());
         case "finding" ->
             entry.getEntries("").forEach(field -> finding.put(field.key(), field.getText()));
@@ -96,17 +122,22 @@ public final class ConfigReader {
                     () -> inherited.add(entry));
       }
     }
-    if (!options.containsKey(Option.SWEEP_NODES)
-        && options.keySet().stream().anyMatch(option -> option.getKey().startsWith("sweep."))) {
-      throw root.createError("sweep needs the key nodes");
+    CampaignConfig config =
+        new CampaignConfig(
+            text,
+            target,
+            options,
+            readProfiles(root, inherited, profileValues, !finding.isEmpty()),
+            finding,
+            policy.buildPolicy());
+    if (strict) {
+      IneffectiveKeys.checkCampaign(config, entries);
+      for (int index = 0; index < profileValues.size(); index++) {
+        IneffectiveKeys.checkProfiles(
+            List.of(config.profiles().get(index)), listProfileEntries(profileValues.get(index)));
+      }
     }
-    return new CampaignConfig(
-        text,
-        target,
-        options,
-        readProfiles(root, inherited, profileValues, !finding.isEmpty()),
-        finding,
-        policy.buildPolicy());
+    return config;
   }
 
   private static List<Profile> readProfiles(
@@ -119,17 +150,16 @@ public final class ConfigReader {
     }
     Map<String, Profile> profiles = new LinkedHashMap<>();
     for (YamlValue value : profileValues) {
-      Profile profile =
-          readProfile(
-              value,
-              inherited,
-              flattenSections(value, "", ProfileReader.listKeys().toList()),
-              finding);
+      Profile profile = readProfile(value, inherited, listProfileEntries(value), finding);
       if (profiles.put(profile.name(), profile) != null) {
         throw value.createError("two profiles have the name '" + profile.name() + "'");
       }
     }
     return List.copyOf(profiles.values());
+  }
+
+  private static List<YamlValue> listProfileEntries(YamlValue profile) {
+    return flattenSections(profile, "", ProfileReader.listKeys().toList());
   }
 
   private static Profile readProfile(
@@ -158,8 +188,15 @@ public final class ConfigReader {
       } else {
         throw entry.createUnknownKeyError(
             keys.stream()
-                .filter(key -> key.startsWith(prefix))
+                .filter(
+                    key -> key.startsWith(prefix) && !IneffectiveKeys.REMOVED_KEYS.containsKey(key))
                 .map(key -> key.substring(prefix.length()).replaceFirst("\\..*", "")));
+      }
+    }
+    Set<String> seenKeys = new HashSet<>();
+    for (YamlValue entry : entries) {
+      if (!seenKeys.add(entry.key())) {
+        throw entry.createError("duplicate key");
       }
     }
     return entries;

@@ -45,16 +45,16 @@ final class PolicyReader {
   /** Reads {@code entry}, whose key is one of {@link #KEYS}. */
   void readEntry(YamlValue entry) {
     switch (entry.key()) {
-      case "require.canary" -> canary = readNonEmpty(entry);
+      case "require.canary" -> canary = entry.getNonEmptyText();
       case "require.situations" -> readSituations(entry);
       case "require.full_size" -> fullSizeRuns = readMinimum(entry);
       case "require.repeated_runs" ->
           repeatedRunCount = entry.getValue(ValueType.createInteger(0, 100_000)).intValue();
       case "muted" -> entry.getElements().forEach(this::readMute);
       case "include" ->
-          includes = entry.getElements().stream().map(PolicyReader::readNonEmpty).toList();
+          includes = entry.getElements().stream().map(YamlValue::getNonEmptyText).toList();
       case "saved_findings" ->
-          savedFindings = entry.getElements().stream().map(PolicyReader::readNonEmpty).toList();
+          savedFindings = entry.getElements().stream().map(YamlValue::getNonEmptyText).toList();
       default -> throw entry.createUnknownKeyError(KEYS.stream());
     }
   }
@@ -107,25 +107,18 @@ final class PolicyReader {
         key ->
             Optional.ofNullable(fields.get(key))
                 .orElseThrow(() -> element.createError("missing key " + key));
-    String id = readNonEmpty(require.apply("id")).toLowerCase(Locale.ROOT);
+    String id = require.apply("id").getNonEmptyText().toLowerCase(Locale.ROOT);
     YamlValue until = require.apply("until");
     try {
       if (mutes.put(
               id,
               new Policy.Mute(
-                  id, readNonEmpty(require.apply("reason")), LocalDate.parse(until.getText())))
+                  id, require.apply("reason").getNonEmptyText(), LocalDate.parse(until.getText())))
           != null) {
         throw element.createError("finding " + id + " is muted twice");
       }
     } catch (DateTimeParseException exception) {
       throw until.createError("expected a date as YYYY-MM-DD, but found '" + until.getText() + "'");
     }
-  }
-
-  private static String readNonEmpty(YamlValue value) {
-    if (value.getText().isEmpty()) {
-      throw value.createError("expected a value");
-    }
-    return value.getText();
   }
 }

@@ -2,10 +2,13 @@ package io.crashpoint.scenario.config;
 
 import io.crashpoint.scenario.step.ValueType;
 import java.io.StringReader;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -23,6 +26,7 @@ import org.yaml.snakeyaml.nodes.SequenceNode;
 /** A YAML node under {@code key}, whose errors name the file and the line of the key. */
 record YamlValue(String fileName, int line, String key, Node node) {
   private static final int MAX_NESTING = 12;
+  private static final String MERGE_KEY = "<<";
 
   static YamlValue parseDocument(String fileName, String text) {
     LoaderOptions options = new LoaderOptions();
@@ -68,10 +72,19 @@ record YamlValue(String fileName, int line, String key, Node node) {
    * with underscores.
    */
   List<YamlValue> getEntries(String keyPrefix) {
+    return List.copyOf(
+        collectEntries(keyPrefix, Collections.newSetFromMap(new IdentityHashMap<>())).values());
+  }
+
+  /** Own keys precede merged ones, and an earlier merged mapping precedes a later one. */
+  private Map<String, YamlValue> collectEntries(String keyPrefix, Set<Node> visited) {
     if (!(node instanceof MappingNode mapping)) {
       throw createError("expected a mapping of keys to values");
     }
     Map<String, YamlValue> entries = new LinkedHashMap<>();
+    if (!visited.add(node)) {
+      return entries;
+    }
     for (NodeTuple tuple : mapping.getValue()) {
       int keyLine = tuple.getKeyNode().getStartMark().getLine() + 1;
       String name =
@@ -81,7 +94,13 @@ record YamlValue(String fileName, int line, String key, Node node) {
         throw entry.createError("duplicate key");
       }
     }
-    return List.copyOf(entries.values());
+    YamlValue merge = entries.remove(MERGE_KEY);
+    if (merge != null) {
+      for (YamlValue source : merge.getElements()) {
+        source.collectEntries(keyPrefix, visited).forEach(entries::putIfAbsent);
+      }
+    }
+    return entries;
   }
 
   static String normalizeKey(String name) {
@@ -103,6 +122,13 @@ record YamlValue(String fileName, int line, String key, Node node) {
       throw createError("expected a single value");
     }
     return scalar.getValue().strip();
+  }
+
+  String getNonEmptyText() {
+    if (getText().isEmpty()) {
+      throw createError("expected a value");
+    }
+    return getText();
   }
 
   /** Returns the value as {@code type}; a set of nodes may be written as a list. */

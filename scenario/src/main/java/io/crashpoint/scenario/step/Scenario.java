@@ -2,6 +2,7 @@ package io.crashpoint.scenario.step;
 
 import java.util.List;
 import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * Everything that determines a run's trace, besides the build.
@@ -24,6 +25,12 @@ public record Scenario(
     return steps.stream()
         .mapToLong(step -> step instanceof Step.Counted counted ? counted.count() : 0)
         .sum();
+  }
+
+  public Scenario withLibrarySetting(String name, String value) {
+    SortedMap<String, String> changed = new TreeMap<>(library);
+    changed.put(name, value);
+    return new Scenario(seed, settings, changed, steps, script, faults);
   }
 
   public Scenario withSettings(Settings otherSettings) {

@@ -1,0 +1,106 @@
+package io.crashpoint.scenario.config;
+
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.ValueType;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Refuses keys that would be ignored, because a campaign would then pass without testing what its
+ * file says.
+ */
+final class IneffectiveKeys {
+  /** The message for each key that a release had. */
+  static final Map<String, String> REMOVED_KEYS =
+      Map.of(
+          "search.signature",
+          "was removed, because logical found no bug sooner; delete the key, and the search uses the full signature");
+
+  /** The options that only the recovered-state strategy reads. */
+  private static final Set<Option> SEARCH_OPTIONS =
+      Set.of(
+          Option.GUIDED_PERCENT,
+          Option.PROBES,
+          Option.MAX_FAULTS,
+          Option.CONTEXTS,
+          Option.EXACT_SKIPS,
+          Option.SECOND_CRASHES,
+          Option.CHOSEN_FAULTS);
+
+  /** With a value of 0, each keeps the search from adding such faults to a script. */
+  private static final List<Setting<Long>> SEARCHED_FAULTS =
+      List.of(Setting.CRASHES, Setting.IO_ERRORS, Setting.SLOW_CALLS);
+
+  private IneffectiveKeys() {}
+
+  /** Checks the top-level {@code entries} of {@code config}, which its profiles inherit. */
+  static void checkCampaign(CampaignConfig config, List<YamlValue> entries) {
+    for (YamlValue entry : entries) {
+      String removal = REMOVED_KEYS.get(entry.key());
+      if (removal != null) {
+        throw entry.createError(removal);
+      }
+      Arrays.stream(Option.values())
+          .filter(option -> option.getKey().equals(entry.key()))
+          .forEach(option -> checkOption(config, option, entry));
+    }
+    checkProfiles(config.profiles(), entries);
+  }
+
+  /** Checks that each of {@code entries} takes effect in one of {@code profiles}. */
+  static void checkProfiles(List<Profile> profiles, List<YamlValue> entries) {
+    if (profiles.stream().anyMatch(profile -> profile.steps() == null)) {
+      return;
+    }
+    List<YamlValue> ignored = entries.stream().filter(IneffectiveKeys::isIgnoredByScript).toList();
+    if (!ignored.isEmpty()) {
+      String otherKeys =
+          ignored.stream()
+              .skip(1)
+              .map(entry -> ", nor does " + entry.key())
+              .collect(Collectors.joining());
+      throw ignored
+          .get(0)
+          .createError(
+              "has no effect beside steps"
+                  + otherKeys
+                  + "; write the faults and operations as steps, or remove steps to have them generated");
+    }
+  }
+
+  private static boolean isIgnoredByScript(YamlValue entry) {
+    for (Setting<Long> setting : SEARCHED_FAULTS) {
+      if (setting.getKey().equals(entry.key())) {
+        return entry.getElements().stream()
+            .anyMatch(value -> value.getValue(setting.getType()) > 0);
+      }
+    }
+    return Setting.listSettings().stream()
+        .anyMatch(
+            setting ->
+                setting.getKey().equals(entry.key())
+                    && setting.isGeneratorInput()
+                    && !setting.equals(Setting.FULL_SIZE));
+  }
+
+  private static void checkOption(CampaignConfig config, Option option, YamlValue entry) {
+    if (option.getKey().startsWith("sweep.") && option != Option.SWEEP_NODES && !config.isSweep()) {
+      throw entry.createError("has no effect without a node in sweep.nodes");
+    }
+    if (option == Option.STRATEGY
+        && config.isSweep()
+        && config.getLong(option) != Option.encodeValue(Strategy.EXHAUSTIVE)) {
+      throw entry.createError("has no effect beside sweep, which is always exhaustive");
+    }
+    if (SEARCH_OPTIONS.contains(option) && config.getStrategy() != Strategy.RECOVERED_STATE) {
+      throw entry.createError(
+          "has no effect "
+              + (config.isSweep()
+                  ? "beside sweep"
+                  : "with strategy " + ValueType.formatName(config.getStrategy())));
+    }
+  }
+}
