@@ -25,6 +25,7 @@ record CampaignInputs(
     Map<String, CampaignConfig> includes,
     @Nullable List<FindingFile> earlierFindings) {
   static CampaignInputs readInputs(Build build, CampaignRequest request) throws IOException {
+    LibrarySettingTrial.checkValues(request.config(), build.target());
     Policy policy = request.config().policy();
     Path baseline = request.baselineDirectory();
     Path directory = request.getConfigDirectory();
@@ -41,6 +42,7 @@ record CampaignInputs(
                 + ": an included file cannot set require.canary, include, saved_findings or muted");
       }
       checkFile(build, request, name, included);
+      LibrarySettingTrial.checkValues(included, build.target());
       includes.put(name, included);
     }
     List<FindingFile> earlier =
@@ -67,7 +69,7 @@ record CampaignInputs(
       Build build, CampaignRequest request, String fileName, CampaignConfig config) {
     if (request.home() != null
         && config.target() != null
-        && !config.target().equals(build.bundle().name())) {
+        && !config.target().equalsIgnoreCase(build.bundle().name())) {
       throw new ConfigException(
           fileName
               + ": the file is for target '"

@@ -3,6 +3,7 @@ package io.crashpoint.cli;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crashpoint.campaign.Build;
+import io.crashpoint.campaign.LibrarySettingTrial;
 import io.crashpoint.campaign.ProcessClock;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.WatchedTask;
@@ -98,6 +99,7 @@ final class ReplayCommand implements Callable<Integer> {
               + " holds a campaign, not one scenario; run it with check, or replay one of its seeds with --config");
     }
     try (Build build = targetOptions.loadBuild(config)) {
+      LibrarySettingTrial.checkValues(config, build.target());
       String buildId = build.id();
       ScenarioFactory factory = new ScenarioFactory(config, build.target().getTarget(), buildId);
       Scenario scenario =

@@ -4,19 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.crashpoint.sandbox.TargetBundle;
-import io.crashpoint.target.Target;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -123,7 +116,7 @@ final class FleetIT {
         .hasSize(2);
 
     Path failureLog = Files.createFile(directory.resolve("failures"));
-    Path target = createFailingTarget();
+    Path target = RaftVariantBundle.createBundle(directory, FailingTarget.class);
     fleet.startCommand(
         "worker",
         "worker",
@@ -265,28 +258,5 @@ final class FleetIT {
                 .errors())
         .doesNotContain("Exception");
     assertThat(temporaryDirectory.toFile().listFiles()).containsExactly(leftover.toFile());
-  }
-
-  private Path createFailingTarget() throws IOException {
-    Path target = directory.resolve("target");
-    TargetBundle raft =
-        TargetBundle.locate(Path.of(System.getProperty("crashpoint.home")), "raft", List.of());
-    Path adapterDirectory = Files.createDirectories(target.resolve("adapter"));
-    Files.copy(raft.adapterJars().get(0), adapterDirectory.resolve("raft.jar"));
-    Files.copy(
-        raft.libraryJars().get(0),
-        Files.createDirectories(target.resolve("library")).resolve("raft.jar"));
-    String className = FailingTarget.class.getName();
-    try (ZipOutputStream jar =
-            new ZipOutputStream(Files.newOutputStream(adapterDirectory.resolve("failing.jar")));
-        InputStream classFile = FailingTarget.class.getResourceAsStream("FailingTarget.class")) {
-      jar.putNextEntry(new ZipEntry(className.replace('.', '/') + ".class"));
-      classFile.transferTo(jar);
-      jar.putNextEntry(new ZipEntry("META-INF/services/" + Target.class.getName()));
-      jar.write(className.getBytes(StandardCharsets.UTF_8));
-      jar.putNextEntry(new ZipEntry("META-INF/crashpoint/interception.properties"));
-      jar.write(("unmodifiedClasses = " + className).getBytes(StandardCharsets.UTF_8));
-    }
-    return target;
   }
 }

@@ -123,9 +123,9 @@ class MicroRaftIT {
 
   @ParameterizedTest
   @CsvSource({
-    "store: rocks, expected model or sqlite",
+    "store: rocks, expected one of model",
     "batch_entries: 0, expected an integer from 1",
-    "join_as_learner: maybe, expected true or false"
+    "join_as_learner: maybe, expected one of false"
   })
   void rejectsAnInvalidSetting(String setting, String expected, @TempDir Path directory)
       throws IOException {

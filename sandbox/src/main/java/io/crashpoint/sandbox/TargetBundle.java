@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -34,7 +35,14 @@ public record TargetBundle(
         Stream.of(targetsDirectory.resolve(name), Path.of(name))
             .filter(TargetBundle::isTargetDirectory)
             .findFirst()
-            .orElseThrow(() -> createUnknownTargetError(targetsDirectory, name));
+            .orElse(null);
+    if (directory == null) {
+      String lowerCase = name.toLowerCase(Locale.ROOT);
+      if (isTargetDirectory(targetsDirectory.resolve(lowerCase))) {
+        return locate(home, lowerCase, libraryOverrides);
+      }
+      throw createUnknownTargetError(targetsDirectory, name);
+    }
     TargetBundle bundle =
         new TargetBundle(
             name,

@@ -26,7 +26,7 @@ public record CampaignSpecification(
     List<String> libraryHashes,
     List<String> dependencyHashes) {
   public Campaign createCampaign() {
-    CampaignConfig config = ConfigReader.parse("submitted configuration", configText);
+    CampaignConfig config = ConfigReader.parseStored("submitted configuration", configText);
     for (Map.Entry<Option, Long> option : options.entrySet()) {
       option.getKey().checkEncodedValue(option.getValue());
       config = config.withOption(option.getKey(), option.getValue());

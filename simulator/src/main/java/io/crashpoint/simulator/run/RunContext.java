@@ -62,6 +62,14 @@ public record RunContext(
   public long getLivenessBoundMicros() {
     return getElectionTimeouts(300)
         + getMicros(Setting.DISK_STALL)
-        + scenario.settings().getNodeCount() * getSnapshotTimeMicros();
+        + scenario.settings().getNodeCount() * (getSnapshotTimeMicros() + getValueTransferMicros());
+  }
+
+  /** Bounds the transfer of the keys and values, which can far exceed {@code snapshot.bytes}. */
+  private long getValueTransferMicros() {
+    long keyCount = Math.min(getSetting(Setting.KEYS), scenario.countOperations());
+    long chunkCount =
+        keyCount * getSetting(Setting.VALUE_BYTES) / getSetting(Setting.SNAPSHOT_CHUNK_BYTES);
+    return 10 * chunkCount * (getMicros(Setting.NETWORK_DELAY) + getMicros(Setting.DISK_LATENCY));
   }
 }

@@ -1,5 +1,6 @@
 package io.crashpoint.targets.kafka;
 
+import io.crashpoint.target.InvalidSettingException;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.NodeSettings;
 import java.io.IOException;
@@ -23,6 +24,9 @@ final class KafkaSettings {
 
   private static final String BOOTSTRAP_SERVERS_FILE = "bootstrap-servers";
   private static final int INDEX_BYTES = 4096;
+
+  /** A leader that holds each batch for longer cannot be told from one that has stalled. */
+  private static final int MAX_LINGER_ELECTION_TIMEOUTS = 10;
 
   static {
     // createLog has no parameter for segment.index.bytes, and two mapped indexes of 10 MB for each
@@ -50,6 +54,18 @@ final class KafkaSettings {
   static long loadBootstrapServers(NodeEnvironment environment) throws IOException {
     return Long.parseLong(
         Files.readString(environment.getDataDirectory().resolve(BOOTSTRAP_SERVERS_FILE)));
+  }
+
+  /** Throws {@link InvalidSettingException} if the settings do not suit each other. */
+  static void checkSettings(NodeSettings settings) {
+    String lingerName = QuorumConfig.QUORUM_LINGER_MS_CONFIG;
+    int lingerMillis = settings.getLibraryInteger(lingerName, 0);
+    if (lingerMillis > MAX_LINGER_ELECTION_TIMEOUTS * settings.electionTimeoutMillis()) {
+      throw new InvalidSettingException(
+          lingerName,
+          Integer.toString(lingerMillis),
+          "at most " + MAX_LINGER_ELECTION_TIMEOUTS + " times clock.election_timeout");
+    }
   }
 
   static QuorumConfig createQuorumConfig(NodeSettings settings) {

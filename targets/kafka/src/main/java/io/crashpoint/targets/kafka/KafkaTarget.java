@@ -65,7 +65,7 @@ public final class KafkaTarget implements Target {
         MetadataLogConfig.METADATA_LOG_SEGMENT_MILLIS_CONFIG,
         new SettingType.IntegerRange(1, Long.MAX_VALUE),
         QuorumConfig.QUORUM_LINGER_MS_CONFIG,
-        new SettingType.IntegerRange(0, Integer.MAX_VALUE),
+        new SettingType.IntegerRange(0, 600_000),
         QuorumConfig.QUORUM_FETCH_MAX_BYTES_CONFIG,
         new SettingType.SizeRange(1, Integer.MAX_VALUE));
   }
@@ -92,6 +92,7 @@ public final class KafkaTarget implements Target {
 
   @Override
   public TargetNode startNode(NodeEnvironment environment) throws IOException {
+    KafkaSettings.checkSettings(environment.getSettings());
     return new KafkaNode(environment);
   }
 }

@@ -112,7 +112,7 @@ public final class RaftTarget implements Target {
         Math.toIntExact(settings.heartbeatIntervalMillis()),
         Math.toIntExact(settings.electionTimeoutMillis()),
         getInteger(settings, "catch_up_election_timeouts") * settings.electionTimeoutMillis(),
-        Boolean.parseBoolean(settings.getLibrarySetting("pre_vote")));
+        settings.isLibraryEnabled("pre_vote"));
   }
 
   private static int getInteger(NodeSettings settings, String name) {
