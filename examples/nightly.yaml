@@ -71,7 +71,7 @@ profiles:
       - change_voters: [A, B, C, D, F]
       - write: 10
       - catch_up: [A, C, D, F]
-      - snapshot: [A, C, D, F] # Whichever of them leads next, B needs a snapshot from it.
+      - snapshot: [A, C, D, E, F] # Whichever of them leads next, B needs a snapshot from it.
       - crash: {nodes: B, phase: install, at_call: 15, loss: "random:1"}
       - heal: B
       - catch_up: B

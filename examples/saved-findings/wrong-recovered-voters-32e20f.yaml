@@ -1,11 +1,11 @@
 version: 1
 finding:
-  build: 174f0b7eedfd1663
+  build: e063a6c3576b2d5c
   id: wrong-recovered-voters-32e20f
-  message: "B recovered the voters A,B,C, but its history through index 3 (term 1) gives joint A,B,C -> A,B,D"
+  message: "B recovered the voters A,B,C, but its history through index 5 (term 1) gives joint A,B,C -> A,B,D"
   rule: wrong-recovered-voters
-  seed: s1z_DpBfdKAaWm78eRugoAAQEBAY88AQEAAQCgnAEAgLABPwMgMEAjfA
-  trace_digest: 9a6527a4e86d23ed
+  seed: s2kuCxAbcbAaWm78eRugoAAQEBAY88AQEAAQCgnAEAAwsMDgYAAQIDBAUEGiAwQFp2
+  trace_digest: fbaa51f7c60fa4b6
 target: raft
 scenario_seed: 45978044060453
 cluster: {voters: 3, spares: 1}
@@ -21,7 +21,9 @@ library:
   pre_vote: true
   retained_entries: 0
   segment_bytes: 4096
+scripted_steps: 4
 steps:
+  - write: 1
   - isolate: B
   - change_voters: {to: [A, B, D], until: first-committed}
   - snapshot: A

@@ -8,5 +8,5 @@ steps:
   - wait: 100ms
   - isolate: A
   - crash: {nodes: B, kind: eio, at_call: 2}
-  - elect: C
+  - elect: {nodes: C, optional: true} # A node that stops on the error gives C no vote.
   - crash: {nodes: B, kind: process-kill}
