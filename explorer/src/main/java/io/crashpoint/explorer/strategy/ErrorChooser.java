@@ -1,7 +1,6 @@
 package io.crashpoint.explorer.strategy;
 
 import io.crashpoint.disk.IoFault;
-import io.crashpoint.disk.Loss;
 import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.probe.CrashContext;
 import io.crashpoint.explorer.probe.KnownFeatures;
@@ -51,6 +50,6 @@ final class ErrorChooser implements FaultPolicy {
     }
     errorCount++;
     boolean diskFull = random.nextBoolean() && IoFault.ENOSPC.isApplicableTo(address.call());
-    return FaultEffect.create(diskFull ? FaultKind.ENOSPC : FaultKind.EIO, Loss.ALL);
+    return FaultEffect.drawIoError(diskFull ? FaultKind.ENOSPC : FaultKind.EIO, random);
   }
 }

@@ -1,7 +1,6 @@
 package io.crashpoint.explorer.strategy;
 
 import io.crashpoint.disk.CallKind;
-import io.crashpoint.disk.Loss;
 import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.Signature;
 import io.crashpoint.explorer.probe.CrashContext;
@@ -84,7 +83,7 @@ final class IoErrorProposer {
     corpusCandidates.accept(
         new CorpusCandidate(
             new Signature(classKey, Digests.combine(classKey, state)),
-            new Fault(last.address(), FaultEffect.create(kind, Loss.ALL)),
+            new Fault(last.address(), FaultEffect.drawIoError(kind, random)),
             lastStepIndex));
   }
 }

@@ -2,7 +2,6 @@ package io.crashpoint.scenario.generation;
 
 import static io.crashpoint.scenario.step.Nodes.ALL;
 
-import io.crashpoint.disk.Loss;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Nodes;
@@ -80,7 +79,7 @@ final class UniformFaultGenerator {
     for (int index = 0; index < errorCounts[partIndex]; index++) {
       FaultKind kind =
           random.drawElement(List.of(FaultKind.EIO, FaultKind.ENOSPC, FaultKind.SHORT_WRITE));
-      steps.addArmedFault(ALL, FaultEffect.create(kind, Loss.ALL), callCount, PhaseFilter.ANY);
+      steps.addArmedFault(ALL, FaultEffect.drawIoError(kind, random), callCount, PhaseFilter.ANY);
     }
     for (int index = 0; index < slowCallCounts[partIndex]; index++) {
       steps.addArmedFault(

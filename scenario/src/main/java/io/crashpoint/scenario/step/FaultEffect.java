@@ -8,7 +8,9 @@ import java.time.Duration;
 /**
  * What a fault does.
  *
- * @param loss what a power loss does to unsynced data
+ * @param loss what a power loss does to unsynced data. After a process kill, or a stop on an I/O
+ *     error, {@link Loss#NONE} keeps the bytes of a failed sync readable and any other loss evicts
+ *     them
  * @param downtime the time until a crashed or stopped node restarts, or a slow call returns
  * @param peers the other nodes that crash at the same instant; a slow call pauses them for two
  *     thirds of its time
@@ -21,6 +23,11 @@ public record FaultEffect(FaultKind kind, Loss loss, Duration downtime, Nodes pe
 
   public static FaultEffect create(FaultKind kind, Loss loss) {
     return new FaultEffect(kind, loss, DEFAULT_DOWNTIME, Nodes.NONE);
+  }
+
+  /** Returns an I/O error. If it fails a sync, half of them leave the discarded bytes readable. */
+  public static FaultEffect drawIoError(FaultKind kind, RandomStream random) {
+    return create(kind, random.nextBoolean() ? Loss.ALL : Loss.NONE);
   }
 
   /** Returns a slow call that outlasts an election, and usually causes one. */

@@ -2,6 +2,7 @@ package io.crashpoint.simulator.cluster;
 
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.IoFault;
+import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.step.CallAddress;
@@ -28,6 +29,7 @@ final class StorageInterceptor {
   private final FileRoles roles;
   private @Nullable FaultKind previousFault;
   private boolean ioErrorInjected;
+  private Loss lossAtStop = Loss.NONE;
 
   /**
    * The file of a short write whose remainder has not been written; stopping is legal until it is.
@@ -44,6 +46,7 @@ final class StorageInterceptor {
   /** Clears the call counts and the I/O error state at the start of an incarnation. */
   void resetIncarnationState() {
     ioErrorInjected = false;
+    lossAtStop = Loss.NONE;
     shortWritePath = null;
     roles.resetCallCounts();
   }
@@ -96,7 +99,7 @@ final class StorageInterceptor {
       if (error == null) {
         cluster.slowCall(incarnation, effect);
       } else {
-        recordIoError(call, effect.kind());
+        recordIoError(call, effect);
       }
       cluster.reportFault(
           new InjectedFault(
@@ -125,12 +128,13 @@ final class StorageInterceptor {
     }
   }
 
-  private void recordIoError(StorageCall call, FaultKind kind) {
-    previousFault = kind;
+  private void recordIoError(StorageCall call, FaultEffect effect) {
+    previousFault = effect.kind();
     if (previousFault.getIoFault() == IoFault.SHORT_WRITE) {
       shortWritePath = call.path();
     } else {
       ioErrorInjected = true;
+      lossAtStop = effect.loss();
     }
     recorder.getStatistics().noteSituation(Situation.IO_ERROR, true);
   }
@@ -138,6 +142,13 @@ final class StorageInterceptor {
   /** Returns whether a storage call of the latest incarnation failed. */
   boolean wasIoErrorInjected() {
     return ioErrorInjected;
+  }
+
+  /**
+   * Returns the loss that says whether the bytes of a failed sync are evicted if the node stops.
+   */
+  Loss getLossAtStop() {
+    return lossAtStop;
   }
 
   /** Returns whether a failed call or an incomplete short write permits the node to stop. */
