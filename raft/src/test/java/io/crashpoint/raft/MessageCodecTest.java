@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.crashpoint.raft.internal.Encoding;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class MessageCodecTest {
   private static final Configuration JOINT =
@@ -35,6 +38,14 @@ class MessageCodecTest {
           new Message.TimeoutNow(),
           new Message.StampNotice());
 
+  /** The result of {@link #createVoteRequest}, as the encoder of minor version 0 wrote it. */
+  private static final byte[] MINOR_VERSION_0_BYTES =
+      HexFormat.of()
+          .parseHex(
+              "43504d530000000100000001000000020000000000000003fffffffffffffffb00000000"
+                  + "000000060000000000000007000000000000000008000000000000000900000000000000"
+                  + "0a01000100000000000000000400000000000000021a31f0f4");
+
   @Test
   void decodesEveryTypeThatItEncodes() {
     assertThat(BODIES).hasSameSizeAs(Message.Body.class.getPermittedSubclasses());
@@ -43,6 +54,30 @@ class MessageCodecTest {
           .usingRecursiveComparison()
           .isEqualTo(createMessage(body));
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keepsSenderStatus(StorageStatus status) {
+    Message message = createVoteRequest(status, Message.MINOR_VERSION, true);
+
+    assertThat(MessageCodec.decodeMessage(encodeMessage(message))).isEqualTo(message);
+  }
+
+  @Test
+  void decodesMinorVersion0() {
+    assertThat(MessageCodec.decodeMessage(MINOR_VERSION_0_BYTES))
+        .isEqualTo(createVoteRequest(StorageStatus.CONFIRMED, 0, false));
+  }
+
+  @Test
+  void differsFromMinorVersion0OnlyInTheByteThatItIgnores() {
+    byte[] bytes =
+        encodeMessage(createVoteRequest(StorageStatus.UNCONFIRMED, Message.MINOR_VERSION, true));
+    int flagsOffset = 4 * Integer.BYTES + Long.BYTES + 2 * Encoding.STAMP_BYTES - 1;
+    bytes[flagsOffset] = 1;
+
+    assertThat(repairChecksum(bytes)).isEqualTo(MINOR_VERSION_0_BYTES);
   }
 
   @Test
@@ -101,7 +136,24 @@ class MessageCodecTest {
   }
 
   private static byte[] encodeBody(Message.Body body) {
-    ByteBuffer buffer = MessageCodec.encodeMessage(createMessage(body));
+    return encodeMessage(createMessage(body));
+  }
+
+  private static Message createVoteRequest(
+      StorageStatus status, int minorVersion, boolean voterPair) {
+    return new Message(
+        1,
+        2,
+        3,
+        new StorageStamp(-5, 6, 7, false),
+        new StorageStamp(8, 9, 10, true),
+        status,
+        minorVersion,
+        new Message.VoteRequest(true, false, voterPair, 4, 2));
+  }
+
+  private static byte[] encodeMessage(Message message) {
+    ByteBuffer buffer = MessageCodec.encodeMessage(message);
     return Arrays.copyOf(buffer.array(), buffer.limit());
   }
 

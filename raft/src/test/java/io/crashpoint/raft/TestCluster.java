@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -16,6 +17,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Nodes on real files, on one thread and in virtual time. Messages pass through the wire codec. */
@@ -35,6 +37,8 @@ final class TestCluster implements AutoCloseable {
     Role role = Role.FOLLOWER;
     int installCount;
     int catchUpCount;
+    final List<Long> wonTerms = new ArrayList<>();
+    NodeSet missingVoters = NodeSet.EMPTY;
 
     @Override
     public void onRecoveryFinished(RecoveredState state) {
@@ -44,6 +48,14 @@ final class TestCluster implements AutoCloseable {
     @Override
     public void onRoleChanged(Role newRole, long term, int leaderId) {
       role = newRole;
+      if (newRole == Role.LEADER) {
+        wonTerms.add(term);
+      }
+    }
+
+    @Override
+    public void onQuorumIncomplete(NodeSet unconfirmedVoters, NodeSet newMissingVoters) {
+      missingVoters = newMissingVoters;
     }
 
     @Override
@@ -70,6 +82,8 @@ final class TestCluster implements AutoCloseable {
   private final Map<Integer, Member> members = new TreeMap<>();
   private final BitSet isolatedNodes = new BitSet();
   private final Random random = new Random(1);
+  private final List<Message> sentMessages = new ArrayList<>();
+  private Predicate<Message> messageFilter = message -> true;
   private long timeMillis;
   private long sequence;
 
@@ -99,6 +113,10 @@ final class TestCluster implements AutoCloseable {
 
   /** Returns once the node has recovered or failed. */
   Member startNode(int nodeId) {
+    return startNode(nodeId, StartMode.NORMAL);
+  }
+
+  Member startNode(int nodeId, StartMode startMode) {
     ProtocolExecutor executor =
         new ProtocolExecutor() {
           @Override
@@ -117,7 +135,13 @@ final class TestCluster implements AutoCloseable {
     Member member = new Member();
     member.node =
         RaftNode.startNode(
-            nodeId, getDirectory(nodeId), settings, environment, member.stateMachine, member);
+            nodeId,
+            getDirectory(nodeId),
+            startMode,
+            settings,
+            environment,
+            member.stateMachine,
+            member);
     members.put(nodeId, member);
     runUntil(() -> member.recoveredState != null || member.failure != null);
     return member;
@@ -129,6 +153,26 @@ final class TestCluster implements AutoCloseable {
 
   void setIsolated(int nodeId, boolean isolated) {
     isolatedNodes.set(nodeId, isolated);
+  }
+
+  /** Drops the messages that {@code filter} rejects from now on. */
+  void setMessageFilter(Predicate<Message> filter) {
+    messageFilter = filter;
+  }
+
+  /** Returns the matching messages that were sent so far, including the dropped ones. */
+  List<Message> findMessages(Predicate<Message> filter) {
+    return sentMessages.stream().filter(filter).toList();
+  }
+
+  /** Delivers delayed or duplicated messages, whatever the filter. */
+  void deliverMessages(List<Message> messages) {
+    messages.forEach(message -> getNode(message.receiverId()).receiveMessage(message));
+    runFor(1);
+  }
+
+  StorageStatus getStorageStatus(int nodeId) {
+    return awaitResult(getNode(nodeId).getStatus()).storageStatus();
   }
 
   /** Returns the id of a leader that is not isolated, or {@link RaftNode#NO_NODE}. */
@@ -190,7 +234,10 @@ final class TestCluster implements AutoCloseable {
   }
 
   private void sendMessage(Message message) {
-    if (isolatedNodes.get(message.senderId()) || isolatedNodes.get(message.receiverId())) {
+    sentMessages.add(message);
+    if (!messageFilter.test(message)
+        || isolatedNodes.get(message.senderId())
+        || isolatedNodes.get(message.receiverId())) {
       return;
     }
     ByteBuffer encoded = MessageCodec.encodeMessage(message);
