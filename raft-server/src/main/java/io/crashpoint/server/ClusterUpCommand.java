@@ -114,7 +114,9 @@ final class ClusterUpCommand implements Callable<Integer> {
     return FreePorts.findPorts(count).stream().map(port -> "127.0.0.1:" + port).toList();
   }
 
-  /** Returns whether every node has recovered, and every voter follows the leader. */
+  /**
+   * Returns whether every node has recovered, and every voter is confirmed and follows the leader.
+   */
   private static boolean isReady(ApiClient client, Collection<NodeAddress> addresses) {
     Map<String, String> leaderOfNode = new HashMap<>();
     JsonNode leader = null;
@@ -123,7 +125,9 @@ final class ClusterUpCommand implements Callable<Integer> {
       if (status == null) {
         return false;
       }
-      leaderOfNode.put(status.path("node").asText(), status.path("leader").asText());
+      boolean confirmed = status.path("storage_status").asText().equals("confirmed");
+      leaderOfNode.put(
+          status.path("node").asText(), confirmed ? status.path("leader").asText() : "");
       leader = status.path("role").asText().equals("leader") ? status : leader;
     }
     if (leader == null) {

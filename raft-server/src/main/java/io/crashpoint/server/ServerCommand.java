@@ -3,6 +3,7 @@ package io.crashpoint.server;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.launcher.PrivateDirectories;
 import io.crashpoint.launcher.ProcessSupervisor;
+import io.crashpoint.raft.StartMode;
 import io.crashpoint.server.config.AddressResolver;
 import io.crashpoint.server.config.ClusterConfig;
 import io.crashpoint.server.config.ClusterDirectory;
@@ -64,8 +65,15 @@ final class ServerCommand implements Callable<Integer> {
 
   @Option(
       names = "--restored",
-      description = "Records in the trace that the node's directory is an older copy.")
+      description = "The node's directory is an older copy: abstain until it has caught up.")
   private boolean restored;
+
+  @Option(
+      names = "--trust-disk",
+      description =
+          "Count this node in a bare majority at once, to start with fewer voters. Acknowledged"
+              + " writes can be lost if its directory is an older copy. Use it for one start only.")
+  private boolean diskTrusted;
 
   @Override
   public Integer call() throws IOException {
@@ -91,6 +99,15 @@ final class ServerCommand implements Callable<Integer> {
     }
   }
 
+  private StartMode chooseStartMode() {
+    if (diskTrusted) {
+      LoggerFactory.getLogger(ServerCommand.class)
+          .warn("--trust-disk turns off the protection against an older copy for this start");
+      return StartMode.TRUSTED;
+    }
+    return restored ? StartMode.RESTORED : StartMode.NORMAL;
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored") // The periodic tasks run until the process ends.
   private KeyValueNode startNode(
       ClusterDirectory directory, ClusterConfig config, int nodeId, NodeAddress address)
@@ -112,7 +129,9 @@ final class ServerCommand implements Callable<Integer> {
             Math.min(4, Runtime.getRuntime().availableProcessors()), NioIoHandler.newFactory());
     AddressResolver addresses = new AddressResolver(directory, config);
     PeerConnections peers = new PeerConnections(nodeId, peerKey, addresses, eventLoops);
-    KeyValueNode node = new KeyValueNode(nodeId, nodeDirectory, config.settings(), recorder, peers);
+    KeyValueNode node =
+        new KeyValueNode(
+            nodeId, nodeDirectory, chooseStartMode(), config.settings(), recorder, peers);
     HttpApi api = new HttpApi(nodeId, node, addresses, token);
     Semaphore connectionPermits = new Semaphore(HttpConnection.MAX_CONNECTION_COUNT);
     NodeListener.bindPort(

@@ -2,9 +2,6 @@ package io.crashpoint.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.model.UnorderedValidator;
-import io.crashpoint.model.ValidationResult;
-import io.crashpoint.model.Verdict;
 import io.crashpoint.server.config.ServerSettings;
 import io.crashpoint.server.load.LinearizabilityChecker;
 import io.crashpoint.server.load.LoadGenerator;
@@ -23,7 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 class ClusterFaultIT {
   private static final ServerSettings SETTINGS =
       new ServerSettings(50, 500, 500, 16, 20_000_000, TraceEncoding.BINARY, 1L << 30);
-  private static final int PROGRESS_ENTRY_COUNT = 200;
 
   @TempDir(cleanup = org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS)
   Path directory;
@@ -33,7 +29,7 @@ class ClusterFaultIT {
     List<Operation> history;
     try (TestCluster cluster = new TestCluster(directory, 5, SETTINGS)) {
       cluster.startNodes(0, 1, 2, 3, 4);
-      cluster.waitForLeader(0);
+      cluster.waitUntilConfirmed(0, 1, 2, 3, 4);
       cluster.addNode(5);
       cluster.startNodes(5);
       try (var load = new LoadGenerator(cluster.token, cluster.getUrls(), 8, 1)) {
@@ -41,25 +37,26 @@ class ClusterFaultIT {
         history = load.readAllKeys();
       }
       cluster.killNodes(0, 1, 2, 3, 4, 5);
+      cluster.assertTracePasses();
     }
     assertThat(history.stream().filter(operation -> operation.endNanos() != Operation.NO_RESPONSE))
-        .hasSizeGreaterThan(5 * PROGRESS_ENTRY_COUNT);
+        .hasSizeGreaterThan(5 * TestCluster.PROGRESS_ENTRY_COUNT);
     assertThat(LinearizabilityChecker.checkHistory(history))
         .isEqualTo(new LinearizabilityChecker.Result(LinearizabilityChecker.Verdict.PASS, null));
-    assertTracePasses();
+    assertSnapshotRestoredOnB();
   }
 
   private static void injectFaults(TestCluster cluster) throws Exception {
-    waitForProgress(cluster, 0);
+    cluster.waitForProgress(0);
     int leader = cluster.waitForLeader(0);
     cluster.killNodes(leader, (leader + 1) % 5);
-    waitForProgress(cluster, (leader + 2) % 5);
+    cluster.waitForProgress((leader + 2) % 5);
     cluster.startNodes(leader, (leader + 1) % 5);
-    waitForProgress(cluster, leader);
+    cluster.waitForProgress(leader);
 
     leader = cluster.waitForLeader(leader);
     cluster.signalNode(leader, "STOP");
-    waitForProgress(cluster, (leader + 1) % 5);
+    cluster.waitForProgress((leader + 1) % 5);
     cluster.signalNode(leader, "CONT");
 
     // B is retained by the change, misses it, and returns with an empty disk.
@@ -77,23 +74,11 @@ class ClusterFaultIT {
     cluster.killNodes(0, 1, 2, 3, 4, 5);
     cluster.startNodes(0, 1, 2, 3, 4, 5);
     cluster.retryRequest(1, "PUT", "/v1/voters", "B,C,D,E,F");
-    waitForProgress(cluster, 4);
+    cluster.waitForProgress(4);
   }
 
-  private static void waitForProgress(TestCluster cluster, int nodeId) throws Exception {
-    long lastIndex =
-        cluster.waitForStatus(nodeId, "it runs", status -> true).get("last_index").asLong();
-    cluster.waitForStatus(
-        nodeId,
-        "it applied new entries",
-        status -> status.get("applied_index").asLong() >= lastIndex + PROGRESS_ENTRY_COUNT);
-  }
-
-  private void assertTracePasses() throws IOException {
+  private void assertSnapshotRestoredOnB() throws IOException {
     TraceDirectoryReader reader = new TraceDirectoryReader(directory.resolve("trace"));
-    ValidationResult result =
-        UnorderedValidator.validateTrace(reader.getManifest(), reader::readByNode);
-    assertThat(result.verdict()).as("%s", result).isEqualTo(Verdict.PASS);
     List<Event> eventsOfB = new ArrayList<>();
     reader.readByNode(
         (node, incarnation, sequence, event) -> {

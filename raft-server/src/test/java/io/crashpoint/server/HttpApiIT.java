@@ -124,6 +124,7 @@ class HttpApiIT {
       for (int nodeId = 0; nodeId < 3; nodeId++) {
         three.retryRequest(nodeId, "PUT", "/v1/keys/k", "before");
       }
+      three.waitUntilConfirmed(0, 1, 2);
       int leader = three.waitForLeader(0);
       int healthy = (leader + 1) % 3;
       three.signalNode(leader, "STOP");

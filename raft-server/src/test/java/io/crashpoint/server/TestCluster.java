@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.launcher.FreePorts;
+import io.crashpoint.model.UnorderedValidator;
+import io.crashpoint.model.ValidationResult;
+import io.crashpoint.model.Verdict;
 import io.crashpoint.server.config.ClusterConfig;
 import io.crashpoint.server.config.ClusterDirectory;
 import io.crashpoint.server.config.NodeAddress;
 import io.crashpoint.server.config.NodeNames;
 import io.crashpoint.server.config.ServerSettings;
 import io.crashpoint.server.http.ApiClient;
-import java.io.File;
+import io.crashpoint.trace.codec.TraceDirectoryReader;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -30,6 +33,8 @@ import java.util.stream.Stream;
 
 /** Server processes on loopback, which a test starts and kills one by one. */
 final class TestCluster implements AutoCloseable {
+  static final String HOME = System.getProperty("crashpoint.home");
+  static final int PROGRESS_ENTRY_COUNT = 200;
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
 
   final ClusterDirectory directory;
@@ -52,13 +57,17 @@ final class TestCluster implements AutoCloseable {
 
   /** Returns a builder that runs the packaged service with {@code arguments}. */
   static ProcessBuilder createProcess(String... arguments) {
+    return createProcess(HOME, List.of(arguments));
+  }
+
+  private static ProcessBuilder createProcess(String home, List<String> arguments) {
     String jvmOptions = "-Xmx256m -XX:TieredStopAtLevel=1 -XX:+UseSerialGC";
     List<String> command = new ArrayList<>();
     command.add(System.getProperty("java.home") + "/bin/java");
     command.addAll(List.of(jvmOptions.split(" ")));
-    command.addAll(List.of("-cp", System.getProperty("crashpoint.home") + "/server/*"));
+    command.addAll(List.of("-cp", home + "/server/*"));
     command.add(Main.class.getName());
-    command.addAll(List.of(arguments));
+    command.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
     builder.environment().put("JAVA_OPTS", jvmOptions);
     builder.environment().remove(AccessToken.ENVIRONMENT_VARIABLE);
@@ -85,14 +94,23 @@ final class TestCluster implements AutoCloseable {
 
   void startNodes(int... nodeIds) throws IOException {
     for (int nodeId : nodeIds) {
-      String name = NodeNames.formatName(nodeId);
-      File logFile = directory.path().resolve(name + ".log").toFile();
-      processes.put(
-          nodeId,
-          createProcess("server", "--data", directory.path().toString(), "--node", name)
-              .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile))
-              .start());
+      startNode(HOME, nodeId, List.of());
     }
+  }
+
+  /** Starts a node of the build in {@code home}. */
+  void startNode(String home, int nodeId, List<String> options) throws IOException {
+    String name = NodeNames.formatName(nodeId);
+    ProcessBuilder builder =
+        createProcess(
+            home, List.of("server", "--data", directory.path().toString(), "--node", name));
+    builder.command().addAll(options);
+    builder.redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile(nodeId).toFile()));
+    processes.put(nodeId, builder.start());
+  }
+
+  Path getLogFile(int nodeId) {
+    return directory.path().resolve(NodeNames.formatName(nodeId) + ".log");
   }
 
   /** Sends SIGKILL to nodes that must still be running. */
@@ -106,6 +124,18 @@ final class TestCluster implements AutoCloseable {
   void signalNode(int nodeId, String signal) throws IOException, InterruptedException {
     String command = "kill -" + signal + " " + processes.get(nodeId).pid();
     assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();
+  }
+
+  /** Copies the directory of a running node, which is paused meanwhile. */
+  void copyNodeData(int nodeId, Path target) throws IOException, InterruptedException {
+    signalNode(nodeId, "STOP");
+    Path source = directory.getNodeDirectory(nodeId);
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+    signalNode(nodeId, "CONT");
   }
 
   void deleteNodeData(int nodeId) throws IOException {
@@ -129,12 +159,41 @@ final class TestCluster implements AutoCloseable {
     return client.sendRequest(method, getAddress(nodeId).formatUrl() + target, body, TIMEOUT);
   }
 
-  /** Repeats an idempotent request until it returns 200. */
-  void retryRequest(int nodeId, String method, String target, String body) throws Exception {
+  /** Repeats an idempotent request until it returns 200, and returns that response's body. */
+  String retryRequest(int nodeId, String method, String target, String body) throws Exception {
     waitForStatus(nodeId, "it has recovered", status -> true);
+    AtomicReference<HttpResponse<String>> response = new AtomicReference<>();
     waitUntil(
         method + " " + target + " succeeds",
-        () -> sendRequest(nodeId, method, target, body).statusCode() == 200);
+        () -> {
+          response.set(sendRequest(nodeId, method, target, body));
+          return response.get().statusCode() == 200;
+        });
+    return response.get().body();
+  }
+
+  void waitUntilConfirmed(int... nodeIds) throws Exception {
+    for (int nodeId : nodeIds) {
+      waitForStatus(
+          nodeId,
+          "it is confirmed",
+          status -> status.get("storage_status").asText().equals("confirmed"));
+    }
+  }
+
+  void waitForProgress(int nodeId) throws Exception {
+    long lastIndex = waitForStatus(nodeId, "it runs", status -> true).get("last_index").asLong();
+    waitForStatus(
+        nodeId,
+        "it applied new entries",
+        status -> status.get("applied_index").asLong() >= lastIndex + PROGRESS_ENTRY_COUNT);
+  }
+
+  void assertTracePasses() throws IOException {
+    TraceDirectoryReader reader = new TraceDirectoryReader(directory.getTraceDirectory());
+    ValidationResult result =
+        UnorderedValidator.validateTrace(reader.getManifest(), reader::readByNode);
+    assertThat(result.verdict()).as("%s", result).isEqualTo(Verdict.PASS);
   }
 
   JsonNode waitForStatus(int nodeId, String description, Predicate<JsonNode> condition)

@@ -75,6 +75,7 @@ final class ClusterEndpoints {
             .put("applied_index", status.appliedIndex())
             .put("snapshot_index", status.snapshotIndex())
             .put("catching_up", status.catchingUp())
+            .put("storage_status", status.storageStatus().name().toLowerCase(Locale.ROOT))
             .put("recording", node.getRecorder().isRecording())
             .put("dropped_event_count", node.getRecorder().getDroppedEventCount());
     return ApiResponse.createJson(200, addConfiguration(json, status.configuration()));

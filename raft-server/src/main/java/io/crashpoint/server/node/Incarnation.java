@@ -25,8 +25,10 @@ record Incarnation(int number, Event.DiskOrigin diskOrigin) {
     int storedNumber = readNumber(nodeDirectory.resolve(FILE_NAME));
     boolean formatted = Files.exists(nodeDirectory.resolve("hard-state"));
     Event.DiskOrigin origin = Event.DiskOrigin.RETAINED;
-    if (restored || !formatted || storedNumber < tracedNumber) {
+    if (restored || !formatted) {
       origin = Event.DiskOrigin.REPLACED;
+    } else if (storedNumber < tracedNumber) {
+      origin = Event.DiskOrigin.ROLLED_BACK;
     } else if (storedNumber > tracedNumber) {
       origin = Event.DiskOrigin.UNKNOWN;
     }

@@ -4,9 +4,9 @@ import io.crashpoint.raft.Message;
 import io.crashpoint.raft.ProtocolExecutor;
 import io.crashpoint.raft.RaftEnvironment;
 import io.crashpoint.raft.RaftNode;
+import io.crashpoint.raft.StartMode;
 import io.crashpoint.server.config.ServerSettings;
 import io.crashpoint.target.Command;
-import io.crashpoint.targets.raft.ObservingListener;
 import io.crashpoint.targets.raft.TraceConversions;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
@@ -44,6 +44,7 @@ public final class KeyValueNode {
   public KeyValueNode(
       int nodeId,
       Path nodeDirectory,
+      StartMode startMode,
       ServerSettings settings,
       TraceRecorder recorder,
       PeerSender sender) {
@@ -75,10 +76,11 @@ public final class KeyValueNode {
         RaftNode.startNode(
             nodeId,
             nodeDirectory,
+            startMode,
             settings.createRaftSettings(),
             environment,
             store,
-            new ObservingListener(
+            new StorageLoggingListener(
                 new RecordingObserver(recorder, failure), store.getStateMachine()));
   }
 

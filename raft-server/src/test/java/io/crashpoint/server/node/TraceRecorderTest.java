@@ -68,7 +68,7 @@ class TraceRecorderTest {
     "true, 0, 0, false, 1, RETAINED",
     "true, 4, 4, false, 5, RETAINED",
     "true, 4, 4, true, 5, REPLACED",
-    "true, 3, 4, false, 5, REPLACED",
+    "true, 3, 4, false, 5, ROLLED_BACK",
     "true, 4, 0, false, 5, UNKNOWN",
     "false, 0, 4, false, 5, REPLACED",
     "false, 0, 0, false, 2, REPLACED",

@@ -11,7 +11,7 @@ import io.crashpoint.target.NodeObserver;
 import io.crashpoint.trace.Event;
 
 /** Passes the library's notifications on as claims. */
-public final class ObservingListener implements RaftListener {
+public class ObservingListener implements RaftListener {
   private final NodeObserver observer;
   private final KeyValueStateMachine stateMachine;
   private boolean leading;
