@@ -102,7 +102,10 @@ final class PeerReplicator {
     confirmed = false;
     confirmedReadRound = 0;
     matchIndex = 0;
-    startProbing(confirmationIndex);
+    if (snapshotSender == null) {
+      // A transfer goes on: the peer itself asks for the offset that it needs.
+      startProbing(confirmationIndex);
+    }
     return true;
   }
 
