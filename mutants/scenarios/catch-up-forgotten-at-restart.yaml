@@ -1,4 +1,5 @@
 # Only A and B hold the last entries. B loses its disk, learns the term from C, and restarts.
+# Then A returns and asks for its vote.
 version: 1
 runs: 8
 steps:
@@ -11,4 +12,6 @@ steps:
   - heal: C
   - wait: 1s
   - crash: {nodes: B, kind: process-kill}
+  - wait: 500ms
+  - heal: A
   - wait: 2s
