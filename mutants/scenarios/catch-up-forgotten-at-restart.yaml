@@ -1,7 +1,8 @@
 # Only A and B hold the last entries. B loses its disk, learns the term from C, and restarts.
-# Then A returns and asks for its vote.
+# Without pre-vote, C asks for its vote although the two are no quorum.
 version: 1
 runs: 8
+library: {pre_vote: false}
 steps:
   - elect: A
   - write: 2
@@ -12,6 +13,4 @@ steps:
   - heal: C
   - wait: 1s
   - crash: {nodes: B, kind: process-kill}
-  - wait: 500ms
-  - heal: A
   - wait: 2s
