@@ -169,7 +169,7 @@ public final class ClusterNode implements IncarnationHost {
     // A node that stopped on damaged data needs an operator.
     retired = corrupted && !ioFault;
     scheduleRestart(
-        state.createImage(DiskModel.PROCESS, Loss.NONE),
+        state.createImage(DiskModel.PROCESS, storage.getLossAtStop()),
         Durations.toMicros(FaultEffect.DEFAULT_DOWNTIME));
   }
 
