@@ -33,7 +33,12 @@ final class ProtocolCases {
   private ProtocolCases() {}
 
   static Stream<RuleCase> listCases() {
-    return Stream.of(listLogCases(), listCommitCases(), listVoteCases(), listMembershipCases())
+    return Stream.of(
+            listLogCases(),
+            listCommitCases(),
+            listVoteCases(),
+            listElectionCases(),
+            listMembershipCases())
         .flatMap(List::stream);
   }
 
@@ -251,7 +256,11 @@ final class ProtocolCases {
         new RuleCase(
             Rule.DOUBLE_VOTE,
             "vote-cleared",
-            bad -> createCluster().elect(B, 2, C).storeVote(C, bad ? 2 : 3, NodeSet.NO_NODE)),
+            bad -> createCluster().elect(B, 2, C).storeVote(C, bad ? 2 : 3, NodeSet.NO_NODE)));
+  }
+
+  private static List<RuleCase> listElectionCases() {
+    return List.of(
         omitStep(
             Rule.VOTE_FOR_STALE_LOG,
             "candidate-log-behind",

@@ -98,7 +98,7 @@ public final class GapTracker {
       if (!model.complete) {
         CommitOriginCheck.recordCommit(model, node, committed.index());
       }
-    } else if (!model.complete) {
+    } else if (!model.complete && node.leadership != null) {
       LeaderGapRules.checkUncommittedUse(model, node, event);
     }
   }

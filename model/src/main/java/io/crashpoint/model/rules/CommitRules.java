@@ -75,7 +75,7 @@ public final class CommitRules {
    * Returns whether {@code entry} may be saved. In an incomplete trace the leader's commit may be
    * hidden, so the claim is adopted, and it must agree with every other.
    */
-  public static boolean acceptSaved(Model model, NodeState node, Entry entry) {
+  static boolean acceptSaved(Model model, NodeState node, Entry entry) {
     if (!entry.isSaved() && (!model.complete || entry.index <= model.history.formattedIndex)) {
       markSaved(model, node, entry);
     }

@@ -86,7 +86,7 @@ public final class ElectionRules {
   }
 
   /** An adapter may report a leader's first entry before the election that it follows from. */
-  public static void checkEntryCreation(Model model, NodeState node, LogEntry content) {
+  static void checkEntryCreation(Model model, NodeState node, LogEntry content) {
     Term term = model.history.getTerm(content.term());
     if (term.leader == NodeSet.NO_NODE
         && new Vote(term.number, node.id).equals(node.vote.durable)) {

@@ -116,7 +116,7 @@ public final class LogRules {
   }
 
   /** A leader only appends, because its voters compared their logs with the whole of its own. */
-  public static void checkLeaderKeepsLog(Model model, NodeState node, Entry kept) {
+  static void checkLeaderKeepsLog(Model model, NodeState node, Entry kept) {
     if (node.leadership != null && node.vote.receivedTerm <= node.term) {
       model.reject(
           node,
@@ -128,7 +128,7 @@ public final class LogRules {
   }
 
   /** Checks that the node may drop its entries after {@code kept}; {@code action} names how. */
-  public static void checkDiscard(Model model, NodeState node, Entry kept, String action) {
+  static void checkDiscard(Model model, NodeState node, Entry kept, String action) {
     if (node.log.commit.index > kept.index) {
       rejectDiscard(
           model,

@@ -21,7 +21,7 @@ public final class MembershipRules {
   private MembershipRules() {}
 
   /** Checks a configuration entry of {@code term} that follows {@code parent}. */
-  public static void checkChange(
+  static void checkChange(
       Model model, NodeState node, Entry parent, Term term, Configuration next) {
     Membership current = parent.membership;
     if (current == null || Membership.hasSameVoters(current.configuration(), next)) {
@@ -73,8 +73,7 @@ public final class MembershipRules {
   }
 
   /** Returns the last voter change through {@code last} if it is known to be uncommitted. */
-  public static @Nullable Entry findPendingChange(
-      Model model, NodeState node, @Nullable Entry last) {
+  static @Nullable Entry findPendingChange(Model model, NodeState node, @Nullable Entry last) {
     Entry change =
         last == null || last.membership == null ? null : last.membership.findVoterChange();
     if (change == null || change.index <= model.history.formattedIndex) {
@@ -163,7 +162,7 @@ public final class MembershipRules {
   /**
    * Where a configuration takes effect on apply, a candidate must have applied every committed one.
    */
-  public static void checkCampaign(Model model, NodeState node) {
+  static void checkCampaign(Model model, NodeState node) {
     Membership committed = node.log.commit.membership;
     if (!model.isEffectiveOnAppend()
         && node.log.commitKnown
@@ -181,7 +180,7 @@ public final class MembershipRules {
     }
   }
 
-  public static Comparison compareVoters(
+  static Comparison compareVoters(
       @Nullable Membership expected, @Nullable Configuration actual, boolean joining) {
     if (expected == null || actual == null) {
       return Comparison.UNKNOWN;

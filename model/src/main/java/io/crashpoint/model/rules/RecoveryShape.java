@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Hashes a recovered state in terms relative to the obligation, so that equivalent crashes collide.
  */
-public final class RecoveryShape {
+final class RecoveryShape {
   private long hash;
 
   private RecoveryShape() {}
 
-  public static long computeShape(
+  static long computeShape(
       RecoveryObligation obligation, RecoveredState state, RecoveredHistory recovered) {
     RecoveryShape shape = new RecoveryShape();
     Entry tip = recovered.tip();

@@ -85,7 +85,7 @@ public final class StateMachineRules {
   }
 
   /** Returns whether {@code state} may be the state after a prefix of the saved history. */
-  public static boolean mayBeSaved(Model model, StateDigest state) {
+  static boolean mayBeSaved(Model model, StateDigest state) {
     Entry entry = model.history.findSaved(state.lastCommandIndex());
     return state.intact()
         && (entry == null ? !model.complete : entry.state == null || entry.state.equals(state));
@@ -95,7 +95,7 @@ public final class StateMachineRules {
    * Returns the entry at {@code index} that the node treats as saved; null if it is unsaved or
    * unknown.
    */
-  public static @Nullable Entry findSaved(Model model, NodeState node, long index) {
+  static @Nullable Entry findSaved(Model model, NodeState node, long index) {
     Entry entry = model.history.findSaved(index);
     if (entry == null && !model.complete) {
       entry = node.log.findEntry(index);
@@ -114,7 +114,7 @@ public final class StateMachineRules {
     return voters.answer() == Answer.CORRECT ? voters : Comparison.UNKNOWN;
   }
 
-  public static String formatState(StateDigest state) {
+  static String formatState(StateDigest state) {
     return state.intact()
         ? "state "
             + Long.toHexString(state.digest())

@@ -111,7 +111,7 @@ public final class VoteRules {
   /**
    * Checks and records that {@code vote} takes effect outside the node; {@code action} names how.
    */
-  public static void castVote(Model model, NodeState node, Vote vote, String action) {
+  static void castVote(Model model, NodeState node, Vote vote, String action) {
     Integer earlier = node.vote.candidatesByTerm.putIfAbsent(vote.term(), vote.candidate());
     if (earlier == null
         && node.disk.lostVotes.containsKey(vote.term())
