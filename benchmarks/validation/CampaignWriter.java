@@ -1,5 +1,5 @@
 import io.crashpoint.model.NodeView;
-import io.crashpoint.model.TraceValidator;
+import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.codec.TraceManifest;

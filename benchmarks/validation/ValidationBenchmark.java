@@ -1,7 +1,7 @@
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.crashpoint.model.TraceValidator;
-import io.crashpoint.model.UnorderedValidator;
+import io.crashpoint.model.validation.TraceValidator;
+import io.crashpoint.model.validation.UnorderedValidator;
 import io.crashpoint.model.ValidationResult;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;

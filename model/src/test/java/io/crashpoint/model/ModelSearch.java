@@ -11,6 +11,7 @@ import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.History;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
+import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.LogEntry;

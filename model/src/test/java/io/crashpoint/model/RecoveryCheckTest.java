@@ -8,6 +8,8 @@ import static io.crashpoint.model.Script.B;
 import static io.crashpoint.model.Script.JOINT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.model.state.RecoveryObligation;
+import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.LogEntry;
 import io.crashpoint.trace.ProtocolProfile;

@@ -1,5 +1,7 @@
 package io.crashpoint.model;
 
+import io.crashpoint.model.validation.TraceValidator;
+import io.crashpoint.model.validation.UnorderedValidator;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;

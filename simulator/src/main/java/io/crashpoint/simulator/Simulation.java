@@ -1,9 +1,9 @@
 package io.crashpoint.simulator;
 
 import io.crashpoint.disk.device.PagePool;
-import io.crashpoint.model.TraceValidator;
 import io.crashpoint.model.ValidationResult;
 import io.crashpoint.model.Verdict;
+import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.step.Scenario;

@@ -1,8 +1,8 @@
 package io.crashpoint.explorer.probe;
 
 import io.crashpoint.disk.device.DiskState;
-import io.crashpoint.model.RecoveryObligation;
-import io.crashpoint.model.TraceValidator;
+import io.crashpoint.model.state.RecoveryObligation;
+import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.FileRoles;

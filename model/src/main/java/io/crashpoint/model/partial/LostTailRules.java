@@ -1,6 +1,5 @@
 package io.crashpoint.model.partial;
 
-import io.crashpoint.model.RecoveryObligation;
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.rules.AcknowledgementRules;
 import io.crashpoint.model.rules.RecoveryRules;
@@ -10,6 +9,7 @@ import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.History;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
+import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.model.state.Restart;
 import io.crashpoint.model.state.Vote;
 import io.crashpoint.trace.Event;

@@ -2,7 +2,6 @@ package io.crashpoint.model.rules;
 
 import io.crashpoint.model.Answer;
 import io.crashpoint.model.RecoveryCheck;
-import io.crashpoint.model.RecoveryObligation;
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.state.Comparison;
@@ -10,6 +9,7 @@ import io.crashpoint.model.state.Defect;
 import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.Membership;
 import io.crashpoint.model.state.Model;
+import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.model.state.Term;
 import io.crashpoint.model.state.Vote;
 import io.crashpoint.trace.Configuration;

@@ -1,7 +1,7 @@
 package io.crashpoint.model.rules;
 
-import io.crashpoint.model.RecoveryObligation;
 import io.crashpoint.model.state.Entry;
+import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.NodeSet;

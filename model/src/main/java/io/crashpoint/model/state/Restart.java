@@ -1,6 +1,5 @@
 package io.crashpoint.model.state;
 
-import io.crashpoint.model.RecoveryObligation;
 import io.crashpoint.trace.RecoveredState;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,7 @@ package io.crashpoint.simulator.fault;
 
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.device.SimulatedDisk;
-import io.crashpoint.model.TraceValidator;
+import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultKind;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.crashpoint.simulator.liveness;
 
-import io.crashpoint.model.TraceValidator;
+import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.Durations;
 import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Setting;

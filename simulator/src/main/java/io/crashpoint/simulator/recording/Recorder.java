@@ -1,6 +1,6 @@
 package io.crashpoint.simulator.recording;
 
-import io.crashpoint.model.TraceValidator;
+import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.FaultPolicy;

@@ -1,7 +1,7 @@
 package io.crashpoint.simulator.recording;
 
 import io.crashpoint.model.NodeView;
-import io.crashpoint.model.TraceValidator;
+import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Phase;

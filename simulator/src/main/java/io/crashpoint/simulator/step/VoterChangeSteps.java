@@ -1,6 +1,6 @@
 package io.crashpoint.simulator.step;
 
-import io.crashpoint.model.TraceValidator;
+import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.ChangeStage;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;

@@ -1,11 +1,5 @@
-package io.crashpoint.model;
+package io.crashpoint.model.state;
 
-import io.crashpoint.model.state.Entry;
-import io.crashpoint.model.state.History;
-import io.crashpoint.model.state.Model;
-import io.crashpoint.model.state.NodeState;
-import io.crashpoint.model.state.Promises;
-import io.crashpoint.model.state.Vote;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

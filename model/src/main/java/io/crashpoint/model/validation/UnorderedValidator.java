@@ -1,5 +1,7 @@
-package io.crashpoint.model;
+package io.crashpoint.model.validation;
 
+import io.crashpoint.model.Rule;
+import io.crashpoint.model.ValidationResult;
 import io.crashpoint.model.partial.CommitOriginCheck;
 import io.crashpoint.model.partial.SendRestorer;
 import io.crashpoint.model.partial.VoteOriginCheck;

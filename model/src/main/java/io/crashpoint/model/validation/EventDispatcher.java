@@ -1,4 +1,4 @@
-package io.crashpoint.model;
+package io.crashpoint.model.validation;
 
 import io.crashpoint.model.partial.GapTracker;
 import io.crashpoint.model.rules.AcknowledgementRules;

@@ -1,5 +1,11 @@
-package io.crashpoint.model;
+package io.crashpoint.model.validation;
 
+import io.crashpoint.model.NodeView;
+import io.crashpoint.model.RecoveryCheck;
+import io.crashpoint.model.Rule;
+import io.crashpoint.model.ValidationResult;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.model.Violation;
 import io.crashpoint.model.partial.GapTracker;
 import io.crashpoint.model.partial.TraceCoverage;
 import io.crashpoint.model.rules.ElectionRules;
@@ -11,6 +17,7 @@ import io.crashpoint.model.state.History;
 import io.crashpoint.model.state.Membership;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
+import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.model.state.Vote;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
