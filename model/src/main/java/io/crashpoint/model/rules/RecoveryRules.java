@@ -210,7 +210,7 @@ public final class RecoveryRules {
               "recovered the voters "
                   + actual
                   + ", but "
-                  + (expected == newest ? "its" : "the saved part of its")
+                  + (expected.equals(newest) ? "its" : "the saved part of its")
                   + " history through "
                   + recovered.tip()
                   + " gives "
