@@ -53,3 +53,15 @@ A coordinator remembered how many rounds it had closed, and leased only later on
 only if every result repeats, and an error need not: later rounds were planned from it, and the client and every worker hold those plans. So a
 reader that finds one of its closed rounds open again stops the campaign, with the cause. The check is a write, so that a deposed primary's
 stale answer cannot stop anything. Open rounds are simply published and run again.
+
+## Checks on loopback
+
+One run each, with Patroni 3.0.2 and etcd 3.4.23.
+
+| Case | Result |
+|---|---|
+| The case above, through etcd's v2 API and through its v3 API | No primary for 45 s; ready 14 and 11 s after the third member started; 1,000 of 1,000 rows |
+| Kill the primary and leave it down, twice | Writes resumed after 21 and 22 s |
+| Upgrade member by member, discard old log segments, kill all, and restore a copy of the first primary from before the upgrade | Ready in 28 s, with every row and three healthy etcd members |
+
+`StoreRestoreCheck` keeps the restarts with an old or empty disk, the forced start and the restored ledger as tests.

@@ -1,9 +1,10 @@
 package io.crashpoint.ledger.database;
 
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.postgresql.Driver;
 
 /**
  * A PostgreSQL URL whose password is where the driver expects it. The driver logs a URL that it
@@ -42,7 +43,15 @@ final class PostgresUrl {
           parameter.matches("(?i)(ssl)?password=.*") || !PASSWORD.matcher(parameter).find(),
           "the password does not follow an &");
     }
-    checkSyntax(Driver.parseURL(url, null) != null, "the driver refuses one of its parameters");
+    checkSyntax(isAcceptedByDriver(url), "the driver refuses one of its parameters");
+  }
+
+  private static boolean isAcceptedByDriver(String url) {
+    try {
+      return DriverManager.getDriver(url).acceptsURL(url);
+    } catch (SQLException noSuitableDriver) {
+      return false;
+    }
   }
 
   private static void checkSyntax(boolean valid, String problem) {
