@@ -2,9 +2,9 @@ package io.crashpoint.campaign;
 
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.report.CampaignReport;
-import io.crashpoint.report.JUnitWriter;
 import io.crashpoint.report.SummaryWriter;
 import io.crashpoint.report.html.HtmlReport;
+import io.crashpoint.report.xml.JUnitWriter;
 import io.crashpoint.scenario.config.ConfigException;
 import java.io.BufferedWriter;
 import java.io.Closeable;

@@ -1,6 +1,9 @@
 package io.crashpoint.cli;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -60,6 +63,22 @@ class ArchitectureIT {
                       .map(jar -> Location.of(URI.create("jar:" + jar.toUri() + "!/")))
                       .toList());
     }
+  }
+
+  /**
+   * The exception is the Raft library's two public entry points, whose static methods call its
+   * implementation. Its released API keeps them in one package with the types that they pass.
+   */
+  @Test
+  void noPackageIsInACycle() {
+    slices()
+        .matching("io.crashpoint.(**)")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(
+            nameMatching("io\\.crashpoint\\.raft\\.(RaftNode|MessageCodec)"),
+            resideInAPackage("io.crashpoint.raft.internal.."))
+        .check(classes);
   }
 
   @Test

@@ -1,6 +1,12 @@
-package io.crashpoint.report;
+package io.crashpoint.report.xml;
 
 import io.crashpoint.model.Verdict;
+import io.crashpoint.report.CampaignReport;
+import io.crashpoint.report.Check;
+import io.crashpoint.report.EarlierFinding;
+import io.crashpoint.report.FindingStatus;
+import io.crashpoint.report.Formats;
+import io.crashpoint.report.ReportedFinding;
 import io.crashpoint.report.terminal.ViolationText;
 import java.io.StringWriter;
 import java.util.ArrayList;
