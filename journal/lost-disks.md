@@ -1,5 +1,7 @@
 # Lost disks
 
+The stamps below detect only some rollbacks. [Disk rollback](disk-rollback.md) adds the quorum rule that covers the rest.
+
 ## Problem
 
 Raft assumes that a node never forgets a vote or an acknowledged entry. A node restored from a
@@ -52,8 +54,6 @@ twice over:
 So the leader appends a no-op after it learns of the loss, and waits until that commits without the
 node. A quorum then holds an entry that no earlier candidate has, so no such candidate can win. The
 price is that a group of two voters cannot repair a lost disk.
-
-What stays undetectable is listed in `docs/raft-library.md`.
 
 ## What three million runs found
 

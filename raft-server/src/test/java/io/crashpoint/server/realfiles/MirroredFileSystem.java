@@ -54,7 +54,7 @@ final class MirroredFileSystem extends FileSystem {
 
   @Override
   public Set<String> supportedFileAttributeViews() {
-    throw new UnsupportedOperationException();
+    return Set.of("basic");
   }
 
   @Override
