@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -54,35 +55,39 @@ class DiskRollbackIT {
   @ParameterizedTest(name = "announced: {0}")
   @ValueSource(booleans = {false, true})
   void restartOfAllKeepsWrite(boolean announced) throws Exception {
-    int restored = followers[0];
-    cluster.copyNodeData(restored, directory.resolve("copy"));
+    for (int nodeId : followers) {
+      cluster.copyNodeData(nodeId, getCopyDirectory(nodeId));
+    }
     cluster.signalNode(leader, "STOP");
     String leaderName = NodeNames.formatName(leader);
     cluster.waitForStatus(
-        restored,
+        followers[0],
         "it has another leader",
         status -> status.hasNonNull("leader") && !status.get("leader").asText().equals(leaderName));
+    int newLeader = cluster.waitForLeader(followers[0]);
     cluster.signalNode(leader, "CONT");
-    cluster.killNodes(followers[1], followers[2]);
-    cluster.retryRequest(restored, "PUT", KEY, "saved");
-    cluster.killNodes(leader, followers[3]);
+    // A voter saves the candidate's stamp with its vote, so the restored node must be no candidate.
+    int[] voters = Arrays.stream(followers).filter(nodeId -> nodeId != newLeader).toArray();
+    cluster.killNodes(voters[1], voters[2]);
+    cluster.retryRequest(newLeader, "PUT", KEY, "saved");
+    cluster.killNodes(leader, newLeader);
 
-    restoreNode(restored, announced);
-    startNode(followers[1], false);
-    startNode(followers[2], false);
+    restoreNode(voters[0], announced);
+    startNode(voters[1], false);
+    startNode(voters[2], false);
 
-    assertNeverAnswers(404, followers[1], "GET", KEY);
+    assertNeverAnswers(404, voters[1], "GET", KEY);
     TestCluster.waitUntil(
         "a node logs why it waits",
-        () -> (readLog(followers[1]) + readLog(followers[2])).contains("waiting for more voters"));
+        () -> (readLog(voters[1]) + readLog(voters[2])).contains("waiting for more voters"));
     startNode(leader, false);
-    assertValue(restored, "saved");
+    assertValue(voters[0], "saved");
   }
 
   @ParameterizedTest(name = "announced: {0}")
   @ValueSource(booleans = {false, true})
   void restoredLeaderKeepsWrite(boolean announced) throws Exception {
-    cluster.copyNodeData(leader, directory.resolve("copy"));
+    cluster.copyNodeData(leader, getCopyDirectory(leader));
     proxy.separateNodes(followers[0], followers[1]);
     cluster.retryRequest(leader, "PUT", KEY, "saved");
     cluster.signalNode(followers[2], "STOP");
@@ -101,7 +106,7 @@ class DiskRollbackIT {
   @ValueSource(booleans = {false, true})
   void replacedVotersGrantNoSecondLock(boolean announced) throws Exception {
     int restored = followers[0];
-    cluster.copyNodeData(restored, directory.resolve("copy"));
+    cluster.copyNodeData(restored, getCopyDirectory(restored));
     proxy.separateNodes(followers[1], followers[2]);
     for (int nodeId : new int[] {5, 6}) {
       cluster.addNode(nodeId);
@@ -134,9 +139,13 @@ class DiskRollbackIT {
   private void restoreNode(int nodeId, boolean announced) throws Exception {
     cluster.killNodes(nodeId);
     cluster.deleteNodeData(nodeId);
-    Files.move(directory.resolve("copy"), cluster.directory.getNodeDirectory(nodeId));
+    Files.move(getCopyDirectory(nodeId), cluster.directory.getNodeDirectory(nodeId));
     startNode(nodeId, announced);
     cluster.waitForStatus(nodeId, "it runs", status -> true);
+  }
+
+  private Path getCopyDirectory(int nodeId) {
+    return directory.resolve("copy-" + nodeId);
   }
 
   private String readLog(int nodeId) throws IOException {
