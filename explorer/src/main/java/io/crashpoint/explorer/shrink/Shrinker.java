@@ -89,6 +89,7 @@ public final class Shrinker {
       previousCount = acceptedCount;
       keepLastFaults();
       removeChunks(() -> best.faults(), faults -> tryEdit(getReduction(), faults));
+      mergeCrashes();
       removeChunks(this::getSteps, this::trySteps);
       simplifySettings();
       simplifySteps();
@@ -186,6 +187,26 @@ public final class Shrinker {
           remaining.subList(Math.max(0, end - length), end).clear();
           edit.accept(remaining);
         }
+      }
+    }
+  }
+
+  /**
+   * A kill leaves unsynced data that only the node's next crash loses, so neither can be removed
+   * alone. This tries the effect of the second crash at the position of the first.
+   */
+  private void mergeCrashes() {
+    for (int index = best.faults().size() - 1;
+        index > 0;
+        index = Math.min(index, best.faults().size()) - 1) {
+      List<StepRelativeFault> faults = new ArrayList<>(best.faults());
+      StepRelativeFault second = faults.remove(index);
+      StepRelativeFault first = faults.get(index - 1);
+      if (first.node() == second.node()
+          && first.effect().kind() == FaultKind.PROCESS_KILL
+          && second.effect().kind() == FaultKind.POWER_LOSS) {
+        faults.set(index - 1, first.withEffect(second.effect()));
+        tryEdit(getReduction(), faults);
       }
     }
   }
