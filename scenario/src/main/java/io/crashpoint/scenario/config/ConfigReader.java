@@ -131,7 +131,7 @@ public final class ConfigReader {
             finding,
             policy.buildPolicy());
     if (strict) {
-      IneffectiveKeys.checkCampaign(config, entries);
+      IneffectiveKeys.checkCampaign(fileName, config, entries);
       for (int index = 0; index < profileValues.size(); index++) {
         IneffectiveKeys.checkProfiles(
             List.of(config.profiles().get(index)), listProfileEntries(profileValues.get(index)));

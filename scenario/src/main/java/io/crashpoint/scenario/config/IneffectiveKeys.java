@@ -1,10 +1,16 @@
 package io.crashpoint.scenario.config;
 
+import io.crashpoint.disk.Loss;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Step;
 import io.crashpoint.scenario.step.ValueType;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -37,7 +43,7 @@ final class IneffectiveKeys {
   private IneffectiveKeys() {}
 
   /** Checks the top-level {@code entries} of {@code config}, which its profiles inherit. */
-  static void checkCampaign(CampaignConfig config, List<YamlValue> entries) {
+  static void checkCampaign(String fileName, CampaignConfig config, List<YamlValue> entries) {
     for (YamlValue entry : entries) {
       String removal = REMOVED_KEYS.get(entry.key());
       if (removal != null) {
@@ -48,6 +54,35 @@ final class IneffectiveKeys {
           .forEach(option -> checkOption(config, option, entry));
     }
     checkProfiles(config.profiles(), entries);
+    // A finding file is a record of a run, not a request.
+    if (config.finding().isEmpty()) {
+      config.profiles().forEach(profile -> checkFaultEffects(profile, fileName));
+    }
+  }
+
+  private static void checkFaultEffects(Profile profile, String fileName) {
+    List<FaultEffect> effects = new ArrayList<>();
+    for (Step step : Objects.requireNonNullElse(profile.steps(), List.<Step>of())) {
+      if (step instanceof Step.Crash crash) {
+        effects.add(crash.getEffect());
+      }
+    }
+    profile.faults().forEach(fault -> effects.add(fault.effect()));
+    for (FaultEffect effect : effects) {
+      boolean ignoresLoss =
+          effect.kind() != FaultKind.POWER_LOSS
+              && !effect.loss().equals(Loss.ALL)
+              && !effect.loss().equals(Loss.NONE);
+      if (ignoresLoss || (effect.kind().getIoFault() != null && !effect.peers().isEmpty())) {
+        throw new ConfigException(
+            "%s: profile '%s': %s has no effect on a fault of kind %s"
+                .formatted(
+                    fileName,
+                    profile.name(),
+                    ignoresLoss ? "loss: " + effect.loss() : "peers: " + effect.peers(),
+                    ValueType.formatName(effect.kind())));
+      }
+    }
   }
 
   /** Checks that each of {@code entries} takes effect in one of {@code profiles}. */

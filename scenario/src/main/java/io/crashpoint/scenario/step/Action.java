@@ -73,7 +73,7 @@ public enum Action {
   PAUSE(Step.Pause.class, "Stops `nodes` for `duration`.", NODES, DURATION),
   STALL_DISK(
       Step.StallDisk.class,
-      "Stops background executor number `executor` of `nodes` (0 for all) for `duration`.",
+      "Stops background executor number `executor` of `nodes` (0 for all) for `duration`. Numbers past the last executor wrap around.",
       NODES,
       DURATION,
       EXECUTOR),

@@ -51,6 +51,19 @@ class IneffectiveKeysTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "steps: [{crash: {kind: process-kill, loss: journal-prefix}}] | loss: journal-prefix has no effect on a fault of kind process-kill",
+        "steps: [{crash: {kind: eio, at_call: 1, peers: B}}] | peers: B has no effect on a fault of kind eio",
+        "addressed_faults: [{node: A, phase: leader, role: log, call: write, kind: enospc, peers: all}] | peers: all has no effect"
+      })
+  void refusesAParameterThatTheFaultIgnoresExceptInAFinding(String text, String message) {
+    assertThatThrownBy(() -> ConfigReader.parse("test.yaml", text)).hasMessageContaining(message);
+    assertThat(ConfigReader.parse("test.yaml", "finding: {id: a}\n" + text).profiles()).hasSize(1);
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "{steps: [heal], faults: {crashes: 0, io_errors: 0, slow_calls: 0}, full_size: true}",
