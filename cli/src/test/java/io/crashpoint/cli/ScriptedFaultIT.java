@@ -72,9 +72,10 @@ class ScriptedFaultIT {
   @Test
   void printedScenarioOfGeneratedRunHasTheSameResult() throws IOException {
     Launcher launcher = new Launcher(directory);
-    // The generated lose_disk step injects no fault with two voters.
+    // The generated lose_disk step injects no fault with one voter.
     Path config =
-        launcher.writeFile("config.yaml", "cluster: {voters: 2}\nfaults: {lost_disk_percent: 100}");
+        launcher.writeFile(
+            "config.yaml", "cluster: {voters: 1, spares: 0}\nfaults: {lost_disk_percent: 100}");
     launcher.runCommand("check", config, "--runs", 1, "--output", "out").assertStatus(0);
     JsonNode run = new ObjectMapper().readTree(directory.resolve("out/runs.ndjson").toFile());
     String scenario =
