@@ -1,5 +1,7 @@
 package io.crashpoint.fleet.protocol;
 
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.util.StdConverter;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
@@ -9,6 +11,7 @@ import io.crashpoint.scenario.generation.SeedToken;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -20,11 +23,27 @@ public record CampaignSpecification(
     String target,
     String buildId,
     String configText,
-    SortedMap<Option, Long> options,
+    @JsonDeserialize(converter = OptionsConverter.class) SortedMap<Option, Long> options,
     List<String> profileSeeds,
     List<String> adapterHashes,
     List<String> libraryHashes,
     List<String> dependencyHashes) {
+  /** Drops the options that a stored campaign names and that have since been removed. */
+  static final class OptionsConverter
+      extends StdConverter<Map<String, Long>, SortedMap<Option, Long>> {
+    @Override
+    public SortedMap<Option, Long> convert(Map<String, Long> valuesByName) {
+      SortedMap<Option, Long> options = new TreeMap<>();
+      for (Option option : Option.values()) {
+        Long value = valuesByName.get(option.name());
+        if (value != null) {
+          options.put(option, value);
+        }
+      }
+      return options;
+    }
+  }
+
   public Campaign createCampaign() {
     CampaignConfig config = ConfigReader.parseStored("submitted configuration", configText);
     for (Map.Entry<Option, Long> option : options.entrySet()) {

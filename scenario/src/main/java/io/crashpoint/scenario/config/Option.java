@@ -9,7 +9,6 @@ import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.PhaseFilter;
 import io.crashpoint.scenario.step.Quantity;
 import io.crashpoint.scenario.step.ValueType;
-import java.util.List;
 
 /** A setting of a whole campaign. Options choose which runs happen, never what a run does. */
 public enum Option {
@@ -56,11 +55,6 @@ public enum Option {
       createInteger(1, 16),
       "4",
       "Longest sequence of guided faults in one run."),
-  SIGNATURE(
-      "search.signature",
-      new ValueType.Names<>(List.of("full", "logical"), List.of(false, true)),
-      "full",
-      "What tells recovered states apart: logical leaves out leftover files, repairs and peers."),
   CONTEXTS(
       "search.contexts",
       BOOLEAN,
