@@ -34,7 +34,7 @@ the running node. That needed one provider for all disks, because `Files.move` i
 
 Exempted classes cannot be redirected, because the SQLite driver must extract its native library. Allowing everything
 below `java.io.tmpdir` was rejected: a library's data could go there unseen. Only names of native libraries are allowed.
-A `SecurityManager` would catch reflection too, but JDK 24 disabled it.
+A `SecurityManager` would catch method handles too, but JDK 24 disabled it.
 
 The first `strace` script ran `check`, which timed out on Kafka and needed exceptions for the ledger. It runs
 `verify-target` instead, which writes nothing.

@@ -118,6 +118,8 @@ class FileInterceptionTest {
     "exempted-file, File.createNewFile",
     "exempted-path, Files.writeString with a Path on the real disk",
     "path-from-exempted, Files.writeString with a Path on the real disk",
+    "reflected-constructor, reflective call of java.io.FileOutputStream.<init>",
+    "reflected-method, reflective call of java.io.File.mkdir",
     "reflected-path, Files.writeString with a Path on the real disk"
   })
   void refusesARealFileAndNamesTheCause(String route, String cause) {

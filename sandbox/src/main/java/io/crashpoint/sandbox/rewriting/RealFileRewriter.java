@@ -64,7 +64,12 @@ final class RealFileRewriter extends CallInstrumenter {
 
   @Override
   boolean instrumentsCall(MethodInsnNode call) {
-    return findCheck(call) != null;
+    return isReflective(call) || findCheck(call) != null;
+  }
+
+  private static boolean isReflective(MethodInsnNode call) {
+    return (call.owner.equals("java/lang/reflect/Method") && call.name.equals("invoke"))
+        || (call.owner.equals("java/lang/reflect/Constructor") && call.name.equals("newInstance"));
   }
 
   private @Nullable Check findCheck(MethodInsnNode call) {
@@ -101,8 +106,23 @@ final class RealFileRewriter extends CallInstrumenter {
 
   @Override
   void emitCall(MethodInsnNode call, MethodVisitor next, int freeSlot) {
-    Check check = Objects.requireNonNull(findCheck(call));
     int[] slots = storeArguments(call, next, freeSlot);
+    if (isReflective(call)) {
+      next.visitInsn(Opcodes.DUP);
+      next.visitVarInsn(Opcodes.ALOAD, slots[slots.length - 1]);
+      CallRewriter.emitRuntimeCall(
+          next,
+          RealFiles.class,
+          "checkReflection",
+          "(Ljava/lang/reflect/Executable;[Ljava/lang/Object;)V");
+    } else {
+      emitCheck(Objects.requireNonNull(findCheck(call)), call, next, slots);
+    }
+    loadArguments(call, next, slots);
+    call.accept(next);
+  }
+
+  private static void emitCheck(Check check, MethodInsnNode call, MethodVisitor next, int[] slots) {
     Type[] types = Type.getArgumentTypes(call.desc);
     // The last element is the receiver, if that is a File.
     boolean hasFileReceiver =
@@ -127,7 +147,5 @@ final class RealFileRewriter extends CallInstrumenter {
     next.visitLdcInsn("call of " + call.owner.replace('/', '.') + '.' + call.name + check.problem);
     CallRewriter.emitRuntimeCall(
         next, RealFiles.class, check.method, "([Ljava/lang/Object;Ljava/lang/String;)V");
-    loadArguments(call, next, slots);
-    call.accept(next);
   }
 }
