@@ -221,7 +221,7 @@ public final class ResultTable {
   }
 
   /** Returns the stored results of a round, whether or not it is closed. */
-  List<RunResult> loadRound(String campaignId, int roundIndex) {
+  public List<RunResult> loadRound(String campaignId, int roundIndex) {
     return new ClosedRound(
             database.runTransaction(
                 transaction ->

@@ -2,6 +2,7 @@ package io.crashpoint.fleet.client;
 
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.execution.CampaignRunner;
 import io.crashpoint.explorer.execution.LocalRunner;
 import io.crashpoint.explorer.plan.CampaignTotals;
@@ -224,7 +225,9 @@ public final class RemoteRunner implements CampaignRunner {
       if (progress.rounds().isEmpty()) {
         CampaignState state = progress.status().state();
         if (state != CampaignState.RUNNING) {
-          if (state != CampaignState.EXPIRED) {
+          if (state == CampaignState.EXPIRED) {
+            countOpenRounds(campaignId, planner, listener);
+          } else {
             totals.addGap(
                 "campaign "
                     + campaignId
@@ -250,6 +253,29 @@ public final class RemoteRunner implements CampaignRunner {
       }
     }
     return true;
+  }
+
+  /** At the time limit, a round that a slow batch holds open may contain a violation. */
+  private void countOpenRounds(
+      String campaignId, Planner planner, LocalRunner.RoundListener listener)
+      throws IOException, InterruptedException {
+    for (Round round : List.copyOf(planner.getOpenRounds())) {
+      List<RunResult> results =
+          CoordinatorClient.retryRequest(
+              settings.contactTimeout(), () -> client.fetchRoundResults(campaignId, round.index()));
+      if (!results.isEmpty()) {
+        long firstRunId = round.tasks().get(0).runId();
+        List<RunTask> tasks =
+            results.stream()
+                .map(result -> round.tasks().get((int) (result.runId() - firstRunId)))
+                .toList();
+        planner.addFinalResults(tasks, results);
+        if (!listener.onRoundClosed(
+            planner.getTotals(), new Round(round.index(), tasks, round.newKeys()), results)) {
+          return;
+        }
+      }
+    }
   }
 
   private void changeCampaign(String campaignId, String action)

@@ -1,6 +1,7 @@
 package io.crashpoint.fleet.coordinator;
 
 import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.RunResult;
 import io.crashpoint.fleet.protocol.CampaignSpecification;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.fleet.protocol.Messages;
@@ -89,6 +90,17 @@ final class CampaignRoutes {
                 rounds,
                 ledger.results().listConflicts(status.id()),
                 ledger.campaigns().getWorkerContactStamp())));
+  }
+
+  void sendRoundResults(Context context) {
+    context.result(
+        Codec.encodeValue(
+            ledger
+                .results()
+                .loadRound(
+                    findCampaign(context).id(),
+                    Integer.parseUnsignedInt(context.pathParam("round")))
+                .toArray(RunResult[]::new)));
   }
 
   void stopCampaign(Context context, CampaignState state) {

@@ -99,6 +99,8 @@ public final class Coordinator implements AutoCloseable {
     config.routes.get("/v1/campaigns", requireSubmitter(campaigns::listCampaigns));
     config.routes.get(
         "/v1/campaigns/{id}/rounds/{round}", requireSubmitter(campaigns::sendProgress));
+    config.routes.get(
+        "/v1/campaigns/{id}/rounds/{round}/results", requireSubmitter(campaigns::sendRoundResults));
     config.routes.post(
         "/v1/campaigns/{id}/cancel",
         requireSubmitter(context -> campaigns.stopCampaign(context, CampaignState.CANCELLED)));

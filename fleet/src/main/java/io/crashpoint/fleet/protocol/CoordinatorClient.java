@@ -1,5 +1,6 @@
 package io.crashpoint.fleet.protocol;
 
+import io.crashpoint.explorer.RunResult;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.ledger.CampaignStatus;
 import io.crashpoint.ledger.Codec;
@@ -154,6 +155,15 @@ public final class CoordinatorClient {
     return fetchValue(
         formatCampaignPath(campaignId) + "/rounds/" + firstRoundIndex,
         Messages.CampaignProgress.class);
+  }
+
+  /** Returns the stored results of a round that may still be open, in run id order. */
+  public List<RunResult> fetchRoundResults(String campaignId, int roundIndex)
+      throws IOException, InterruptedException {
+    return List.of(
+        fetchValue(
+            formatCampaignPath(campaignId) + "/rounds/" + roundIndex + "/results",
+            RunResult[].class));
   }
 
   /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.fleet.client.LedgerAudit;
+import io.crashpoint.fleet.client.RemoteRunner;
 import io.crashpoint.fleet.load.SyntheticResults;
 import io.crashpoint.fleet.protocol.Acknowledgement;
 import io.crashpoint.fleet.protocol.CampaignSpecification;
@@ -296,6 +297,35 @@ final class CoordinatorTest {
                 createClient(settings.submitterToken(), CHECKER_ID)
                     .submitCampaign(new Messages.Submission("0".repeat(12), specification, 0, 0)))
         .hasMessageContaining("the ledger lacks the jar");
+  }
+
+  @Test
+  void countsResultsOfOpenRoundsAtTimeLimit() throws Exception {
+    CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
+    String campaignId = submitCampaign(client, 100, 0);
+    // The first batch is never completed, so no round closes.
+    leaseAssignment(client);
+    Messages.BatchResults completed = createResults(leaseAssignment(client));
+    exchangeBatches(client, List.of(completed), 0);
+    client.changeCampaign(campaignId, "expire");
+    List<Long> reportedRunIds = new ArrayList<>();
+    RemoteRunner runner =
+        new RemoteRunner(
+            client,
+            new RemoteRunner.Settings(campaignId, null, Duration.ofSeconds(30), line -> {}),
+            client.fetchSpecification(campaignId).createCampaign(),
+            null,
+            null);
+    assertThat(
+            runner
+                .runCampaign(
+                    null,
+                    (totals, round, results) ->
+                        reportedRunIds.addAll(
+                            results.stream().map(result -> result.runId()).toList()))
+                .getCompletedCount())
+        .isEqualTo(completed.batch().runCount());
+    assertThat(reportedRunIds).startsWith(completed.batch().firstRunId());
   }
 
   private void restartWithoutTls() {
