@@ -90,4 +90,25 @@ class ScriptedFaultIT {
     Path required = launcher.writeFile("required.yaml", scenario.replace(", optional: true", ""));
     launcher.runCommand("replay", required).assertStatus(3);
   }
+
+  @Test
+  void voterChangeThatTimesOutIsNoPass() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    String script =
+"""
+cluster: {voters: 3, spares: 1}
+steps: [{elect: A}, {isolate: B}, {write: 20}, %s, {wait: 2s}, {change_voters: [A, B, D]}]
+""";
+
+    launcher
+        .runCommand("replay", launcher.writeFile("quorum.yaml", script.formatted("{heal: C}")))
+        .assertStatus(0);
+    assertThat(
+            launcher
+                .runCommand(
+                    "replay", launcher.writeFile("none.yaml", script.formatted("{isolate: C}")))
+                .assertStatus(3)
+                .output())
+        .contains("step 6 (change_voters: [A, B, D]) did not complete", "no node was leader");
+  }
 }
