@@ -49,3 +49,8 @@ bursts, mostly because the `started` of a replaced disk was dropped.
 Rules used to call the gap code, which called the rules. `GapTracker` now runs before and after the rules, so `rules` does not
 depend on `partial`. The rules still read "unknown" from the state (a null tip, `Model.complete`): removing that would need
 a second copy of each rule.
+
+Speed was not shown to hold. In two paired runs on a busy machine (`SEED=3 benchmarks/validation/run speed 30`, 588,000 events, median
+CPU ms, before and after): ordered 31 and 28, then 21 and 29; unordered 95 and 108, then 70 and 113; 30% dropped 220 and 262, then 152
+and 195. The old code alone differs by 45% between the runs, but the unordered validation was slower in both. The cause is not
+profiled; the candidates are the second dispatch in `GapTracker` and the indirection of the split state.
