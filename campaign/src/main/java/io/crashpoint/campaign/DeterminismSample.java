@@ -7,7 +7,7 @@ import io.crashpoint.model.Verdict;
 import io.crashpoint.report.Check;
 import io.crashpoint.report.Formats;
 import io.crashpoint.scenario.generation.ScenarioFactory;
-import io.crashpoint.scenario.generation.SeedToken;
+import io.crashpoint.scenario.seed.SeedToken;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;

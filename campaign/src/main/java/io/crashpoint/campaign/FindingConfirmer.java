@@ -15,7 +15,7 @@ import io.crashpoint.report.evidence.Evidence;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.generation.ScenarioFactory;
-import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.seed.Schedule;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

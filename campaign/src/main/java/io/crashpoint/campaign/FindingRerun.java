@@ -16,7 +16,7 @@ import io.crashpoint.report.Formats;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Profile;
 import io.crashpoint.scenario.config.Strategy;
-import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;

@@ -18,7 +18,7 @@ import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.ScenarioWriter;
 import io.crashpoint.scenario.generation.ScenarioFactory;
-import io.crashpoint.scenario.generation.SeedToken;
+import io.crashpoint.scenario.seed.SeedToken;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.ValueType;

@@ -1,6 +1,6 @@
 package io.crashpoint.explorer;
 
-import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.seed.Schedule;
 
 /**
  * One planned run.

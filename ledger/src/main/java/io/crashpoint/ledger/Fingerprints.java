@@ -8,7 +8,7 @@ import io.crashpoint.explorer.RunResult;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.Option;
-import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.target.Target;
 import io.crashpoint.trace.Event;

@@ -9,7 +9,7 @@ import io.crashpoint.explorer.plan.Round;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
-import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.seed.Schedule;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;

@@ -17,7 +17,7 @@ import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.generation.ScenarioFactory;
-import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;

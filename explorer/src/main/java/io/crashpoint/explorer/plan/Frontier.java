@@ -1,6 +1,6 @@
 package io.crashpoint.explorer.plan;
 
-import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.trace.Digests;
 import java.util.ArrayDeque;
 import java.util.Comparator;

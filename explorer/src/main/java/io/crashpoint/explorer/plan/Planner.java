@@ -8,7 +8,7 @@ import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Option;
-import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.seed.Schedule;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.crashpoint.explorer.probe;
 
 import io.crashpoint.sandbox.LoadedTarget;
-import io.crashpoint.scenario.generation.Reduction;
 import io.crashpoint.scenario.generation.ScenarioFactory;
-import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.seed.Reduction;
+import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;

@@ -2,8 +2,8 @@ package io.crashpoint.explorer.probe;
 
 import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.finding.FindingId;
-import io.crashpoint.scenario.generation.Branch;
-import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.seed.Branch;
+import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import java.util.List;

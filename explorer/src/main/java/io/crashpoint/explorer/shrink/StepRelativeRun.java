@@ -3,7 +3,7 @@ package io.crashpoint.explorer.shrink;
 import io.crashpoint.explorer.probe.CapturedCrashPoint;
 import io.crashpoint.explorer.probe.CrashContext;
 import io.crashpoint.explorer.probe.RecordingFaultPolicy;
-import io.crashpoint.scenario.generation.Reduction;
+import io.crashpoint.scenario.seed.Reduction;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Phase;

@@ -4,7 +4,7 @@ import io.crashpoint.disk.DiskModel;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Profile;
-import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;

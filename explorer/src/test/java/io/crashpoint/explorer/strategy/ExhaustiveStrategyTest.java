@@ -15,7 +15,7 @@ import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.model.Answer;
 import io.crashpoint.sandbox.LoadedTarget;
-import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.Phase;

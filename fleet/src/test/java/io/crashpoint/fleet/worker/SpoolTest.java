@@ -8,7 +8,7 @@ import io.crashpoint.explorer.RunTask;
 import io.crashpoint.fleet.load.SyntheticResults;
 import io.crashpoint.fleet.protocol.Messages;
 import io.crashpoint.ledger.Batch;
-import io.crashpoint.scenario.generation.Schedule;
+import io.crashpoint.scenario.seed.Schedule;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

@@ -3,6 +3,7 @@ package io.crashpoint.scenario.generation;
 import static io.crashpoint.scenario.step.Nodes.ALL;
 import static io.crashpoint.scenario.step.Nodes.LEADER;
 
+import io.crashpoint.scenario.seed.Branch;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.RandomStream;

@@ -1,7 +1,4 @@
-/**
- * Schedules: the compact description of a run, its printable seed, and its expansion into a
- * scenario.
- */
+/** Expands a schedule into a scenario, from step templates. */
 @NullMarked
 package io.crashpoint.scenario.generation;
 

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.ScenarioWriter;
+import io.crashpoint.scenario.seed.Branch;
+import io.crashpoint.scenario.seed.Reduction;
+import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.seed.SeedToken;
 import io.crashpoint.scenario.step.Action;
 import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.PhaseFilter;

@@ -1,4 +1,4 @@
-package io.crashpoint.scenario.generation;
+package io.crashpoint.scenario.seed;
 
 import io.crashpoint.disk.Loss;
 import io.crashpoint.scenario.step.FaultEffect;
@@ -32,7 +32,7 @@ public record Reduction(
    * peers, level 2 loses all unsynced data, and level 3 only kills the process.
    */
   public record KeptStep(int index, int level) {
-    Step simplifyStep(Step step) {
+    public Step simplifyStep(Step step) {
       if (level == 0) {
         return step;
       }

@@ -1,4 +1,4 @@
-package io.crashpoint.scenario.generation;
+package io.crashpoint.scenario.seed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,4 +1,4 @@
-package io.crashpoint.scenario.generation;
+package io.crashpoint.scenario.seed;
 
 import io.crashpoint.scenario.step.Fault;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.crashpoint.scenario.generation;
+package io.crashpoint.scenario.seed;
 
 /**
  * Keeps the first {@code stepCount} steps and replaces the rest with steps that exercise a
