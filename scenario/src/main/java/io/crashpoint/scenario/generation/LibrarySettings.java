@@ -120,7 +120,7 @@ public final class LibrarySettings {
     }
     List<String> names = ((SettingType.OneOf) type).names();
     return findSpelling(names, text)
-        .orElseThrow(() -> new ValueType.Names<>(names, names).createError(text));
+        .orElseThrow(() -> ValueType.createError(new ValueType.Names<>(names, names), text));
   }
 
   private static ConfigException createError(Profile profile, String problem) {

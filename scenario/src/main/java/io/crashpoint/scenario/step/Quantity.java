@@ -65,7 +65,7 @@ public record Quantity<T>(
         }
       }
     }
-    throw createError(text);
+    throw ValueType.createError(this, text);
   }
 
   @Override

@@ -64,9 +64,10 @@ public sealed interface ValueType<T> permits Quantity, ValueType.Names, ValueTyp
     return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
-  /** Returns the error for a {@code text} that denotes no value of this type. */
-  default IllegalArgumentException createError(String text) {
-    return new IllegalArgumentException("expected " + describe() + ", but found '" + text + "'");
+  /** Returns the error for a {@code text} that denotes no value of {@code type}. */
+  static IllegalArgumentException createError(ValueType<?> type, String text) {
+    return new IllegalArgumentException(
+        "expected " + type.describe() + ", but found '" + text + "'");
   }
 
   /** One of {@code values}, each spelled as the element of {@code names} at its index. */
@@ -75,7 +76,7 @@ public sealed interface ValueType<T> permits Quantity, ValueType.Names, ValueTyp
     public T parse(String text) {
       int index = names.indexOf(text.strip().toLowerCase(Locale.ROOT).replace('_', '-'));
       if (index < 0) {
-        throw createError(text);
+        throw ValueType.createError(this, text);
       }
       return values.get(index);
     }
