@@ -1,5 +1,7 @@
 package io.crashpoint.server.realfiles;
 
+import io.crashpoint.disk.DiskFileSystem;
+import io.crashpoint.disk.MappedBuffers;
 import java.nio.file.FileStore;
 import java.nio.file.FileSystem;
 import java.nio.file.Path;
@@ -10,7 +12,7 @@ import java.nio.file.spi.FileSystemProvider;
 import java.util.Set;
 
 /** Leads {@link Files} from a path to its {@link MirroredProvider}. */
-final class MirroredFileSystem extends FileSystem {
+final class MirroredFileSystem extends FileSystem implements DiskFileSystem {
   private final FileSystemProvider provider;
 
   MirroredFileSystem(FileSystemProvider provider) {
@@ -74,6 +76,11 @@ final class MirroredFileSystem extends FileSystem {
 
   @Override
   public WatchService newWatchService() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public MappedBuffers getMappedBuffers() {
     throw new UnsupportedOperationException();
   }
 }
