@@ -40,7 +40,9 @@ that leader, the last step of an upgrade, would be an outage. They therefore cou
 ## What the first design missed
 
 - Two voters: if only the intact node may campaign and the lost one has the newer log, each blocks the
-  other. A lost voter of two may also campaign.
+  other. A lost voter of two may also campaign. That left a deadlock in 1 of 362,000 soak runs: only the
+  lost voter held the entry that ended the set of two, so it saw no reason to campaign, yet refused
+  the older logs of those who needed it. It now campaigns after such a refusal.
 - The outbox filled in the echo when it sent a held message, so a vote could name a later incarnation
   than the request that it answered. It now takes the echo and the status when the message is created.
 - A new voter that is promoted while unconfirmed enlarges the quorum just as the set changes. Promotion waits.

@@ -242,6 +242,29 @@ class RollbackTest {
     waitUntilConfirmed(A);
   }
 
+  /** The others need the vote of A for the outgoing pair, which A's own log no longer names. */
+  @Test
+  void lostVoterLeadsIfOnlyItHoldsTheEntryThatEndsThePair() throws IOException {
+    cluster = new TestCluster(directory, TestCluster.SETTINGS, 2, 4);
+    cluster.runFor(10);
+    cluster.getNode(A).startElection();
+    cluster.writeText("a");
+    Configuration target = Configuration.ofVoters(NodeSet.of(A, B, C, D));
+    cluster.setMessageFilter(message -> !carriesConfiguration(message, target));
+    CompletableFuture<Configuration> change = cluster.getNode(A).changeVoters(target.voters());
+    cluster.runFor(500);
+    assertThat(change).isNotDone();
+    cluster.stopNode(A);
+    assertThat(cluster.startNode(A, StartMode.RESTORED).recoveredState.configuration())
+        .isEqualTo(target);
+    cluster.setMessageFilter(message -> true);
+
+    cluster.writeText("b");
+
+    cluster.awaitText(D, "ab");
+    waitUntilConfirmed(A);
+  }
+
   @Test
   void onlyVoterServesFromRestoredDisk() throws IOException {
     startCluster(1);
@@ -328,6 +351,15 @@ class RollbackTest {
 
   private void waitUntilConfirmed(int nodeId) {
     cluster.runUntil(() -> cluster.getStorageStatus(nodeId) == StorageStatus.CONFIRMED);
+  }
+
+  private static boolean carriesConfiguration(Message message, Configuration configuration) {
+    return message.body() instanceof Message.AppendRequest request
+        && request.entries().stream()
+            .anyMatch(
+                entry ->
+                    entry instanceof LogEntry.ConfigurationChange change
+                        && change.configuration().equals(configuration));
   }
 
   private static Predicate<Message> isWithin(int... nodeIds) {

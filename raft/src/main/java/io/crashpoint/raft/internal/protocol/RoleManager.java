@@ -27,6 +27,9 @@ final class RoleManager {
   /** Whether this node refused a candidate for its older log since it last knew a leader. */
   private boolean blocksCandidate;
 
+  /** Whether such a candidate needed this node for a voter set of two. */
+  private boolean blocksVoterPair;
+
   /** The incarnation of the candidate that last got a vote; 0 if none has since the start. */
   private long votedStorageId;
 
@@ -99,6 +102,7 @@ final class RoleManager {
             || (request.lastTerm() == log.getLastTerm()
                 && request.lastIndex() >= log.getLastIndex());
     boolean granted = logUpToDate && !isAbstaining(request.voterPair());
+    blocksVoterPair = (blocksCandidate && blocksVoterPair) || (!logUpToDate && request.voterPair());
     blocksCandidate |= !logUpToDate;
     if (!request.preVote()) {
       int votedFor = hardState.getVotedFor();
@@ -172,10 +176,14 @@ final class RoleManager {
 
   /**
    * A learner's newer log can block a candidate whose configuration needs its vote. It then leads
-   * until it has replicated that log, and retires.
+   * until it has replicated that log, and retires. So can a lost node's, if its own configuration
+   * or the candidate's has it in a voter set of two; in a larger set its own vote is in no
+   * majority.
    */
   private boolean canCampaign() {
-    boolean voterPair = Quorum.isInVoterPair(log.getConfiguration(), context.nodeId());
+    boolean voterPair =
+        (blocksCandidate && blocksVoterPair)
+            || Quorum.isInVoterPair(log.getConfiguration(), context.nodeId());
     return role != Role.LEADER && !isAbstaining(voterPair) && (isRecentVoter() || blocksCandidate);
   }
 
