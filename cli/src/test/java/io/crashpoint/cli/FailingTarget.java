@@ -7,13 +7,13 @@ import io.crashpoint.trace.Configuration;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * The Raft target, except in a JVM with the system property failure.log that names an existing
- * file. There each run exits, hangs or exhausts memory, in turn, and appends which to that file.
+ * file. There each run exits, hangs or exhausts memory, in turn, and prints which. The file is the
+ * log of those lines, because a target may write no real file.
  */
 public final class FailingTarget extends ForwardingTarget {
   public FailingTarget() throws ReflectiveOperationException {
@@ -28,8 +28,16 @@ public final class FailingTarget extends ForwardingTarget {
     Path log = Path.of(System.getProperty("failure.log", "no-such-file"));
     if (Files.exists(log)) {
       String failure =
-          List.of("exit", "memory", "hang").get(Math.min(Files.readAllLines(log).size(), 3) % 3);
-      Files.writeString(log, failure + "\n", StandardOpenOption.APPEND);
+          List.of("exit", "memory", "hang")
+              .get(
+                  Math.min(
+                          (int)
+                              Files.readAllLines(log).stream()
+                                  .filter(line -> line.startsWith("failure "))
+                                  .count(),
+                          3)
+                      % 3);
+      System.err.println("failure " + failure);
       List<byte[]> garbage = new ArrayList<>();
       while (true) {
         switch (failure) {

@@ -115,7 +115,7 @@ final class FleetIT {
                 .lines())
         .hasSize(2);
 
-    Path failureLog = Files.createFile(directory.resolve("failures"));
+    Path failureLog = directory.resolve("worker.log");
     Path target = RaftVariantBundle.createBundle(directory, FailingTarget.class);
     fleet.startCommand(
         "worker",
@@ -132,7 +132,8 @@ final class FleetIT {
             "check", "--target", target, "--runs", 1, "--output", "failing", "--coordinator", urls)
         .assertStatus(3);
     assertThat(Files.readAllLines(failureLog))
-        .contains("exit", "memory", "hang")
+        .filteredOn(line -> line.startsWith("failure "))
+        .contains("failure exit", "failure memory", "failure hang")
         .hasSizeLessThanOrEqualTo(6);
     JsonNode run = new ObjectMapper().readTree(directory.resolve("failing/runs.ndjson").toFile());
     assertThat(run.get("verdict").asText()).isEqualTo("error");
