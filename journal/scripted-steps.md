@@ -44,3 +44,10 @@ That step is now optional. The cause was found by reading: 1,500 runs aimed at i
 Taking the phase from the install claims alone would drop the download and the clean-up from sweeps, and
 would renumber the calls that stored findings address. The claims now open the phase and hold it open;
 the first chunk and the first append still widen it.
+
+## Full-size runs without an install
+
+With the stricter quorum after a restart, 21 of 3,000 nightly runs were not full-size, against a limit of 30.
+All lacked an install: `fill` restarted the nodes and cut one off at once, on every attempt, so a group
+of three saved nothing. A repeated attempt now first lets every voter take part in a commit.
+The same campaign then had 13 such runs of 3,000.

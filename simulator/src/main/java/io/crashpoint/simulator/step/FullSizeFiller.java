@@ -40,6 +40,11 @@ final class FullSizeFiller {
     for (int attempt = 0;
         statistics.getInstallCount() == 0 && attempt < MAX_ATTEMPT_COUNT;
         attempt++) {
+      if (attempt > 0) {
+        // After a restart, a library may need every voter until all have taken part in a commit.
+        runStep(new Step.Write(BATCH_OPERATION_COUNT));
+        runStep(new Step.CatchUp(Nodes.ALL));
+      }
       Nodes node = drawFollower(random);
       runStep(new Step.Isolate(node));
       runStep(new Step.Write((long) BATCH_OPERATION_COUNT << attempt));
