@@ -23,9 +23,13 @@ public final class TraceDirectoryReader {
           .thenComparingInt(TraceRecord::incarnation)
           .thenComparingLong(TraceRecord::sequence);
 
-  /** The manifest, the temporary copy that a recorder writes, and the index of macOS's Finder. */
+  /**
+   * The manifest, a server's count of its starts, their temporary copies, and the index of macOS's
+   * Finder.
+   */
   private static final Pattern EVENTLESS_FILE_NAME =
-      Pattern.compile("manifest\\.json(\\.[0-9a-f-]{36})?|\\.DS_Store");
+      Pattern.compile(
+          "manifest\\.json(\\.[0-9a-f-]{36})?|[A-Z]\\.incarnation(\\.[0-9]+\\.tmp)?|\\.DS_Store");
 
   private record TraceFile(Path path, TraceRecord firstRecord) {}
 
