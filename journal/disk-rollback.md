@@ -63,3 +63,8 @@ waited for ever; such a start now needs `StartMode.TRUSTED`.
 Each of the six patches in `mutants/guards/` fails its test in `RollbackTest`. To reach the two guards
 on votes, the test restarts the restored node five times, until its stamp overtakes the lost one;
 with fewer faults the stamps already stop the sequence.
+
+Against version 0.1.0, all six cases of `DiskRollbackIT` fail: the acknowledged key reads as absent, or
+the lock is granted a second time. The first version of the restart sequence missed that loss in one of
+two runs. It let the restored node be any follower, and a voter saves a candidate's stamp with its vote,
+which is the likely cause. The test now restores a node that did not win the election.
