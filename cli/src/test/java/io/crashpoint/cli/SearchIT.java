@@ -215,14 +215,16 @@ class SearchIT {
       throws IOException, InterruptedException {
     // No node restarts in the script, so its kill is still armed when the probed node recovers.
     // The slow call precedes the probed crash, so the confirming run must keep it.
+    // The kill is armed after the first recoveries and before the first log write.
     String script =
 """
 traffic: {value_bytes: 2000}
 search: {probes: 1000}
 steps:
   - crash: {nodes: C, kind: slow-call, at_call: 1}
-  - elect: A
+  - wait: 150ms
   - crash: {nodes: all, kind: process-kill, phase: recovery, at_call: 1, optional: true}
+  - elect: A
   - write: 6
 """;
     try (LoadedTarget mutant =
