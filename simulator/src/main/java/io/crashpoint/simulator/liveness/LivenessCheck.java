@@ -211,7 +211,7 @@ public final class LivenessCheck {
     return null;
   }
 
-  private void reportStall(@Nullable ClusterNode suspect, String problem, long timeoutMicros) {
+  private void reportStall(@Nullable ClusterNode stalledNode, String problem, long timeoutMicros) {
     if (context.queue().isHalted() || cluster.isAnyNodeCorrupted()) {
       return;
     }
@@ -219,7 +219,7 @@ public final class LivenessCheck {
       restartRequired = true; // The bound counts only time without faults.
       return;
     }
-    ClusterNode node = Objects.requireNonNullElse(suspect, cluster.getNode(0));
+    ClusterNode node = Objects.requireNonNullElse(stalledNode, cluster.getNode(0));
     String reason =
         problem
             + " within "
