@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.explorer.CrashPointCounts;
+import io.crashpoint.explorer.RunFeedback;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.ledger.Batch;
 import io.crashpoint.ledger.BatchQueue;
@@ -130,7 +131,8 @@ final class StoreFaultCheck {
                         new long[0],
                         List.of(),
                         null,
-                        0))));
+                        0,
+                        RunFeedback.NONE))));
     try (Ledger ledger = Ledger.openUrl(url);
         Connection observer = DriverManager.getConnection(url + "&targetServerType=primary")) {
       ledger

@@ -23,7 +23,9 @@ public record Feature(Kind kind, long hash) {
      */
     DEFERRED_VIOLATION,
     /** The finding id of a probe's violation that its run repeated in the whole cluster. */
-    REPEATED_VIOLATION
+    REPEATED_VIOLATION,
+    /** A level of a {@link FeatureHit}. */
+    HIT_LEVEL
   }
 
   private static final int KIND_SHIFT = 60;

@@ -8,6 +8,7 @@ import io.crashpoint.trace.Digests;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,13 @@ public record RunResult(
     long[] probedKeys,
     @JsonProperty("discoveries") List<CorpusCandidate> corpusCandidates,
     @Nullable RecoveryAnswer recovery,
-    long cpuNanos) {
+    long cpuNanos,
+    RunFeedback feedback) {
+  /** A result that release 0.1.0 stored has no {@code feedback}. */
+  public RunResult {
+    feedback = Objects.requireNonNullElse(feedback, RunFeedback.NONE);
+  }
+
   /**
    * Returns the result of a run that could not be executed. It carries no signatures, and yields to
    * a real result.
@@ -58,7 +65,8 @@ public record RunResult(
         new long[0],
         List.of(),
         null,
-        0);
+        0,
+        RunFeedback.NONE);
   }
 
   /** Returns a hash of what every execution of the run must agree on. */
@@ -72,7 +80,8 @@ public record RunResult(
       findingId.hashCode(),
       situations,
       crashPoints.probed(),
-      corpusCandidates.size()
+      corpusCandidates.size(),
+      Arrays.hashCode(feedback.hits())
     };
     LongStream signatures =
         corpusCandidates.stream()

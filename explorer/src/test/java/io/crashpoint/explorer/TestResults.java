@@ -46,7 +46,8 @@ public final class TestResults {
         features.stream().mapToLong(Feature::toKey).toArray(),
         candidates,
         null,
-        0);
+        0,
+        RunFeedback.NONE);
   }
 
   public static RunResult createResult(RunTask task, Verdict verdict) {

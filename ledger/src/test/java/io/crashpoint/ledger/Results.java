@@ -4,6 +4,7 @@ import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.CrashPointCounts;
+import io.crashpoint.explorer.RunFeedback;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.Signature;
 import io.crashpoint.model.Verdict;
@@ -38,6 +39,7 @@ final class Results {
         new long[] {Long.MIN_VALUE, runId},
         List.of(new CorpusCandidate(new Signature(runId, -1), fault, 5)),
         null,
-        7);
+        7,
+        RunFeedback.NONE);
   }
 }

@@ -5,6 +5,7 @@ import io.crashpoint.explorer.BlockedRunException;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.Feature;
+import io.crashpoint.explorer.RunFeedback;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.WatchedTask;
@@ -176,6 +177,7 @@ public final class RunExecutor {
         features.stream().mapToLong(Feature::toKey).toArray(),
         report.corpusCandidates(),
         report.recovery(),
-        THREADS.getCurrentThreadCpuTime() - startNanos);
+        THREADS.getCurrentThreadCpuTime() - startNanos,
+        RunFeedback.NONE);
   }
 }

@@ -6,6 +6,7 @@ import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.CrashPointCounts;
 import io.crashpoint.explorer.Feature;
+import io.crashpoint.explorer.RunFeedback;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.Signature;
@@ -77,7 +78,8 @@ public final class SyntheticResults {
         probedKeys.build().toArray(),
         candidates,
         null,
-        CPU_NANOS);
+        CPU_NANOS,
+        RunFeedback.NONE);
   }
 
   private static long[] drawKeys(SplittableRandom random, long kind) {

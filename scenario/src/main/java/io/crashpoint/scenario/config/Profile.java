@@ -56,6 +56,11 @@ public record Profile(
         otherName, weight, choices, libraryChoices, steps, script, List.of(), scenarioSeed);
   }
 
+  /** Returns whether each seed has its own steps, and no addressed fault depends on them. */
+  public boolean isGenerated() {
+    return steps == null && scenarioSeed == null && faults.isEmpty();
+  }
+
   public boolean isFullSize() {
     return choices.getChoices(Setting.FULL_SIZE, Setting.Defaults.SIMPLEST).contains(true);
   }

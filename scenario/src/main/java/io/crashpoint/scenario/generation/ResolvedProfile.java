@@ -45,6 +45,16 @@ record ResolvedProfile(
         profile, choices, libraryChoices, (int) Digests.combine(0, identity.hashCode()) & 0xffff);
   }
 
+  /** Returns the settings that neither the file nor the target restricts. */
+  List<Setting<?>> listFreeSettings() {
+    return Setting.listSettings().stream()
+        .filter(
+            setting ->
+                !profile.choices().containsKey(setting)
+                    && getChoices(setting).equals(profile.getChoices(setting)))
+        .toList();
+  }
+
   List<?> getChoices(Setting<?> setting) {
     return Objects.requireNonNull(choices.get(setting));
   }

@@ -71,21 +71,36 @@ public final class ScenarioFactory {
     RandomStream random = new RandomStream(seed, "settings", 0);
     Settings settings =
         Settings.create(setting -> random.drawElement(resolved.getChoices(setting)));
+    if ((seed & Swarm.SEED_BIT) != 0 && profile.isGenerated() && !profile.isFullSize()) {
+      settings = Swarm.drawSettings(settings, resolved.listFreeSettings(), seed);
+    }
     SortedMap<String, String> library = new TreeMap<>();
     resolved
         .libraryChoices()
         .forEach((name, values) -> library.put(name, random.drawElement(values)));
     List<Step> script = profile.steps();
+    List<Branch> redraws =
+        schedule.branches().stream().filter(branch -> branch.kind() == Branch.Kind.REDRAW).toList();
     List<Step> steps =
         new ArrayList<>(
-            script == null ? new StepGenerator(settings, seed).generateSteps() : script);
+            script == null ? new StepGenerator(settings, seed, redraws).generateSteps() : script);
     finishSteps(steps, profile);
     int scriptedCount = profile.script().stepCount();
     for (Branch branch : schedule.branches()) {
       scriptedCount = Math.min(scriptedCount, branch.stepCount());
-      steps.subList(Math.min(branch.stepCount(), steps.size()), steps.size()).clear();
-      steps.addAll(new FollowUpGenerator(settings, seed, branch).generateSteps());
-      finishSteps(steps, profile);
+      if (branch.kind() == Branch.Kind.FOLLOW_UP) {
+        steps.subList(Math.min(branch.stepCount(), steps.size()), steps.size()).clear();
+        steps.addAll(new FollowUpGenerator(settings, seed, branch).generateSteps());
+        finishSteps(steps, profile);
+      } else if (branch.kind() == Branch.Kind.INSERTION) {
+        steps.addAll(
+            Math.min(branch.stepCount(), steps.size() - 1),
+            new InsertionGenerator(settings, seed, branch).generateSteps());
+      }
+    }
+    if (schedule.enlarged()) {
+      steps.add(steps.size() - 1, new Step.Fill());
+      settings = settings.withSnapshotBytes(Settings.FULL_SIZE_SNAPSHOT_BYTES);
     }
     // Generated faults are drawn blindly, and an added fault changes what a script reaches. A
     // reduced scenario keeps only the faults that its finding needs.

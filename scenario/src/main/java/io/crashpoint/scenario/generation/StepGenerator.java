@@ -3,6 +3,7 @@ package io.crashpoint.scenario.generation;
 import static io.crashpoint.scenario.step.Nodes.ALL;
 import static io.crashpoint.scenario.step.Nodes.LEADER;
 
+import io.crashpoint.scenario.seed.Branch;
 import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
@@ -24,10 +25,11 @@ final class StepGenerator {
   private final boolean fullSize;
   private final VoterChangeGenerator voterChanges;
 
-  StepGenerator(Settings settings, long seed) {
+  StepGenerator(Settings settings, long seed, List<Branch> redraws) {
     this.settings = settings;
     random = new RandomStream(seed, "steps", 0);
     steps = new StepList(settings, random);
+    steps.addRedraws(redraws);
     fullSize = settings.getValue(Setting.FULL_SIZE);
     voterChanges = new VoterChangeGenerator(settings, random, steps);
   }

@@ -1,6 +1,7 @@
 package io.crashpoint.scenario.generation;
 
 import io.crashpoint.disk.Loss;
+import io.crashpoint.scenario.seed.Branch;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Nodes;
@@ -10,6 +11,7 @@ import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -30,6 +32,7 @@ final class StepList {
   private final Settings settings;
   private final RandomStream random;
   private final boolean rareOptionsBoosted;
+  private final ArrayDeque<Branch> redraws = new ArrayDeque<>();
 
   StepList(Settings settings, RandomStream random) {
     this.settings = settings;
@@ -49,8 +52,16 @@ final class StepList {
     return steps;
   }
 
+  /** Reseeds the generator's random numbers as the list reaches each of {@code branches}. */
+  void addRedraws(List<Branch> branches) {
+    redraws.addAll(branches);
+  }
+
   void addStep(Step step) {
     steps.add(step);
+    while (!redraws.isEmpty() && redraws.element().stepCount() <= steps.size()) {
+      random.reseed(redraws.remove().variant());
+    }
   }
 
   void insertStepAtRandom(Step step) {
@@ -69,7 +80,7 @@ final class StepList {
   }
 
   void addCrash(Nodes nodes, Duration downtime) {
-    steps.add(Step.Crash.createImmediate(nodes, drawCrash(downtime, Nodes.NONE)));
+    addStep(Step.Crash.createImmediate(nodes, drawCrash(downtime, Nodes.NONE)));
   }
 
   /**
@@ -82,7 +93,7 @@ final class StepList {
     while (callCount < MAX_CALL_COUNT && random.drawPercent(DOUBLING_PERCENT)) {
       callCount *= 2;
     }
-    steps.add(
+    addStep(
         Step.Crash.createArmed(
             nodes, effect, random.drawBetween(1, Math.min(callCount, MAX_CALL_COUNT)), phase));
   }

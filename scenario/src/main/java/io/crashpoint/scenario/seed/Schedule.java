@@ -12,16 +12,21 @@ import org.jspecify.annotations.Nullable;
  * @param profileIndex the index of the profile in the configuration
  * @param branches applied in order to the steps that {@code seed} generates
  * @param reduction what the shrinker left of the result, or null
+ * @param enlarged whether the steps of a small profile run with full-size snapshots and traffic
+ * @param faultsOptional whether the faults were chosen in another scenario or build, so that the
+ *     search drops those that the run does not reach
  */
 public record Schedule(
     int profileIndex,
     long seed,
     List<Branch> branches,
     List<Fault> faults,
-    @Nullable Reduction reduction) {
+    @Nullable Reduction reduction,
+    boolean enlarged,
+    boolean faultsOptional) {
   /** Returns the schedule of a fresh seed. */
   public static Schedule createFresh(int profileIndex, long seed) {
-    return new Schedule(profileIndex, seed, List.of(), List.of(), null);
+    return new Schedule(profileIndex, seed, List.of(), List.of(), null, false, false);
   }
 
   /**
@@ -29,9 +34,22 @@ public record Schedule(
    * branch}.
    */
   public Schedule withFault(Fault fault, @Nullable Branch branch) {
-    List<Branch> allBranches = Stream.concat(branches.stream(), Stream.ofNullable(branch)).toList();
-    return new Schedule(profileIndex, seed, allBranches, faults, reduction)
-        .withAddedFaults(List.of(fault));
+    return (branch == null ? this : withBranch(branch)).withAddedFaults(List.of(fault));
+  }
+
+  public Schedule withBranch(Branch branch) {
+    List<Branch> allBranches = Stream.concat(branches.stream(), Stream.of(branch)).toList();
+    return new Schedule(
+        profileIndex, seed, allBranches, faults, reduction, enlarged, faultsOptional);
+  }
+
+  /** Returns this schedule at full size, at which a library may make other storage calls. */
+  public Schedule withEnlargement() {
+    return new Schedule(profileIndex, seed, branches, faults, reduction, true, true);
+  }
+
+  public Schedule withOptionalFaults() {
+    return new Schedule(profileIndex, seed, branches, faults, reduction, enlarged, true);
   }
 
   /** Returns this schedule with {@code addedFaults} after its own. */
@@ -40,10 +58,12 @@ public record Schedule(
   }
 
   public Schedule withFaults(List<Fault> otherFaults) {
-    return new Schedule(profileIndex, seed, branches, otherFaults, reduction);
+    return new Schedule(
+        profileIndex, seed, branches, otherFaults, reduction, enlarged, faultsOptional);
   }
 
   public Schedule withReduction(Reduction otherReduction) {
-    return new Schedule(profileIndex, seed, branches, faults, otherReduction);
+    return new Schedule(
+        profileIndex, seed, branches, faults, otherReduction, enlarged, faultsOptional);
   }
 }

@@ -38,6 +38,8 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
   static final int VERSION = 2;
 
   private static final String PREFIX = "s" + VERSION;
+  private static final int ENLARGED_FLAG = 1;
+  private static final int FAULTS_OPTIONAL_FLAG = 2;
   private static final int MAX_LENGTH = 100_000;
   private static final int LEVEL_COUNT = Reduction.MAX_LEVEL + 1;
 
@@ -54,11 +56,19 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
         profileTag,
         schedule.profileIndex(),
         schedule.seed(),
+        (schedule.enlarged() ? ENLARGED_FLAG : 0)
+            | (schedule.faultsOptional() ? FAULTS_OPTIONAL_FLAG : 0),
         schedule.branches().size());
     schedule
         .branches()
         .forEach(
-            branch -> writeFields(output, branch.stepCount(), branch.node(), branch.variant()));
+            branch ->
+                writeFields(
+                    output,
+                    branch.kind().ordinal(),
+                    branch.stepCount(),
+                    branch.node(),
+                    branch.variant()));
     writeFields(output, schedule.faults().size());
     for (Fault fault : schedule.faults()) {
       CallAddress address = fault.address();
@@ -135,8 +145,16 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
     int profileTag = readInt(input);
     int profileIndex = readInt(input);
     long seed = readLong(input);
+    int flags = readInt(input);
     List<Branch> branches =
-        readList(input, () -> new Branch(readInt(input), readInt(input), readInt(input)));
+        readList(
+            input,
+            () ->
+                new Branch(
+                    Branch.Kind.values()[readInt(input)],
+                    readInt(input),
+                    readInt(input),
+                    readInt(input)));
     List<Fault> faults = readList(input, () -> readFault(input));
     Reduction reduction =
         input.hasRemaining()
@@ -146,7 +164,16 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
                 readList(input, () -> readKeptStep(input)))
             : null;
     return new SeedToken(
-        buildTag, profileTag, new Schedule(profileIndex, seed, branches, faults, reduction));
+        buildTag,
+        profileTag,
+        new Schedule(
+            profileIndex,
+            seed,
+            branches,
+            faults,
+            reduction,
+            (flags & ENLARGED_FLAG) != 0,
+            (flags & FAULTS_OPTIONAL_FLAG) != 0));
   }
 
   private static void writeIndexes(ByteArrayOutputStream output, Stream<Integer> indexes) {

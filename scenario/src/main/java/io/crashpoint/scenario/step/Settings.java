@@ -10,6 +10,9 @@ public final class Settings {
   public static final Settings SIMPLEST =
       create(setting -> setting.getDefaultChoices(Setting.Defaults.SIMPLEST).get(0));
 
+  /** The smallest snapshot of a full-size run. */
+  public static final long FULL_SIZE_SNAPSHOT_BYTES = 20_000_000;
+
   private final Object[] values;
 
   private Settings(Object[] values) {

@@ -146,9 +146,7 @@ class ScenarioFactoryTest {
     ScenarioFactory factory = createFactory("seed: 1", TARGET);
     List<Step> original = factory.createScenario(Schedule.createFresh(0, 5)).steps();
     List<Step> branched =
-        factory
-            .createScenario(new Schedule(0, 5, List.of(new Branch(3, 1, 9)), List.of(), null))
-            .steps();
+        factory.createScenario(Schedule.createFresh(0, 5).withBranch(new Branch(3, 1, 9))).steps();
     assertThat(branched.subList(0, 3)).isEqualTo(original.subList(0, 3));
     assertThat(branched)
         .isNotEqualTo(original)

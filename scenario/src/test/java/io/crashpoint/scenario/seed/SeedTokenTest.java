@@ -54,7 +54,8 @@ class SeedTokenTest {
   @Test
   void keepsTheFormatOfItsVersion() {
     assertThat(TOKEN)
-        .hasToString("s275uvBbQkA_n__________wEBCQHSCQEBAgHxxwIIrAIBBAKgnAGAgICAIAIAAgEAAgDHAtn9");
+        .hasToString(
+            "s275uvBbQkA_n__________wEAAQAJAdIJAQECAfHHAgisAgEEAqCcAYCAgIAgAgACAQACAMcCStM");
   }
 
   @ParameterizedTest
