@@ -17,6 +17,8 @@ under four minutes. It is therefore a pattern search with spot reading, not a re
 ## Fixed
 
 - `LivenessCheck.reportStall`: the parameter `suspect` is `stalledNode`.
+- `ContextFilter` no longer uses a `long[1]` as a mutable cell.
+- `docs/findings.md`, K10: a vote request no longer "earns" its response.
 
 ## Left, with the reason
 
@@ -27,7 +29,7 @@ under four minutes. It is therefore a pattern search with spot reading, not a re
 | The comment of `Branch` says "exercise" | The file was being changed |
 | `Option` stores enums as ordinals: `CampaignConfig` decodes them, and `FindingRerun` passes `Strategy.RANDOM.ordinal()`. It needs typed values, as `Setting` has | Time |
 | Ordinals index counters in `CampaignTotals`, `CrashChooser` and `FileRoles`, and `ContextLevel` takes a sublist by ordinal | Time; `FileRoles` runs on every storage call, so measure first |
-| `ContextFilter.sequencesByNodeRole` uses a `long[1]` as a mutable cell; `Signature` is encoded as a positional `long[]` | Time |
+| `Signature` is encoded as a positional `long[]` | Time |
 | `ProbeEvaluator` numbers damage classes 0, 1 and 2 + size without names | Time |
 | Packages differ from the design: `sandbox` has `runtime`, `random` and `ordering` but no `threads` or `coverage`; `explorer`, `model` and `simulator` have additional ones | The design permits a change with a reason; the reasons were not checked |
 | A duplicate search lists 133 pairs, 111 of them by shape alone. The first eight include `InstallGenerator` with `LeaderChangeGenerator`, and `CallInstrumenter` with `LoopRewriter` | Not read |

@@ -63,7 +63,7 @@ final class ContextFilter {
   private final long originSignature;
   private final int originNode;
   private final Map<Long, CallSequence> sequences = new HashMap<>();
-  private final Map<Long, long[]> sequencesByNodeRole = new HashMap<>();
+  private final Map<Long, Integer> sequencesByNodeRole = new HashMap<>();
   private final long[] lastWriteBytes = new long[NodeSet.MAX_NODE_COUNT];
   private final Set<Long> seenHashes = new HashSet<>();
   private final List<Context> contexts = new ArrayList<>();
@@ -140,11 +140,12 @@ final class ContextFilter {
    */
   private long appendToSequence(CrashPoint point) {
     long role = point.address().role().hashCode();
-    long[] kinds =
-        sequencesByNodeRole.computeIfAbsent(
-            role * NodeSet.MAX_NODE_COUNT + point.address().node(), key -> new long[1]);
-    kinds[0] = (kinds[0] << 8 | point.address().call().ordinal()) & 0xffffff;
-    return Digests.combine(role, kinds[0]);
+    int sequence =
+        sequencesByNodeRole.merge(
+            role * NodeSet.MAX_NODE_COUNT + point.address().node(),
+            point.address().call().ordinal(),
+            (previous, kind) -> (previous << 8 | kind) & 0xffffff);
+    return Digests.combine(role, sequence);
   }
 
   /** Returns the captured contexts by rank, with ties in random order. */
