@@ -10,6 +10,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,14 +81,17 @@ public record RunResult(
       findingId.hashCode(),
       situations,
       crashPoints.probed(),
-      corpusCandidates.size(),
-      Arrays.hashCode(feedback.hits())
+      corpusCandidates.size()
     };
     LongStream signatures =
         corpusCandidates.stream()
             .flatMapToLong(candidate -> Arrays.stream(candidate.signature().encode()));
-    return LongStream.concat(
-            LongStream.concat(Arrays.stream(fields), Arrays.stream(probedKeys)), signatures)
+    return Stream.of(
+            Arrays.stream(fields),
+            Arrays.stream(probedKeys),
+            signatures,
+            Arrays.stream(feedback.hits()))
+        .flatMapToLong(values -> values)
         .reduce(0, Digests::combine);
   }
 

@@ -31,6 +31,9 @@ public record CampaignConfig(
   static final long OPEN_END_RUN_COUNT = 1_000_000_000;
 
   public long getLong(Option option) {
+    if (option == Option.RUNS && !options.containsKey(option) && isEnabled(Option.MIN_RUNS)) {
+      return getLong(Option.MIN_RUNS);
+    }
     return options.getOrDefault(option, option.getDefaultValue());
   }
 

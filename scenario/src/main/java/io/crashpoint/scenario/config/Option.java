@@ -18,6 +18,11 @@ public enum Option {
       createInteger(1, CampaignConfig.OPEN_END_RUN_COUNT),
       "15000",
       "Runs in the campaign. A sweep ends when it is complete, and is incomplete if it needs more."),
+  MIN_RUNS(
+      "min_runs",
+      createInteger(0, CampaignConfig.OPEN_END_RUN_COUNT),
+      "0",
+      "Without runs: the runs that a pass needs. The campaign goes on until its time limit, or ends here if it has none."),
   STRATEGY(
       "strategy", createEnum(Strategy.values()), "recovered-state", "How crash points are chosen."),
   SWEEP_NODES(
@@ -45,6 +50,21 @@ public enum Option {
       PERCENT,
       "25",
       "Share of runs that continue from a new recovered state; the rest use fresh seeds."),
+  MUTATED_PERCENT(
+      "search.mutated_percent",
+      PERCENT,
+      "40",
+      "Share of the other small generated runs that repeat an earlier run up to a rare state, and then vary it."),
+  SWARM_PERCENT(
+      "search.swarm_percent",
+      PERCENT,
+      "50",
+      "Share of fresh small runs that switch most faults off and take a few extreme settings."),
+  ENLARGED_PERCENT(
+      "search.enlarged_percent",
+      createInteger(0, 25),
+      "0",
+      "Share of runs that repeat a small run at full size; those that reached a new state go first."),
   PROBES(
       "search.probes",
       createInteger(0, 1_000_000),
