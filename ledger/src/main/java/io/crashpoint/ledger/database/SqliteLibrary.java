@@ -15,11 +15,13 @@ import org.sqlite.SQLiteJDBCLoader;
 final class SqliteLibrary {
   private static final String DIRECTORY_PROPERTY = "org.sqlite.tmpdir";
 
+  private static boolean isLoaded;
+
   private SqliteLibrary() {}
 
   /** Does nothing after the first call, or if the user has set org.sqlite.tmpdir. */
   static synchronized void loadLibrary() throws SQLException {
-    if (System.getProperty(DIRECTORY_PROPERTY) != null) {
+    if (isLoaded || System.getProperty(DIRECTORY_PROPERTY) != null) {
       return;
     }
     try {
@@ -27,7 +29,10 @@ final class SqliteLibrary {
       System.setProperty(DIRECTORY_PROPERTY, directory.toString());
       try {
         SQLiteJDBCLoader.initialize();
+        isLoaded = true;
       } finally {
+        // A target's own copy of the driver reads the same property, and may load later.
+        System.clearProperty(DIRECTORY_PROPERTY);
         // A loaded library stays mapped. Where it cannot be deleted, the driver tries at exit.
         for (File file : Objects.requireNonNull(directory.toFile().listFiles())) {
           file.delete();
