@@ -108,6 +108,7 @@ class FileInterceptionTest {
     "initializer, move it to formatNode or startNode",
     "initializer-handler, FileHandler.<init>",
     "file-handler, FileHandler.<init>",
+    "logging-configuration, can open log files on the real disk",
     "print-writer, PrintWriter.<init>",
     "formatter, Formatter.<init>",
     "stream-result, StreamResult.<init>",

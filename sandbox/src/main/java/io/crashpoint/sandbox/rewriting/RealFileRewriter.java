@@ -43,6 +43,10 @@ final class RealFileRewriter extends CallInstrumenter {
   private static final Pattern NAME_USERS =
       Pattern.compile("java/io/File(Filter|nameFilter)?|java/lang/Object|java/lang/invoke/\\w+");
 
+  /** The JDK itself creates the {@code FileHandler} that a logging configuration names. */
+  private static final Pattern LOGGING_CONFIGURATION =
+      Pattern.compile("java/util/logging/LogManager\\.(read|update)Configuration\\(");
+
   private final ClassHierarchy hierarchy;
   private final InterceptionPolicy policy;
   private final boolean isExempted;
@@ -84,6 +88,10 @@ final class RealFileRewriter extends CallInstrumenter {
             : "; use a Path, stream or channel below the data directory";
     if (REAL_WRITES.matcher(signature).lookingAt()) {
       return new Check("checkCall", ", which writes to the real disk" + advice);
+    } else if (LOGGING_CONFIGURATION.matcher(signature).lookingAt()) {
+      return new Check(
+          "checkCall",
+          ", which can open log files on the real disk; switch the logging configuration off in the adapter");
     } else if (PATH_WRITES.matcher(signature).lookingAt()
         || (!isExempted && owner.equals("java/nio/file/Files"))) {
       return new Check("checkPaths", " with a Path on the real disk" + advice);
