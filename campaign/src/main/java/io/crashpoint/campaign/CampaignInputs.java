@@ -19,11 +19,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param includes further campaigns, by the name that the configuration gives them
  * @param earlierFindings of the baseline, then the saved ones; null if neither is given
+ * @param savedFindings those of {@code earlierFindings} that saved_findings lists
  */
 record CampaignInputs(
     @Nullable Canary canary,
     Map<String, CampaignConfig> includes,
-    @Nullable List<FindingFile> earlierFindings) {
+    @Nullable List<FindingFile> earlierFindings,
+    List<FindingFile> savedFindings) {
   static CampaignInputs readInputs(Build build, CampaignRequest request) throws IOException {
     LibrarySettingTrial.checkValues(request.config(), build.target());
     Policy policy = request.config().policy();
@@ -50,18 +52,21 @@ record CampaignInputs(
             baseline == null
                 ? List.of()
                 : FindingFile.readBaseline(baseline, build.bundle().name()));
+    List<FindingFile> saved = new ArrayList<>();
     for (String name : policy.savedFindings()) {
       for (FindingFile file : FindingFile.readSaved(directory.resolve(name))) {
         checkFile(build, request, file.path().toString(), file.config());
-        earlier.add(file);
+        saved.add(file);
       }
     }
+    earlier.addAll(saved);
     return new CampaignInputs(
         policy.canary() == null
             ? null
             : Canary.locateCanary(policy.canary(), build.bundle(), request),
         includes,
-        baseline == null && policy.savedFindings().isEmpty() ? null : earlier);
+        baseline == null && policy.savedFindings().isEmpty() ? null : earlier,
+        saved);
   }
 
   /** Refuses a file for another target, or with library settings that the target rejects. */

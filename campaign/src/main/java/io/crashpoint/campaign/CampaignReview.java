@@ -144,6 +144,16 @@ final class CampaignReview {
           checks.add(
               new Check(
                   "rerun of " + result.earlier().id(), Verdict.ERROR, result.errors().get(0)));
+        } else if (result.earlier().status() == FindingStatus.NOT_REPRODUCED
+            && inputs.savedFindings().contains(result.file())) {
+          checks.add(
+              new Check(
+                  "rerun of " + result.earlier().id(),
+                  Verdict.INCONCLUSIVE,
+                  result.file().path()
+                      + " did not test its finding: "
+                      + result.earlier().detail()
+                      + "; update the file, or remove it from saved_findings"));
         }
         // Two files may hold one id; it is fixed only if both are.
         earlierById.merge(

@@ -51,7 +51,11 @@ final class FindingRerun {
    * @param errors the messages of the reruns that ended in an error
    */
   record Result(
-      EarlierFinding earlier, Campaign campaign, List<FindingGroup> groups, List<String> errors) {}
+      FindingFile file,
+      EarlierFinding earlier,
+      Campaign campaign,
+      List<FindingGroup> groups,
+      List<String> errors) {}
 
   private record Point(CallAddress address, DiskState disk) {}
 
@@ -89,6 +93,7 @@ final class FindingRerun {
     } catch (IllegalArgumentException exception) {
       // Only a baseline's finding gets here: a saved one is refused before the first run.
       return new Result(
+          file,
           earlier.withStatus(
               FindingStatus.NOT_REPRODUCED,
               "its scenario cannot run on this build: " + exception.getMessage()),
@@ -97,6 +102,7 @@ final class FindingRerun {
           List.of());
     }
     return new Result(
+        file,
         rerun.judgeFinding(earlier),
         rerun.campaign,
         List.copyOf(rerun.groups.values()),

@@ -153,9 +153,14 @@ class BaselineIT {
                 .get("trace_digest"))
         .isEqualTo(finding.get("trace_digest"));
 
-    launcher.runCommand("check", config, "--output", "repaired").assertStatus(0);
+    assertThat(
+            launcher.runCommand("check", config, "--output", "repaired").assertStatus(3).output())
+        .contains("unreached.yaml did not test its finding");
     assertThat(readStatuses(launcher, "repaired", "earlier_findings"))
         .isEqualTo(Map.of(id, "fixed", "double-vote-000000", "not-reproduced"));
+
+    Files.delete(directory.resolve("saved/unreached.yaml"));
+    launcher.runCommand("check", config, "--output", "repaired").assertStatus(0);
   }
 
   @Test
