@@ -28,14 +28,20 @@ final class RaftVariantBundle {
     String className = variant.getName();
     // The first jar in name order that declares a target is used.
     try (ZipOutputStream jar =
-            new ZipOutputStream(Files.newOutputStream(adapterDirectory.resolve("custom.jar")));
-        InputStream classFile = variant.getResourceAsStream(variant.getSimpleName() + ".class")) {
-      jar.putNextEntry(new ZipEntry(className.replace('.', '/') + ".class"));
-      classFile.transferTo(jar);
+        new ZipOutputStream(Files.newOutputStream(adapterDirectory.resolve("custom.jar")))) {
+      for (Class<?> member : variant.getNestMembers()) {
+        String entryName = member.getName().replace('.', '/') + ".class";
+        jar.putNextEntry(new ZipEntry(entryName));
+        try (InputStream classFile = variant.getResourceAsStream("/" + entryName)) {
+          classFile.transferTo(jar);
+        }
+      }
       jar.putNextEntry(new ZipEntry("META-INF/services/" + Target.class.getName()));
       jar.write(className.getBytes(StandardCharsets.UTF_8));
       jar.putNextEntry(new ZipEntry("META-INF/crashpoint/interception.properties"));
-      jar.write(("unmodifiedClasses = " + className).getBytes(StandardCharsets.UTF_8));
+      jar.write(
+          ("unmodifiedClasses = " + variant.getNestHost().getName())
+              .getBytes(StandardCharsets.UTF_8));
     }
     return target;
   }

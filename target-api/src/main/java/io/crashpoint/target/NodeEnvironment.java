@@ -1,7 +1,9 @@
 package io.crashpoint.target;
 
+import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Message;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +11,15 @@ import org.jspecify.annotations.Nullable;
 public interface NodeEnvironment {
   /** Returns the node's id: 0 for A, 1 for B, and so on. */
   int getNodeId();
+
+  /** Returns the ids of all nodes that the run may start, spares included, in ascending order. */
+  List<Integer> getNodeIds();
+
+  /**
+   * Returns the cluster's first membership, as a configuration file would give it at every start. A
+   * node outside it is a spare.
+   */
+  Configuration getInitialConfiguration();
 
   /** Returns the timeouts, sizes and library settings that were chosen for this run. */
   NodeSettings getSettings();
@@ -45,6 +56,11 @@ public interface NodeEnvironment {
    * TaskExecutor#schedule}.
    */
   void sendMessage(int receiver, Object payload, Message message);
+
+  /** Sends {@code payload} without its protocol meaning, below {@code ClaimLevel.MESSAGES}. */
+  default void sendMessage(int receiver, Object payload) {
+    sendMessage(receiver, payload, new Message(Message.Kind.OTHER, 0, 0, 0, false));
+  }
 
   /** Returns this incarnation's state machine, which starts empty. */
   KeyValueStateMachine getStateMachine();

@@ -7,28 +7,39 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * The adapter of one library, found by {@link java.util.ServiceLoader}. One instance serves many
  * runs, so it keeps no state of a run.
  */
 public interface Target {
+  /**
+   * Returns the library's legal choices, and how much the adapter reports. A new adapter starts
+   * with {@code withClaimLevel(ClaimLevel.STATE_MACHINE)}.
+   */
   ProtocolProfile getProtocolProfile();
 
   /** Returns what the library supports beyond writes, restarts and snapshots. */
-  Set<Capability> getCapabilities();
+  default Set<Capability> getCapabilities() {
+    return Set.of();
+  }
 
   /**
    * Returns the disk models under which the library claims to be correct: process, linux, portable
    * or torn.
    */
-  List<String> getDiskModels();
+  default List<String> getDiskModels() {
+    return List.of("process", "linux");
+  }
 
   /**
    * Returns each library setting with the values that a campaign chooses from. The first value is
    * the default.
    */
-  SortedMap<String, List<String>> getSettingChoices();
+  default SortedMap<String, List<String>> getSettingChoices() {
+    return new TreeMap<>();
+  }
 
   /**
    * Returns the type of each library setting. A value outside its type is a usage error. A setting
@@ -65,8 +76,8 @@ public interface Target {
    *
    * @param initialConfiguration the cluster's first membership; a node outside it is a spare
    */
-  void formatNode(NodeEnvironment environment, Configuration initialConfiguration)
-      throws IOException;
+  default void formatNode(NodeEnvironment environment, Configuration initialConfiguration)
+      throws IOException {}
 
   /**
    * Starts a node from its data directory alone. Recovery may continue on executors; it ends with

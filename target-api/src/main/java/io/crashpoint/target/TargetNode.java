@@ -22,23 +22,25 @@ public interface TargetNode {
    * Starts a linearizable read; {@code callback} succeeds, with any index, when the state machine
    * may be read.
    */
-  void requestRead(OperationCallback callback);
+  default void requestRead(OperationCallback callback) {
+    callback.onFailure();
+  }
 
   /**
    * Asks a leader to make progress towards the {@link io.crashpoint.trace.NodeSet} {@code voters}.
    * The request may be refused, or take only one single-server step: it is repeated until the
    * voters match.
    */
-  void changeVoters(long voters);
+  default void changeVoters(long voters) {}
 
   /**
    * Asks for a snapshot of the applied state, followed by log compaction. The request may be
    * ignored.
    */
-  void requestSnapshot();
+  default void requestSnapshot() {}
 
   /** Asks a leader to hand over to {@code successor}. The request may be ignored. */
-  void transferLeadership(int successor);
+  default void transferLeadership(int successor) {}
 
   /** Releases native resources after a crash. It must not touch the data directory. */
   default void releaseResources() {}

@@ -125,6 +125,12 @@ public sealed interface Event {
    */
   record ConfigurationChanged(Configuration configuration) implements Claim {}
 
+  /**
+   * The node applied the committed configuration entry at {@code index}, in order with the
+   * commands. Only the levels below {@link ClaimLevel#LOG} use it.
+   */
+  record ConfigurationApplied(long index, Configuration configuration) implements Claim {}
+
   /** A snapshot of the node's own state machine is durable. */
   record SnapshotSaved(SnapshotMetadata snapshot) implements Claim {}
 

@@ -75,6 +75,8 @@ public final class TraceDigest implements EventSink {
       return 25;
     } else if (event instanceof Event.ConfigurationChanged changed) {
       return mix(26, hashConfiguration(changed.configuration()));
+    } else if (event instanceof Event.ConfigurationApplied applied) {
+      return mix(mix(40, applied.index()), hashConfiguration(applied.configuration()));
     } else if (event instanceof Event.SnapshotSaved saved) {
       return mix(27, hashSnapshot(saved.snapshot()));
     } else if (event instanceof Event.InstallStarted started) {

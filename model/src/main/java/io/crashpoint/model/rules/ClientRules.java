@@ -51,9 +51,15 @@ public final class ClientRules {
   }
 
   public static void checkRead(Model model, NodeState node, Event.ReadAnswered read) {
+    checkRead(model, node, read, StateMachineRules.mayBeSaved(model, read.state()));
+  }
+
+  /** {@code saved} is whether the state of {@code read} may be a saved one. */
+  public static void checkRead(
+      Model model, NodeState node, Event.ReadAnswered read, boolean saved) {
     StateDigest state = read.state();
     Long bound = node.apply.readBounds.remove(read.callId());
-    if (!StateMachineRules.mayBeSaved(model, state)) {
+    if (!saved) {
       rejectRead(model, node, "state-not-saved", state, "a saved state");
     } else if (bound != null && state.lastCommandIndex() < bound) {
       rejectRead(

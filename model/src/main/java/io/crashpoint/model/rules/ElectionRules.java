@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 public final class ElectionRules {
   private ElectionRules() {}
 
-  public static void recordGrant(NodeState node, int voter, long term) {
+  public static void recordGrant(Model model, NodeState node, int voter, long term) {
+    if (model.isLeaderAppointed()) {
+      model.history.getTerm(term).addVoter(node.id, voter);
+    }
     if (term > node.vote.grantTerm) {
       node.vote.grantTerm = term;
       node.vote.grants = 0;
@@ -49,25 +52,10 @@ public final class ElectionRules {
           "became leader of term " + termNumber + " after entering term " + node.term);
     }
     recordLeader(model, node, term);
-    VoteRules.castVote(model, node, new Vote(termNumber, node.id), "led");
-    Configuration configuration = MembershipRules.findQuorumConfiguration(model, node);
-    long votes =
-        NodeSet.createSingleton(node.id)
-            | (node.vote.grantTerm == termNumber ? node.vote.grants : 0);
-    term.electors |= votes;
-    if (configuration != null
-        && termNumber > node.gap.hiddenGrantTerm
-        && !Quorums.isMajority(configuration, votes)) {
-      model.reject(
-          node,
-          Rule.LEADER_WITHOUT_QUORUM,
-          "too-few-votes",
-          "became leader of term "
-              + termNumber
-              + " with the votes of "
-              + NodeSet.formatNodes(votes)
-              + ", but its voters are "
-              + configuration);
+    if (model.isLeaderAppointed()) {
+      checkAppointment(model, node, term);
+    } else {
+      checkVotes(model, node, term);
     }
     if (term.base == null
         && node.log.tip != null
@@ -82,6 +70,45 @@ public final class ElectionRules {
     Defect defect = findMissingEntry(term, model.history.getCommittedThrough(termNumber - 1));
     if (defect != null) {
       model.reject(node, defect, Comparison.UNKNOWN, Comparison.UNKNOWN);
+    }
+  }
+
+  private static void checkVotes(Model model, NodeState node, Term term) {
+    VoteRules.castVote(model, node, new Vote(term.number, node.id), "led");
+    Configuration configuration = MembershipRules.findQuorumConfiguration(model, node);
+    long votes =
+        NodeSet.createSingleton(node.id)
+            | (node.vote.grantTerm == term.number ? node.vote.grants : 0);
+    term.electors |= votes;
+    if (configuration != null
+        && term.number > node.gap.hiddenGrantTerm
+        && !Quorums.isMajority(configuration, votes)) {
+      model.reject(
+          node,
+          Rule.LEADER_WITHOUT_QUORUM,
+          "too-few-votes",
+          "became leader of term "
+              + term.number
+              + " with the votes of "
+              + NodeSet.formatNodes(votes)
+              + ", but its voters are "
+              + configuration);
+    }
+  }
+
+  /** With gaps, the votes that another node received are unknown. */
+  private static void checkAppointment(Model model, NodeState node, Term term) {
+    Configuration configuration = MembershipRules.findQuorumConfiguration(model, node);
+    if (model.complete
+        && configuration != null
+        && term.votersByCoordinator.values().stream()
+            .noneMatch(voters -> Quorums.isMajority(configuration, voters))) {
+      model.reject(
+          node,
+          Rule.LEADER_WITHOUT_QUORUM,
+          "too-few-votes",
+          "became leader of term %d, in which no coordinator holds a majority of its voters %s"
+              .formatted(term.number, configuration));
     }
   }
 
@@ -117,7 +144,7 @@ public final class ElectionRules {
     recordLeader(model, node, term);
   }
 
-  private static void recordLeader(Model model, NodeState node, Term term) {
+  public static void recordLeader(Model model, NodeState node, Term term) {
     if (term.leader == NodeSet.NO_NODE) {
       term.leader = node.id;
       term.leaderIncarnation = node.incarnation;

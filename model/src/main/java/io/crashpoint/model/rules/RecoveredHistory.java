@@ -122,7 +122,7 @@ public record RecoveredHistory(@Nullable Entry snapshot, Entry tip, @Nullable De
     return null;
   }
 
-  static Defect createDefect(String cause, String recovered) {
+  public static Defect createDefect(String cause, String recovered) {
     return new Defect(Rule.INCOHERENT_RECOVERY, cause, "recovered " + recovered);
   }
 }

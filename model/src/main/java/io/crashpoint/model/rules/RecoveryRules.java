@@ -276,11 +276,9 @@ public final class RecoveryRules {
   private static @Nullable Defect checkVote(
       Model model, RecoveryObligation obligation, RecoveredState state, Entry tip) {
     Vote vote = new Vote(state.term(), state.votedFor());
-    if (!vote.covers(obligation.vote)) {
-      return new Defect(
-          Rule.WRONG_RECOVERED_VOTE,
-          vote.term() < obligation.vote.term() ? "term-lost" : "vote-lost",
-          "recovered " + vote + ", but it had promised " + obligation.vote);
+    Defect lostVote = findLostVote(obligation, state);
+    if (lostVote != null) {
+      return lostVote;
     } else if (vote.term() < tip.term.number
         && !obligation.formatted
         && tip.index > model.history.formattedIndex) {
@@ -311,6 +309,17 @@ public final class RecoveryRules {
     return plausible ? null : createUnrequestedVote(vote);
   }
 
+  /** Returns the defect if {@code state} lacks the term or vote that the node promised. */
+  public static @Nullable Defect findLostVote(RecoveryObligation obligation, RecoveredState state) {
+    Vote vote = new Vote(state.term(), state.votedFor());
+    return vote.covers(obligation.vote)
+        ? null
+        : new Defect(
+            Rule.WRONG_RECOVERED_VOTE,
+            vote.term() < obligation.vote.term() ? "term-lost" : "vote-lost",
+            "recovered " + vote + ", but it had promised " + obligation.vote);
+  }
+
   public static Defect createUnrequestedVote(Vote vote) {
     return new Defect(
         Rule.WRONG_RECOVERED_VOTE,
@@ -319,7 +328,9 @@ public final class RecoveryRules {
   }
 
   public static String formatExpectedData(Entry owed) {
-    return "one history without holes that includes " + owed;
+    return owed.index == 0
+        ? "one history without holes"
+        : "one history without holes that includes " + owed;
   }
 
   public static String formatData(RecoveredState state) {

@@ -114,7 +114,7 @@ public final class StateMachineRules {
     return voters.answer() == Answer.CORRECT ? voters : Comparison.UNKNOWN;
   }
 
-  static String formatState(StateDigest state) {
+  public static String formatState(StateDigest state) {
     return state.intact()
         ? "state "
             + Long.toHexString(state.digest())

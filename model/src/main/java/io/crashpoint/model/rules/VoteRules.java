@@ -75,7 +75,7 @@ public final class VoteRules {
     Vote vote = new Vote(message.term(), candidate);
     castVote(model, node, vote, "granted");
     VoteState.Request request = node.vote.requests[candidate];
-    if (request == null || request.message().term() != vote.term()) {
+    if (model.isLeaderAppointed() || request == null || request.message().term() != vote.term()) {
       return;
     }
     Entry owed = model.history.getCommonPrefix(request.owed(), node.promises.owed);
@@ -86,6 +86,11 @@ public final class VoteRules {
   public static void checkCampaign(Model model, NodeState node, Message message) {
     if (model.profile.durableVoteRequests()) {
       castVote(model, node, new Vote(message.term(), node.id), "requested");
+    }
+    if (model.isLeaderAppointed()) {
+      // A coordinator's own log plays no part; the election of the leader is checked instead.
+      model.history.getTerm(message.term()).addVoter(node.id, node.id);
+      return;
     }
     checkLostDisk(model, node, node.id, message);
     Entry tip = node.log.tip;
@@ -120,16 +125,7 @@ public final class VoteRules {
       earlier = node.disk.lostVotes.get(vote.term());
     }
     if (earlier != null && earlier != vote.candidate()) {
-      model.reject(
-          node,
-          Rule.DOUBLE_VOTE,
-          "two-candidates",
-          "voted for "
-              + NodeSet.formatNode(earlier)
-              + " and for "
-              + NodeSet.formatNode(vote.candidate())
-              + " in term "
-              + vote.term());
+      model.reject(node, Rule.DOUBLE_VOTE, "two-candidates", formatVotes(earlier, vote));
     }
     if (node.vote.durable != null && !node.vote.durable.covers(vote)) {
       model.reject(
@@ -139,6 +135,14 @@ public final class VoteRules {
           "acted on " + vote + ", but its last durability notice is for " + node.vote.durable);
     }
     node.promises.raiseVote(vote);
+  }
+
+  public static String formatVotes(int earlierCandidate, Vote vote) {
+    return "voted for %s and for %s in term %d"
+        .formatted(
+            NodeSet.formatNode(earlierCandidate),
+            NodeSet.formatNode(vote.candidate()),
+            vote.term());
   }
 
   /**

@@ -13,6 +13,15 @@ public final class ApplyState {
 
   public boolean indexKnown;
 
+  /** Kept only when the log is not reported: the last index of any kind that was applied. */
+  public long progressIndex;
+
+  /** Kept only when the log is not reported: the index of the last capture or restore. */
+  public long snapshotIndex;
+
+  /** Kept only when the log is not reported: whether a snapshot chunk awaits its restore. */
+  public boolean installing;
+
   /** The states that were captured for snapshots. */
   public final Set<StateDigest> captures = new HashSet<>();
 

@@ -68,6 +68,10 @@ public final class Model {
     return profile.configurationEffect() == ProtocolProfile.ConfigurationEffect.ON_APPEND;
   }
 
+  public boolean isLeaderAppointed() {
+    return profile.leaderElection() == ProtocolProfile.LeaderElection.BY_COORDINATOR;
+  }
+
   /** Returns the entry that an event names, or null if it cannot exist. */
   public @Nullable Entry findEntry(long index, long term) {
     return complete ? history.findDefined(index, term) : history.assumeEntry(index, term);

@@ -17,6 +17,9 @@ public final class Promises {
 
   public Vote vote = Vote.NONE;
 
+  /** Takes the place of the other bounds on the history when the log is not reported. */
+  public Acknowledgement acknowledgement = Acknowledgement.NONE;
+
   /**
    * The upper bounds beside the current log: truncated logs and peers' snapshots. Immutable; null
    * if a gap or a replaced disk leaves the disk's content unbounded.
@@ -36,6 +39,7 @@ public final class Promises {
     acknowledged = original.acknowledged;
     acknowledgedTerm = original.acknowledgedTerm;
     vote = original.vote;
+    acknowledgement = original.acknowledgement;
     otherHistories = original.otherHistories;
     requestedVotes = original.requestedVotes;
   }

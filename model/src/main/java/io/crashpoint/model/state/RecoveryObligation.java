@@ -17,6 +17,7 @@ public final class RecoveryObligation {
 
   public final Entry acknowledged;
   public final Vote vote;
+  public final Acknowledgement acknowledgement;
 
   /** The upper bounds; null if unknown. */
   public final @Nullable Entry tip;
@@ -33,6 +34,7 @@ public final class RecoveryObligation {
   /** Reference points that only the shape uses. */
   public final Entry durable;
 
+  public final long appliedIndex;
   public final Entry snapshot;
   public final @Nullable Entry lastInstall;
 
@@ -48,6 +50,8 @@ public final class RecoveryObligation {
     owed = promises.owed;
     acknowledged = promises.acknowledged;
     vote = promises.vote;
+    acknowledgement = promises.acknowledgement;
+    appliedIndex = state.apply.progressIndex;
     tip = state.log.tip;
     otherHistories = promises.otherHistories;
     requestedVotes = promises.requestedVotes;

@@ -25,6 +25,9 @@ public final class Term {
   /** The nodes whose votes the leader is known to have held at its election, itself included. */
   public long electors;
 
+  /** Where a coordinator appoints the leader: the votes that each coordinator holds. */
+  public final Map<Integer, Long> votersByCoordinator = new HashMap<>();
+
   public int leader = NodeSet.NO_NODE;
   public int leaderIncarnation;
   public long leaderSequence;
@@ -40,6 +43,11 @@ public final class Term {
 
   public Term(long number) {
     this.number = number;
+  }
+
+  public void addVoter(int coordinator, int voter) {
+    votersByCoordinator.merge(
+        coordinator, NodeSet.createSingleton(voter), (first, second) -> first | second);
   }
 
   public @Nullable Entry findEntry(long index) {

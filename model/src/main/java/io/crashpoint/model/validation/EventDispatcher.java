@@ -142,7 +142,7 @@ final class EventDispatcher {
     node.vote.leaderMessageTerm = Math.max(node.vote.leaderMessageTerm, message.term());
     if (message.kind() == Message.Kind.VOTE_RESPONSE) {
       if (message.success()) {
-        ElectionRules.recordGrant(node, sender, message.term());
+        ElectionRules.recordGrant(model, node, sender, message.term());
       }
     } else if (AcknowledgementRules.isAcknowledgement(message)) {
       AcknowledgementRules.recordReceived(node, sender, message);

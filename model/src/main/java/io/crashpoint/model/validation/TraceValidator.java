@@ -6,6 +6,7 @@ import io.crashpoint.model.Rule;
 import io.crashpoint.model.ValidationResult;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
+import io.crashpoint.model.outcome.OutcomeModel;
 import io.crashpoint.model.partial.GapTracker;
 import io.crashpoint.model.partial.TraceCoverage;
 import io.crashpoint.model.rules.ElectionRules;
@@ -19,6 +20,7 @@ import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
 import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.model.state.Vote;
+import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.EventSink;
@@ -37,6 +39,9 @@ public final class TraceValidator implements EventSink {
   private final Model model;
   private final @Nullable NodeState[] nodes = new NodeState[NodeSet.MAX_NODE_COUNT];
   private final List<Violation> violations = new ArrayList<>();
+
+  /** Replaces the rules that need the log; null at {@link ClaimLevel#LOG}. */
+  private final @Nullable OutcomeModel outcomes;
 
   /**
    * Creates a validator.
@@ -57,6 +62,7 @@ public final class TraceValidator implements EventSink {
 
   public TraceValidator(Model model) {
     this.model = model;
+    outcomes = model.profile.claimLevel() == ClaimLevel.LOG ? null : new OutcomeModel(model);
   }
 
   public NodeState getNode(int id) {
@@ -83,11 +89,15 @@ public final class TraceValidator implements EventSink {
       return;
     }
     try {
-      EventDispatcher.dispatchEvent(model, state, event);
+      if (outcomes == null) {
+        EventDispatcher.dispatchEvent(model, state, event);
+      } else if (model.complete) {
+        outcomes.checkEvent(state, event);
+      }
     } catch (Model.Rejection rejection) {
       addViolation(rejection.violation);
       // The rejected event is treated as a gap, so that one defect does not hide the next.
-      if (state.phase != NodeState.Phase.DOWN) {
+      if (outcomes == null && state.phase != NodeState.Phase.DOWN) {
         GapTracker.skipEvents(model, state);
       }
     }
@@ -176,7 +186,8 @@ public final class TraceValidator implements EventSink {
     for (int id = 0; id < nodes.length; id++) {
       coverage.addNode(recordedPass.getNode(id));
     }
-    List<String> reasons = new ArrayList<>(coverage.listShortfalls());
+    List<String> reasons =
+        new ArrayList<>(outcomes == null ? coverage.listShortfalls() : outcomes.listShortfalls());
     reasons.addAll(model.undecidedReasons);
     Verdict verdict = reasons.isEmpty() ? Verdict.PASS : Verdict.INCONCLUSIVE;
     return new ValidationResult(
@@ -196,6 +207,9 @@ public final class TraceValidator implements EventSink {
    * model.
    */
   public RecoveryCheck checkRecovery(RecoveryObligation obligation, RecoveredState state) {
+    if (outcomes != null) {
+      return outcomes.checkRecovery(obligation, state);
+    }
     // What formatting wrote enters the shared tree only with a real recovery.
     RecoveredHistory recovered =
         obligation.formatted
@@ -212,6 +226,9 @@ public final class TraceValidator implements EventSink {
   /** Returns the view of {@code node}; until it has recovered, that of its previous incarnation. */
   public NodeView getNodeView(int node) {
     NodeState state = getNode(node);
+    if (outcomes != null) {
+      return outcomes.getNodeView(state);
+    }
     Entry tip = Objects.requireNonNullElse(state.log.tip, model.history.root);
     Vote vote = Objects.requireNonNullElse(state.vote.durable, Vote.NONE);
     Membership membership = tip.membership;
@@ -232,20 +249,35 @@ public final class TraceValidator implements EventSink {
         state.log.truncationPending);
   }
 
+  /** Returns whether {@code node} is running and has finished its recovery. */
+  public boolean isServing(int node) {
+    return getNode(node).phase == NodeState.Phase.SERVING;
+  }
+
+  public ClaimLevel getClaimLevel() {
+    return model.profile.claimLevel();
+  }
+
   public long getSavedIndex() {
-    return model.history.saved.index;
+    return outcomes == null ? model.history.saved.index : outcomes.getSavedIndex();
   }
 
   public Configuration getSavedConfiguration() {
+    if (outcomes != null) {
+      return outcomes.getSavedConfiguration();
+    }
     Membership membership = model.history.saved.membership;
     return membership == null ? Configuration.EMPTY : membership.configuration();
   }
 
   public long getSavedCommandCount() {
-    return model.history.saved.commandCount;
+    return outcomes == null ? model.history.saved.commandCount : outcomes.getSavedCommandCount();
   }
 
   public long getLastSavedCommandIndex() {
+    if (outcomes != null) {
+      return outcomes.getLastSavedCommandIndex();
+    }
     return Objects.requireNonNullElse(model.history.saved.state, StateDigest.EMPTY)
         .lastCommandIndex();
   }

@@ -110,6 +110,14 @@ public final class Cluster {
     return random.drawElement(nodes);
   }
 
+  /** Makes {@code presumed} the only leader, for a target that does not report its leaders. */
+  public void presumeLeader(@Nullable ClusterNode presumed) {
+    if (presumed != leader) {
+      nodes.forEach(node -> node.setLeaderTerm(node == presumed ? highestLeaderTerm + 1 : 0));
+      updateLeader();
+    }
+  }
+
   void updateLeader() {
     leader = null;
     for (ClusterNode node : nodes) {

@@ -42,7 +42,7 @@ public final class ClusterNode implements IncarnationHost {
 
   private final RandomStream stalls;
   private final NodeDisk disk = new NodeDisk();
-  private PhaseTracker phases = new PhaseTracker();
+  private PhaseTracker phases;
   private @Nullable Incarnation incarnation;
   private int incarnationNumber;
   private long sequence;
@@ -56,6 +56,7 @@ public final class ClusterNode implements IncarnationHost {
     this.context = context;
     this.recorder = recorder;
     this.id = id;
+    phases = new PhaseTracker(context.getClaimLevel());
     storage =
         new StorageInterceptor(cluster, recorder, id, new FileRoles(context.target().getTarget()));
 
@@ -73,7 +74,7 @@ public final class ClusterNode implements IncarnationHost {
     releaseResources();
     incarnationNumber++;
     sequence = 0;
-    phases = new PhaseTracker();
+    phases = new PhaseTracker(context.getClaimLevel());
     storage.resetIncarnationState();
 
     Incarnation started = new Incarnation(context, this, id, incarnationNumber, disk.getImage());
@@ -208,7 +209,7 @@ public final class ClusterNode implements IncarnationHost {
     cluster.getDiskFaults().runDueActions(this);
     if (event instanceof Event.BecameLeader || event instanceof Event.SteppedDown) {
       cluster.updateLeader();
-    } else if (event instanceof Event.SnapshotSaved) {
+    } else if (recorder.getStatistics().isSnapshotSaved(event)) {
       savedSnapshotCount++;
     }
   }
@@ -289,6 +290,10 @@ public final class ClusterNode implements IncarnationHost {
   /** Returns the term in which the node claims to lead, or 0. */
   public long getLeaderTerm() {
     return isRunning() ? phases.getLeaderTerm() : 0;
+  }
+
+  void setLeaderTerm(long term) {
+    phases.setLeaderTerm(term);
   }
 
   public long getSavedSnapshotCount() {

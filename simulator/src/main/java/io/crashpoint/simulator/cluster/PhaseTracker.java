@@ -2,6 +2,7 @@ package io.crashpoint.simulator.cluster;
 
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 
@@ -10,18 +11,25 @@ import io.crashpoint.trace.Message;
  *
  * <p>The library's install claims delimit an install. It also covers the download before them, from
  * the first snapshot chunk, and the clean-up after them, through the first mutating call once the
- * node has appended an entry or requested a vote. Stored findings address calls by phase, so a call
- * must keep its phase between releases.
+ * node has appended an entry (applied one, if its log is not reported) or requested a vote. Stored
+ * findings address calls by phase, so a call must keep its phase between releases.
  */
 final class PhaseTracker {
+  private final ClaimLevel level;
   private boolean recovered;
   private boolean installing;
   private boolean installEnding;
   private boolean installClaimOpen;
   private long leaderTerm;
 
+  PhaseTracker(ClaimLevel level) {
+    this.level = level;
+  }
+
   void recordEvent(Event event) {
-    if (event instanceof Event.EntryAppended) {
+    if (level == ClaimLevel.LOG
+        ? event instanceof Event.EntryAppended
+        : event instanceof Event.Applied) {
       installEnding = installing;
     } else if (event instanceof Event.MessageSent sent) {
       installEnding |= installing && sent.message().kind() == Message.Kind.VOTE_REQUEST;
@@ -35,7 +43,7 @@ final class PhaseTracker {
       installClaimOpen = true;
     } else if (event instanceof Event.InstallFinished) {
       installClaimOpen = false;
-    } else if (event instanceof Event.BecameLeader elected) {
+    } else if (event instanceof Event.BecameLeader elected && level.includes(ClaimLevel.LEADERS)) {
       leaderTerm = elected.term();
     } else if (event instanceof Event.SteppedDown) {
       leaderTerm = 0;
@@ -62,6 +70,10 @@ final class PhaseTracker {
       return Phase.LEADER;
     }
     return installing ? Phase.INSTALL : Phase.FOLLOWER;
+  }
+
+  void setLeaderTerm(long term) {
+    leaderTerm = term;
   }
 
   boolean isRecovered() {

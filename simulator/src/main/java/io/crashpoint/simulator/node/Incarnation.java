@@ -17,15 +17,18 @@ import io.crashpoint.target.NodeObserver;
 import io.crashpoint.target.NodeSettings;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.target.TaskExecutor;
+import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.RecoveredState;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -229,6 +232,16 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
   @Override
   public int getNodeId() {
     return nodeId;
+  }
+
+  @Override
+  public List<Integer> getNodeIds() {
+    return IntStream.range(0, context.scenario().settings().getNodeCount()).boxed().toList();
+  }
+
+  @Override
+  public Configuration getInitialConfiguration() {
+    return RunContext.getInitialConfiguration(context.scenario());
   }
 
   @Override

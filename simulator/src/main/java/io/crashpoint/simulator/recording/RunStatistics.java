@@ -7,6 +7,7 @@ import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
+import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
@@ -61,7 +62,34 @@ public final class RunStatistics {
     }
   }
 
+  /** Where the log is not reported, neither is the end of a save, so its start counts. */
+  public boolean isSnapshotSaved(Event event) {
+    return validator.getClaimLevel() == ClaimLevel.LOG
+        ? event instanceof Event.SnapshotSaved
+        : event instanceof Event.SnapshotCaptured;
+  }
+
+  /** Infers from the state machine what an adapter below {@link ClaimLevel#LOG} does not claim. */
+  private void countUnreportedEvent(int node, Event event) {
+    if (event instanceof Event.SnapshotCaptured) {
+      savedSnapshotCount++;
+      noteSituation(Situation.SNAPSHOT, true);
+    } else if (event instanceof Event.SnapshotRestored && validator.isServing(node)) {
+      installCount++;
+      noteSituation(Situation.INSTALL, true);
+      noteSituation(
+          Situation.INSTALL_ACROSS_VOTER_CHANGE,
+          validator.getNodeView(node).configuration().voters()
+              != validator.getSavedConfiguration().voters());
+    } else if (event instanceof Event.ConfigurationApplied applied) {
+      noteSituation(Situation.JOINT_CONFIGURATION, applied.configuration().outgoingVoters() != 0);
+    }
+  }
+
   private void countRareEvent(int node, int incarnation, Event event) {
+    if (validator.getClaimLevel() != ClaimLevel.LOG) {
+      countUnreportedEvent(node, event);
+    }
     if (event instanceof Event.Crashed) {
       crashCount++;
     } else if (event instanceof Event.SnapshotRestored) {

@@ -6,6 +6,7 @@ import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Configuration;
 import java.time.Duration;
 
@@ -29,6 +30,10 @@ public record RunContext(
     if (escape != null) {
       throw new IllegalStateException("the target escaped the simulation: " + escape);
     }
+  }
+
+  public ClaimLevel getClaimLevel() {
+    return target.getTarget().getProtocolProfile().claimLevel();
   }
 
   public long getMicros(Setting<Duration> setting) {

@@ -8,6 +8,7 @@ import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
+import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.NodeSet;
 import java.util.function.BooleanSupplier;
@@ -33,6 +34,9 @@ final class VoterChangeSteps {
 
   /** Returns why {@code step} is incomplete, or null. */
   @Nullable String changeVoters(Step.ChangeVoters step) {
+    if (!context.getClaimLevel().includes(ClaimLevel.VOTERS)) {
+      return "the target's claim level is below " + ClaimLevel.VOTERS;
+    }
     long voters = excludeRemovedNodes(step.to().named());
 
     cluster.startNewNodes(voters);

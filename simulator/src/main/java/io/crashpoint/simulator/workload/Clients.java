@@ -26,6 +26,7 @@ public final class Clients {
   private final Cluster cluster;
   private final RandomStream random;
   private final boolean readsSupported;
+  private final LeaderDiscovery leaderDiscovery;
   private long callCount;
   private long sentCount;
   private long succeededCount;
@@ -41,6 +42,7 @@ public final class Clients {
     random = context.createRandom("clients", 0);
     readsSupported =
         context.target().getTarget().getCapabilities().contains(Capability.LINEARIZABLE_READS);
+    leaderDiscovery = new LeaderDiscovery(context, cluster, this);
   }
 
   /**
@@ -192,6 +194,7 @@ public final class Clients {
       } else {
         incarnation.recordEvent(new Event.WriteAcknowledged(callId, commandHash, index));
         highestAcknowledgedIndex = Math.max(highestAcknowledgedIndex, index);
+        leaderDiscovery.recordAcknowledgement(incarnation.getNodeId());
       }
       completion.accept(true);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.LogEntry;
@@ -25,7 +26,7 @@ class PhaseTrackerTest {
   private static final Event CHUNK =
       new Event.MessageReceived(1, 0, new Message(Message.Kind.SNAPSHOT_CHUNK, 1, 9, 1, false));
 
-  private final PhaseTracker tracker = new PhaseTracker();
+  private final PhaseTracker tracker = new PhaseTracker(ClaimLevel.LOG);
 
   @Test
   void phaseFollowsRecoveryAndLeadership() {

@@ -8,9 +8,16 @@ import java.util.stream.Stream;
 
 /** The event records, found from the sealed interface. */
 final class EventTypes {
-  /** In name order, which gives each type its number in the binary encoding. */
+  /** The types that the first release lacks. A new type goes last, so that no number changes. */
+  private static final List<Class<?>> ADDED_CLASSES = List.of(Event.ConfigurationApplied.class);
+
+  /** In the order of their numbers in the binary encoding: by name, then {@link #ADDED_CLASSES}. */
   static final List<Class<?>> CLASSES =
-      findRecords(Event.class).sorted(Comparator.comparing(Class::getSimpleName)).toList();
+      findRecords(Event.class)
+          .sorted(
+              Comparator.<Class<?>>comparingInt(ADDED_CLASSES::indexOf)
+                  .thenComparing(Class::getSimpleName))
+          .toList();
 
   /** The field that names an event's class. */
   static final ChoiceType TAG =

@@ -1,7 +1,9 @@
 package io.crashpoint.trace.codec;
 
+import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.LogEntry;
 import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.ProtocolProfile;
 import io.crashpoint.trace.RecoveredState;
 import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
@@ -25,6 +27,8 @@ record RecordField(
         switch (name) {
           case "voted_for" -> NodeSet.NO_NODE;
           case "ordered_message_ids" -> false;
+          case "leader_election" -> ProtocolProfile.LeaderElection.BY_VOTES;
+          case "claim_level" -> ClaimLevel.LOG;
           default -> null;
         };
     // JSpecify is not on the run-time class path, so its annotations cannot be read here.

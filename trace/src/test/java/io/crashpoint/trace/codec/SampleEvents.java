@@ -70,6 +70,7 @@ final class SampleEvents {
           new Event.SteppedDown(),
           new Event.Committed(13),
           new Event.ConfigurationChanged(JOINT),
+          new Event.ConfigurationApplied(13, JOINT),
           new Event.SnapshotSaved(SNAPSHOT),
           new Event.InstallStarted(SNAPSHOT),
           new Event.InstallFinished(SNAPSHOT, 12),

@@ -1,0 +1,61 @@
+package io.crashpoint.model;
+
+import io.crashpoint.trace.ClaimLevel;
+import io.crashpoint.trace.ProtocolProfile;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Says which rules a target's profile turns off, and why. */
+public final class RuleCoverage {
+  private RuleCoverage() {}
+
+  /** Returns the lowest level at which {@code rule} is checked. */
+  public static ClaimLevel getRequiredLevel(Rule rule) {
+    return switch (rule) {
+      case SAVED_ENTRY_LOST,
+          UNSAVED_WRITE_ACKNOWLEDGED,
+          INCOHERENT_RECOVERY,
+          WRONG_SNAPSHOT_DATA,
+          WRONG_APPLY,
+          STALE_READ,
+          ACTIVE_BEFORE_RECOVERY,
+          CANNOT_RESTART,
+          NODE_FAILED,
+          NODE_HUNG,
+          NO_PROGRESS ->
+          ClaimLevel.STATE_MACHINE;
+      case TWO_LEADERS -> ClaimLevel.LEADERS;
+      case WRONG_RECOVERED_VOTERS, WRONG_VOTERS -> ClaimLevel.VOTERS;
+      case DURABLE_ENTRY_LOST, DOUBLE_VOTE, WRONG_RECOVERED_VOTE -> ClaimLevel.MESSAGES;
+      default -> ClaimLevel.LOG;
+    };
+  }
+
+  /** Returns one sentence for each reason why rules are off; none if every rule is checked. */
+  public static List<String> describeDisabledRules(ProtocolProfile profile) {
+    List<String> sentences = new ArrayList<>();
+    for (ClaimLevel level : ClaimLevel.values()) {
+      if (!profile.claimLevel().includes(level)) {
+        sentences.add(
+            "%s%s: the adapter does not report %s (claim level %s)"
+                .formatted(
+                    Arrays.stream(Rule.values())
+                        .filter(rule -> getRequiredLevel(rule) == level)
+                        .map(Rule::getId)
+                        .collect(Collectors.joining(", ")),
+                    level == ClaimLevel.VOTERS ? " and all voter changes" : "",
+                    level.getAddedClaims(),
+                    level));
+      }
+    }
+    if (profile.claimLevel() == ClaimLevel.LOG
+        && profile.leaderElection() == ProtocolProfile.LeaderElection.BY_COORDINATOR) {
+      sentences.add(
+          Rule.VOTE_FOR_STALE_LOG.getId()
+              + ": votes go to a coordinator, which appoints the leader (BY_COORDINATOR)");
+    }
+    return sentences;
+  }
+}

@@ -1,0 +1,106 @@
+package io.crashpoint.model.outcome;
+
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Digests;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.StateDigest;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The saved history as state machines show it. The first node that applies an index defines it; an
+ * index below the last command that holds no command is an entry of the library's own.
+ */
+final class AppliedHistory {
+  final NavigableMap<Long, Event.Applied> commands = new TreeMap<>();
+
+  /** The hash of the command that a client was told is saved at each index. */
+  final NavigableMap<Long, Long> acknowledgedCommands = new TreeMap<>();
+
+  final Set<Long> proposedCommands = new HashSet<>();
+
+  /** The initial configuration is at index 0. */
+  final NavigableMap<Long, Configuration> configurations = new TreeMap<>();
+
+  /** For each term, the saved index when the next higher term first appeared. */
+  private final NavigableMap<Long, Long> savedIndexesByTerm = new TreeMap<>();
+
+  private long highestTerm;
+  private long savedIndex;
+  private StateDigest lastState = StateDigest.EMPTY;
+
+  AppliedHistory(Configuration initialConfiguration) {
+    configurations.put(0L, initialConfiguration);
+  }
+
+  /** Returns whether {@code event} applies one new command to the newest state. */
+  boolean isExtendedBy(Event.Applied event) {
+    return event.index() > lastState.lastCommandIndex()
+        && event.stateDigest() == Digests.extendState(lastState.digest(), event.commandHash());
+  }
+
+  void addCommand(Event.Applied event) {
+    commands.put(event.index(), event);
+    lastState = new StateDigest(event.index(), event.stateDigest(), true);
+    raiseSavedIndex(event.index());
+  }
+
+  void raiseSavedIndex(long index) {
+    savedIndex = Math.max(savedIndex, index);
+  }
+
+  void raiseTerm(long term) {
+    if (term > highestTerm) {
+      savedIndexesByTerm.put(highestTerm, savedIndex);
+      highestTerm = term;
+    }
+  }
+
+  long getSavedIndex() {
+    return savedIndex;
+  }
+
+  /** Returns an index through which the leader of {@code term} holds the saved history. */
+  long getSavedIndex(long term) {
+    if (term >= highestTerm) {
+      return savedIndex;
+    }
+    Map.Entry<Long, Long> entry = savedIndexesByTerm.floorEntry(term);
+    return entry == null ? 0 : entry.getValue();
+  }
+
+  StateDigest getLastState() {
+    return lastState;
+  }
+
+  /** Returns the state after the last command at or below {@code index}. */
+  StateDigest getState(long index) {
+    Map.Entry<Long, Event.Applied> entry = commands.floorEntry(index);
+    return entry == null
+        ? StateDigest.EMPTY
+        : new StateDigest(entry.getKey(), entry.getValue().stateDigest(), true);
+  }
+
+  boolean isSaved(StateDigest state) {
+    return state.equals(getState(state.lastCommandIndex()));
+  }
+
+  /** Returns the hash of the command saved at {@code index}: 0 for none, null if unknown. */
+  @Nullable Long findCommandHash(long index) {
+    if (index > lastState.lastCommandIndex()) {
+      return acknowledgedCommands.get(index);
+    }
+    Event.Applied command = commands.get(index);
+    return command == null ? 0 : command.commandHash();
+  }
+
+  /** Returns the last configuration at or below {@code index}, with its index. */
+  Map.Entry<Long, Configuration> getConfiguration(long index) {
+    return Objects.requireNonNull(configurations.floorEntry(Math.max(0, index)));
+  }
+}

@@ -1,0 +1,147 @@
+package io.crashpoint.model.outcome;
+
+import static io.crashpoint.model.rules.StateMachineRules.formatState;
+
+import io.crashpoint.model.Rule;
+import io.crashpoint.model.state.Comparison;
+import io.crashpoint.model.state.Defect;
+import io.crashpoint.model.state.Model;
+import io.crashpoint.model.state.NodeState;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.StateDigest;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Invariant: all state machines apply one sequence of proposed commands and configurations, and it
+ * holds each acknowledged write at its index.
+ */
+final class ApplyRules {
+  private final Model model;
+  private final AppliedHistory history;
+
+  ApplyRules(Model model, AppliedHistory history) {
+    this.model = model;
+    this.history = history;
+  }
+
+  void checkApplied(NodeState node, Event.Applied event) {
+    long previousIndex = node.apply.index;
+    node.apply.index = event.index();
+    node.apply.progressIndex = Math.max(node.apply.progressIndex, event.index());
+    if (event.equals(history.commands.get(event.index()))) {
+      return;
+    }
+    Defect defect = findDefect(previousIndex, event);
+    if (defect == null) {
+      history.addCommand(event);
+    } else if (node.phase == NodeState.Phase.SERVING) {
+      // The steps of a recovery are judged together, by the state that it returns.
+      model.reject(
+          node,
+          defect,
+          Comparison.createIncorrect(
+              formatState(history.getState(event.index())) + ", or its successor",
+              formatState(new StateDigest(event.index(), event.stateDigest(), true))),
+          Comparison.UNKNOWN);
+    }
+  }
+
+  /** {@code event} is not in the history; returns why it cannot extend it. */
+  private @Nullable Defect findDefect(long previousIndex, Event.Applied event) {
+    long index = event.index();
+    String applied = "applied a command at index " + index + " after index " + previousIndex;
+    if (index <= previousIndex) {
+      return new Defect(Rule.WRONG_APPLY, "command-repeated", applied);
+    } else if (!history.proposedCommands.contains(event.commandHash())) {
+      return new Defect(
+          Rule.WRONG_APPLY, "command-never-proposed", applied + " that no client proposed");
+    }
+    Map.Entry<Long, Long> acknowledged = history.acknowledgedCommands.higherEntry(previousIndex);
+    if (acknowledged != null
+        && (acknowledged.getKey() < index
+            || (acknowledged.getKey() == index
+                && acknowledged.getValue() != event.commandHash()))) {
+      return new Defect(
+          Rule.SAVED_ENTRY_LOST,
+          "acknowledged-write-missing",
+          applied + ", without the write that was acknowledged at index " + acknowledged.getKey());
+    }
+    Long savedHash = history.findCommandHash(index);
+    if ((savedHash != null && savedHash != event.commandHash())
+        || history.configurations.containsKey(index)) {
+      return new Defect(
+          Rule.WRONG_APPLY, "wrong-command", applied + ", where another entry was applied before");
+    }
+    return history.isExtendedBy(event)
+        ? null
+        : new Defect(
+            Rule.WRONG_APPLY,
+            "command-skipped",
+            applied + ", without a command that was applied before");
+  }
+
+  void checkConfiguration(NodeState node, Event.ConfigurationApplied event) {
+    Configuration actual = event.configuration();
+    Configuration saved = history.configurations.putIfAbsent(event.index(), actual);
+    if (saved != null && !saved.equals(actual)) {
+      model.reject(
+          node,
+          new Defect(
+              Rule.WRONG_VOTERS,
+              "applied-configuration-differs",
+              "applied the voters %s at index %d, where %s were applied before"
+                  .formatted(actual, event.index(), saved)),
+          Comparison.UNKNOWN,
+          Comparison.createIncorrect(saved, actual));
+    }
+    Long savedHash = history.findCommandHash(event.index());
+    if (savedHash != null && savedHash != 0) {
+      model.reject(
+          node,
+          Rule.SAVED_ENTRY_LOST,
+          "configuration-replaces-command",
+          "applied a configuration at index " + event.index() + ", where a command is saved");
+    }
+    history.raiseSavedIndex(event.index());
+    node.configuration = actual;
+    node.apply.progressIndex = Math.max(node.apply.progressIndex, event.index());
+  }
+
+  /** A library may acknowledge a write before any node applies it. */
+  void checkWrite(NodeState node, Event.WriteAcknowledged write) {
+    Long savedHash = history.findCommandHash(write.index());
+    if (savedHash != null && savedHash != write.commandHash()) {
+      model.reject(
+          node,
+          Rule.UNSAVED_WRITE_ACKNOWLEDGED,
+          "other-entry-saved",
+          "acknowledged a write at index " + write.index() + ", where another entry is saved");
+    }
+    history.acknowledgedCommands.put(write.index(), write.commandHash());
+    history.raiseSavedIndex(write.index());
+    model.revealedIndex = Math.max(model.revealedIndex, write.index());
+  }
+
+  void checkRestored(NodeState node, StateDigest state) {
+    node.apply.index = state.lastCommandIndex();
+    node.apply.snapshotIndex = state.lastCommandIndex();
+    node.apply.progressIndex = Math.max(node.apply.progressIndex, state.lastCommandIndex());
+    node.apply.installing = false;
+    if (node.phase != NodeState.Phase.SERVING) {
+      return;
+    }
+    node.configuration = history.getConfiguration(state.lastCommandIndex()).getValue();
+    if (!history.isSaved(state)) {
+      model.reject(
+          node,
+          new Defect(
+              Rule.WRONG_SNAPSHOT_DATA,
+              state.intact() ? "restored-state-not-saved" : "restored-bytes-damaged",
+              "restored " + formatState(state)),
+          Comparison.createIncorrect("a saved state", formatState(state)),
+          Comparison.UNKNOWN);
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package io.crashpoint.model.outcome;
+
+import io.crashpoint.model.NodeView;
+import io.crashpoint.model.RecoveryCheck;
+import io.crashpoint.model.rules.ClientRules;
+import io.crashpoint.model.rules.ElectionRules;
+import io.crashpoint.model.rules.LifecycleRules;
+import io.crashpoint.model.state.Acknowledgement;
+import io.crashpoint.model.state.Model;
+import io.crashpoint.model.state.NodeState;
+import io.crashpoint.model.state.Promises;
+import io.crashpoint.model.state.RecoveryObligation;
+import io.crashpoint.model.state.Vote;
+import io.crashpoint.trace.ClaimLevel;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.RecoveredState;
+import java.util.List;
+import java.util.Objects;
+
+/** Routes each event of a trace below {@link ClaimLevel#LOG} to the rules of its level. */
+public final class OutcomeModel {
+  private final Model model;
+  private final ClaimLevel level;
+  private final AppliedHistory history;
+  private final ApplyRules applyRules;
+  private final PromiseRules promiseRules;
+
+  public OutcomeModel(Model model) {
+    this.model = model;
+    level = model.profile.claimLevel();
+    history = new AppliedHistory(model.initialConfiguration);
+    applyRules = new ApplyRules(model, history);
+    promiseRules = new PromiseRules(model, history);
+  }
+
+  /** Checks {@code event}; throws {@link Model.Rejection} if it breaks a rule. */
+  public void checkEvent(NodeState node, Event event) {
+    if (event instanceof Event.MessageSent sent) {
+      if (level.includes(ClaimLevel.MESSAGES)) {
+        promiseRules.checkSent(node, sent.receiver(), sent.message());
+      }
+    } else if (event instanceof Event.MessageReceived received) {
+      promiseRules.recordReceived(node, received.message());
+    } else if (event instanceof Event.Applied applied) {
+      applyRules.checkApplied(node, applied);
+    } else if (event instanceof Event.ClientCalled call) {
+      history.proposedCommands.add(call.commandHash());
+      ClientRules.recordCall(model, node, call);
+    } else if (event instanceof Event.WriteAcknowledged write) {
+      LifecycleRules.requireRecovered(model, node, "served");
+      applyRules.checkWrite(node, write);
+    } else if (event instanceof Event.ReadAnswered read) {
+      LifecycleRules.requireRecovered(model, node, "served");
+      ClientRules.checkRead(model, node, read, history.isSaved(read.state()));
+    } else if (event instanceof Event.ClientFailed failed) {
+      node.apply.readBounds.remove(failed.callId());
+    } else {
+      checkRareEvent(node, event);
+    }
+  }
+
+  private void checkRareEvent(NodeState node, Event event) {
+    if (event instanceof Event.Started) {
+      node.apply.index = 0;
+      node.apply.progressIndex = 0;
+    } else if (event instanceof Event.Recovered recovered) {
+      checkRecovered(node, recovered.state());
+    } else if (event instanceof Event.Crashed) {
+      node.endLeadership();
+      node.phase = NodeState.Phase.DOWN;
+    } else if (event instanceof Event.Failed failure) {
+      LifecycleRules.checkFailure(model, node, failure);
+    } else if (event instanceof Event.SnapshotCaptured captured) {
+      node.apply.snapshotIndex = captured.state().lastCommandIndex();
+    } else if (event instanceof Event.SnapshotRestored restored) {
+      applyRules.checkRestored(node, restored.state());
+    } else if (event instanceof Event.BecameLeader leader && level.includes(ClaimLevel.LEADERS)) {
+      checkElection(node, leader.term());
+    } else if (event instanceof Event.SteppedDown) {
+      node.endLeadership();
+    } else if (event instanceof Event.ConfigurationApplied applied
+        && level.includes(ClaimLevel.VOTERS)) {
+      applyRules.checkConfiguration(node, applied);
+    }
+  }
+
+  private void checkElection(NodeState node, long term) {
+    LifecycleRules.requireRecovered(model, node, "led");
+    ElectionRules.recordLeader(model, node, model.history.getTerm(term));
+    history.raiseTerm(term);
+    node.raiseTerm(term);
+    node.leadership = model.history.getTerm(term);
+  }
+
+  private void checkRecovered(NodeState node, RecoveredState state) {
+    RecoveryCheck check = checkRecovery(new RecoveryObligation(model, node), state);
+    node.counters.recoveryCount += node.incarnation > 1 && !node.disk.replaced ? 1 : 0;
+    node.startServing(state.term());
+    node.configuration = state.configuration();
+    node.apply.index = state.state().lastCommandIndex();
+    node.apply.snapshotIndex = state.snapshot() == null ? 0 : state.snapshot().index();
+    node.apply.installing = false;
+    if (check.violation() != null) {
+      // Keeping the broken promises would report the same loss at every restart.
+      node.promises = new Promises(model.history.root);
+      model.reject(check.violation());
+    }
+  }
+
+  /** Judges {@code state} as the result of a crash at {@code obligation}; changes nothing. */
+  public RecoveryCheck checkRecovery(RecoveryObligation obligation, RecoveredState state) {
+    return new ReadBackRules(model, history, obligation, state).checkRecovery();
+  }
+
+  /** Returns a view whose log positions are lower bounds, from what the node applied and sent. */
+  public NodeView getNodeView(NodeState node) {
+    Acknowledgement acknowledgement = node.promises.acknowledgement;
+    Vote vote = node.promises.vote;
+    long commitIndex = node.apply.progressIndex;
+    long lastIndex = Math.max(commitIndex, acknowledgement.index());
+    return new NodeView(
+        node.term,
+        vote.term() == node.term ? vote.candidate() : NodeSet.NO_NODE,
+        node.leadership != null && node.phase == NodeState.Phase.SERVING,
+        lastIndex,
+        node.leadership == null ? acknowledgement.term() : node.term,
+        lastIndex,
+        acknowledgement.index(),
+        commitIndex,
+        node.apply.snapshotIndex,
+        Objects.requireNonNullElse(node.configuration, Configuration.EMPTY),
+        history.getConfiguration(commitIndex).getKey(),
+        /* diverged= */ false,
+        node.apply.installing,
+        /* truncationPending= */ false);
+  }
+
+  /** Returns the ways in which the trace shows too little to pass. */
+  public List<String> listShortfalls() {
+    if (!model.complete) {
+      return List.of("claim level " + level + " needs every event of every node in one order");
+    }
+    return history.getSavedIndex() == 0 ? List.of("the trace shows no saved entry") : List.of();
+  }
+
+  public long getSavedIndex() {
+    return history.getSavedIndex();
+  }
+
+  public Configuration getSavedConfiguration() {
+    return history.getConfiguration(Long.MAX_VALUE).getValue();
+  }
+
+  public long getSavedCommandCount() {
+    return history.commands.size();
+  }
+
+  public long getLastSavedCommandIndex() {
+    return history.getLastState().lastCommandIndex();
+  }
+}

@@ -1,0 +1,104 @@
+package io.crashpoint.model.outcome;
+
+import io.crashpoint.model.Rule;
+import io.crashpoint.model.rules.LifecycleRules;
+import io.crashpoint.model.rules.VoteRules;
+import io.crashpoint.model.state.Acknowledgement;
+import io.crashpoint.model.state.Model;
+import io.crashpoint.model.state.NodeState;
+import io.crashpoint.model.state.Vote;
+import io.crashpoint.trace.Message;
+import io.crashpoint.trace.NodeSet;
+
+/**
+ * Invariant: a node votes for one candidate in a term, and only after its recovery. Each vote and
+ * acknowledgement that it sends is recorded as a promise, which {@link ReadBackRules} checks.
+ */
+final class PromiseRules {
+  private final Model model;
+  private final AppliedHistory history;
+
+  PromiseRules(Model model, AppliedHistory history) {
+    this.model = model;
+    this.history = history;
+  }
+
+  void checkSent(NodeState node, int receiver, Message message) {
+    switch (message.kind()) {
+      case VOTE_REQUEST -> {
+        LifecycleRules.requireRecovered(model, node, "campaigned");
+        if (model.profile.durableVoteRequests()) {
+          castVote(node, new Vote(message.term(), node.id));
+        }
+      }
+      case VOTE_RESPONSE -> {
+        if (message.success()) {
+          LifecycleRules.requireRecovered(model, node, "voted");
+          castVote(node, new Vote(message.term(), receiver));
+        }
+      }
+      case APPEND_RESPONSE, SNAPSHOT_RESPONSE -> {
+        if (message.success() && message.index() > 0) {
+          LifecycleRules.requireRecovered(model, node, "acknowledged");
+          recordAcknowledgement(node, receiver, message);
+        }
+      }
+      default -> {}
+    }
+  }
+
+  /** A later leader may replace every acknowledged entry that was not saved before its term. */
+  void recordReceived(NodeState node, Message message) {
+    node.apply.installing |= message.kind() == Message.Kind.SNAPSHOT_CHUNK;
+    switch (message.kind()) {
+      case PRE_VOTE_REQUEST, PRE_VOTE_RESPONSE, VOTE_REQUEST, VOTE_RESPONSE -> {}
+      default -> {
+        node.vote.leaderMessageTerm = Math.max(node.vote.leaderMessageTerm, message.term());
+        releaseUnsaved(node);
+      }
+    }
+  }
+
+  private void castVote(NodeState node, Vote vote) {
+    Integer earlier = node.vote.candidatesByTerm.putIfAbsent(vote.term(), vote.candidate());
+    if (earlier != null && earlier != vote.candidate()) {
+      model.reject(node, Rule.DOUBLE_VOTE, "two-candidates", VoteRules.formatVotes(earlier, vote));
+    }
+    node.raiseTerm(vote.term());
+    node.promises.raiseVote(vote);
+  }
+
+  private void recordAcknowledgement(NodeState node, int receiver, Message message) {
+    long term = message.term();
+    // Only the leader of the message's term can count it.
+    if (model.history.getTerm(term).leader != receiver) {
+      return;
+    }
+    node.raiseTerm(term);
+    node.promises.raiseVote(new Vote(term, NodeSet.NO_NODE));
+    Acknowledgement previous = node.promises.acknowledgement;
+    long savedIndex =
+        Math.max(previous.savedIndex(), Math.min(message.index(), history.getSavedIndex(term)));
+    long index =
+        term < previous.term() ? previous.index() : Math.max(previous.index(), message.index());
+    node.promises.acknowledgement =
+        new Acknowledgement(
+            Math.max(term, previous.term()), Math.max(index, savedIndex), savedIndex);
+    releaseUnsaved(node);
+  }
+
+  private void releaseUnsaved(NodeState node) {
+    Acknowledgement previous = node.promises.acknowledgement;
+    if (node.vote.leaderMessageTerm > previous.term() && previous.index() > previous.savedIndex()) {
+      long savedIndex = getSavedPart(history, previous);
+      node.promises.acknowledgement = new Acknowledgement(previous.term(), savedIndex, savedIndex);
+    }
+  }
+
+  /** Returns the index through which the entries of {@code acknowledgement} are saved ones. */
+  static long getSavedPart(AppliedHistory history, Acknowledgement acknowledgement) {
+    return Math.max(
+        acknowledgement.savedIndex(),
+        Math.min(acknowledgement.index(), history.getSavedIndex(acknowledgement.term())));
+  }
+}

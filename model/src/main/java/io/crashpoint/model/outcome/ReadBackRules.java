@@ -1,0 +1,208 @@
+package io.crashpoint.model.outcome;
+
+import static io.crashpoint.model.rules.RecoveredHistory.createDefect;
+import static io.crashpoint.model.rules.StateMachineRules.formatState;
+
+import io.crashpoint.model.Answer;
+import io.crashpoint.model.RecoveryCheck;
+import io.crashpoint.model.Rule;
+import io.crashpoint.model.rules.RecoveryRules;
+import io.crashpoint.model.state.Comparison;
+import io.crashpoint.model.state.Defect;
+import io.crashpoint.model.state.Model;
+import io.crashpoint.model.state.RecoveryObligation;
+import io.crashpoint.trace.ClaimLevel;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Digests;
+import io.crashpoint.trace.LogEntry;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.RecoveredState;
+import io.crashpoint.trace.StateDigest;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Invariant: a recovery returns a saved state, a log that continues its snapshot without a hole,
+ * that history's voters, and all that the node's messages promised.
+ */
+final class ReadBackRules {
+  private final Model model;
+  private final AppliedHistory history;
+  private final RecoveryObligation obligation;
+  private final RecoveredState state;
+  private final long snapshotIndex;
+
+  /** The entries after the snapshot. */
+  private final List<LogEntry> suffix;
+
+  private final long lastIndex;
+
+  ReadBackRules(
+      Model model, AppliedHistory history, RecoveryObligation obligation, RecoveredState state) {
+    this.model = model;
+    this.history = history;
+    this.obligation = obligation;
+    this.state = state;
+    snapshotIndex = state.snapshot() == null ? 0 : state.snapshot().index();
+    suffix = state.entries().stream().filter(entry -> entry.index() > snapshotIndex).toList();
+    lastIndex = suffix.isEmpty() ? snapshotIndex : suffix.get(suffix.size() - 1).index();
+  }
+
+  RecoveryCheck checkRecovery() {
+    Defect defect = findHole();
+    defect = defect == null ? findWrongState() : defect;
+    defect = defect == null ? findLostEntry() : defect;
+    String actual = RecoveryRules.formatData(state);
+    Comparison data =
+        defect == null
+            ? Comparison.createCorrect(actual)
+            : Comparison.createIncorrect(
+                "a saved state, and a history without holes through at least index "
+                    + obligation.acknowledgement.index(),
+                actual);
+    Comparison voters = compareVoters();
+    if (defect == null && voters.answer() == Answer.INCORRECT) {
+      defect = createVotersDefect(voters);
+    }
+    defect = defect == null ? RecoveryRules.findLostVote(obligation, state) : defect;
+    return new RecoveryCheck(
+        defect == null
+            ? null
+            : defect.createViolation(
+                obligation.node, obligation.incarnation, obligation.sequence, data, voters),
+        data.answer(),
+        voters.answer(),
+        snapshotIndex > obligation.appliedIndex,
+        computeShape());
+  }
+
+  private @Nullable Defect findHole() {
+    long expectedIndex = snapshotIndex + 1;
+    for (LogEntry entry : suffix) {
+      if (entry.index() != expectedIndex) {
+        return createDefect(
+            expectedIndex == snapshotIndex + 1 ? "gap-after-snapshot" : "hole-in-log",
+            "a log that holds index %d where index %d belongs"
+                .formatted(entry.index(), expectedIndex));
+      }
+      expectedIndex++;
+    }
+    return state.lastIndex() <= lastIndex
+        ? null
+        : createDefect(
+            "hole-in-log",
+            "a log that lacks indexes " + (lastIndex + 1) + " to " + state.lastIndex());
+  }
+
+  private @Nullable Defect findWrongState() {
+    StateDigest actual = state.state();
+    String cause;
+    if (!actual.intact()) {
+      cause = "snapshot-bytes-damaged";
+    } else if (actual.lastCommandIndex() < history.getState(snapshotIndex).lastCommandIndex()) {
+      cause = "state-behind-snapshot";
+    } else if (actual.lastCommandIndex() <= history.getLastState().lastCommandIndex()
+        && !history.isSaved(actual)) {
+      // A probe may apply a committed command that no node of the run has applied.
+      cause = "state-differs";
+    } else {
+      return null;
+    }
+    return createDefect(cause, formatState(actual) + " with a snapshot at index " + snapshotIndex);
+  }
+
+  private @Nullable Defect findLostEntry() {
+    long owedIndex = obligation.acknowledgement.index();
+    if (lastIndex < owedIndex) {
+      return new Defect(
+          Rule.DURABLE_ENTRY_LOST,
+          "acknowledged-entries-missing",
+          "recovered a history through index %d, but it had acknowledged index %d"
+              .formatted(lastIndex, owedIndex));
+    }
+    long savedIndex = PromiseRules.getSavedPart(history, obligation.acknowledgement);
+    for (LogEntry entry : suffix) {
+      Long savedHash = history.findCommandHash(entry.index());
+      if (entry.commandHash() != 0 && !history.proposedCommands.contains(entry.commandHash())) {
+        return createDefect(
+            "entry-altered", "a command at index " + entry.index() + " that no client proposed");
+      } else if (savedHash == null || savedHash == entry.commandHash()) {
+        continue;
+      } else if (entry.index() <= savedIndex) {
+        return new Defect(
+            Rule.DURABLE_ENTRY_LOST,
+            "acknowledged-entries-missing",
+            "recovered another entry at index "
+                + entry.index()
+                + " than the saved one that it had acknowledged");
+      } else if (entry.index() <= state.commitIndex()) {
+        return createDefect(
+            "commit-not-saved",
+            "commit index %d and an unsaved entry at index %d"
+                .formatted(state.commitIndex(), entry.index()));
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Where a configuration takes effect on apply, any of the recovered history's may be in force.
+   */
+  private Comparison compareVoters() {
+    if (!model.profile.claimLevel().includes(ClaimLevel.VOTERS)) {
+      return Comparison.UNKNOWN;
+    }
+    Configuration actual = state.configuration();
+    Map.Entry<Long, Configuration> base = history.getConfiguration(snapshotIndex);
+    Configuration expected = base.getValue();
+    boolean matches =
+        expected.equals(actual)
+            || (obligation.joining
+                && expected.equals(model.initialConfiguration)
+                && actual.equals(Configuration.EMPTY));
+    for (LogEntry entry : suffix) {
+      if (entry.configuration() != null) {
+        expected = entry.configuration();
+        matches = expected.equals(actual) || (matches && !model.isEffectiveOnAppend());
+      }
+    }
+    return matches
+        ? Comparison.createCorrect(actual)
+        : Comparison.createIncorrect(expected, actual);
+  }
+
+  private Defect createVotersDefect(Comparison voters) {
+    boolean older =
+        history.configurations.headMap(lastIndex, true).containsValue(state.configuration());
+    return new Defect(
+        Rule.WRONG_RECOVERED_VOTERS,
+        older ? "voters-older-than-history" : "voters-not-in-history",
+        "recovered the voters %s, but its history through index %d gives %s"
+            .formatted(voters.actual(), lastIndex, voters.expected()));
+  }
+
+  /** Hashes only orders and flags, so that equivalent crashes collide. */
+  private long computeShape() {
+    Configuration configuration = state.configuration();
+    return LongStream.of(
+            snapshotIndex,
+            snapshotIndex - obligation.appliedIndex,
+            suffix.size(),
+            state.entries().size() - suffix.size(),
+            state.logStartIndex() - snapshotIndex - 1,
+            lastIndex - obligation.acknowledgement.index(),
+            lastIndex - obligation.appliedIndex,
+            state.commitIndex() - snapshotIndex,
+            state.term() - obligation.vote.term(),
+            state.term() - state.lastTerm(),
+            state.votedFor() == NodeSet.NO_NODE ? 0 : state.votedFor() == obligation.node ? 1 : -1,
+            configuration.outgoingVoters(),
+            configuration.voters() & NodeSet.createSingleton(obligation.node),
+            suffix.stream().filter(entry -> entry.configuration() != null).count(),
+            obligation.diskReplaced ? 1 : 0)
+        .map(Long::signum)
+        .reduce(0, Digests::combine);
+  }
+}
