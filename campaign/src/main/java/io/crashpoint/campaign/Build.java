@@ -31,7 +31,7 @@ public record Build(TargetBundle bundle, String id, LoadedTarget target) impleme
   }
 
   static Scenario createScenario(CampaignConfig config, LoadedTarget target) {
-    return new ScenarioFactory(config, target.getTarget(), "")
+    return new ScenarioFactory(config, target.getTarget(), target.getEarlierTargets(), "")
         .createScenario(Schedule.createFresh(0, config.getLong(Option.SEED)));
   }
 

@@ -118,7 +118,8 @@ final class FindingConfirmer {
   private Finding replaceSeed(Finding finding, Campaign campaign) {
     CampaignConfig config = ConfigReader.parse(finding.group().id(), finding.formatFile(campaign));
     String seed =
-        new ScenarioFactory(config, build.target().getTarget(), build.id())
+        new ScenarioFactory(
+                config, build.target().getTarget(), build.target().getEarlierTargets(), build.id())
             .formatSeed(Schedule.createFresh(0, 0));
     return new Finding(
         finding.group(),

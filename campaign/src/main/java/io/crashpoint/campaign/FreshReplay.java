@@ -43,7 +43,8 @@ public final class FreshReplay {
             arguments[2],
             splitJars(arguments[3]),
             splitJars(arguments[4]),
-            splitJars(arguments[5]));
+            splitJars(arguments[5]),
+            splitJars(arguments[6]));
     LoadedTarget target = LoadedTarget.load(bundle);
     Scenario scenario = Build.createScenario(config, target);
     RunOutcome outcome = Simulation.runScenario(target, scenario, RunListener.NONE);
@@ -94,7 +95,8 @@ public final class FreshReplay {
             bundle.name(),
             joinJars(bundle.adapterJars()),
             joinJars(bundle.libraryJars()),
-            joinJars(bundle.dependencyJars())));
+            joinJars(bundle.dependencyJars()),
+            joinJars(bundle.earlierJars())));
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)

@@ -101,7 +101,9 @@ final class ReplayCommand implements Callable<Integer> {
     try (Build build = targetOptions.loadBuild(config)) {
       LibrarySettingTrial.checkValues(config, build.target());
       String buildId = build.id();
-      ScenarioFactory factory = new ScenarioFactory(config, build.target().getTarget(), buildId);
+      ScenarioFactory factory =
+          new ScenarioFactory(
+              config, build.target().getTarget(), build.target().getEarlierTargets(), buildId);
       Scenario scenario =
           token == null
               ? build.createScenario(config)

@@ -28,12 +28,20 @@ final class TargetOptions {
       description = "Replaces the target's library jar. May be repeated.")
   private List<Path> libraries = new ArrayList<>();
 
+  @Option(
+      names = "--upgrade-from",
+      paramLabel = "JAR",
+      description =
+          "The library jar of an earlier build, on which half of the runs start. Repeat it for each jar of each build.")
+  private List<Path> earlierLibraries = new ArrayList<>();
+
   String getTargetName(CampaignConfig config) {
     return target != null ? target : Objects.requireNonNullElse(config.target(), DEFAULT_TARGET);
   }
 
   TargetBundle locateBundle(CampaignConfig config) {
-    return TargetBundle.locate(Main.getHome(), getTargetName(config), libraries);
+    return TargetBundle.locate(Main.getHome(), getTargetName(config), libraries)
+        .withEarlierJars(earlierLibraries);
   }
 
   Build loadBuild(CampaignConfig config) {
@@ -50,6 +58,7 @@ final class TargetOptions {
     List<String> arguments =
         new ArrayList<>(target == null ? List.of() : List.of("--target", target));
     libraries.forEach(library -> arguments.addAll(List.of("--library", library.toString())));
+    earlierLibraries.forEach(jar -> arguments.addAll(List.of("--upgrade-from", jar.toString())));
     return arguments;
   }
 }

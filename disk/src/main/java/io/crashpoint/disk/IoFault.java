@@ -7,7 +7,11 @@ public enum IoFault {
   /** The call throws; a write first stores half of its bytes, rounded down. */
   ENOSPC,
   /** A write stores half of its bytes, rounded up, and returns that count. */
-  SHORT_WRITE;
+  SHORT_WRITE,
+  /** As {@link #ENOSPC}, but a write stores nothing. */
+  DISK_FULL,
+  /** The call needs a descriptor, and throws because the process has none left. */
+  EMFILE;
 
   /**
    * Returns whether a call of {@code kind} can fail this way. {@code STAT} never fails, because
@@ -16,7 +20,9 @@ public enum IoFault {
   public boolean isApplicableTo(CallKind kind) {
     return switch (this) {
       case EIO -> kind != CallKind.STAT;
-      case ENOSPC -> kind.isMutation() && kind != CallKind.DELETE && kind != CallKind.TRUNCATE;
+      case EMFILE -> kind == CallKind.OPEN || kind == CallKind.CREATE || kind == CallKind.LIST;
+      case ENOSPC, DISK_FULL ->
+          kind.isMutation() && kind != CallKind.DELETE && kind != CallKind.TRUNCATE;
       case SHORT_WRITE -> kind == CallKind.WRITE;
     };
   }

@@ -73,7 +73,10 @@ public enum Rule {
   NODE_HUNG(Severity.UNAVAILABILITY, "Every task of a node terminates."),
   NO_PROGRESS(
       Severity.UNAVAILABILITY,
-      "After faults stop, the cluster commits and every member catches up.");
+      "After faults stop, the cluster commits and every member catches up."),
+  RESOURCE_LEAK(
+      Severity.UNAVAILABILITY,
+      "A node's files, bytes and descriptors stay bounded as a fault cycle repeats.");
 
   private final Severity severity;
   private final String promise;

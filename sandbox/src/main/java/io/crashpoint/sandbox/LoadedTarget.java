@@ -4,6 +4,7 @@ import io.crashpoint.target.Target;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 
@@ -12,7 +13,10 @@ public final class LoadedTarget implements Closeable {
   private final TargetClassLoader loader;
   private final Target target;
 
-  private LoadedTarget(TargetClassLoader loader, Target target) {
+  private final List<LoadedTarget> earlierBuilds;
+
+  private LoadedTarget(TargetClassLoader loader, Target target, List<LoadedTarget> earlierBuilds) {
+    this.earlierBuilds = earlierBuilds;
     this.loader = loader;
     this.target = target;
   }
@@ -33,7 +37,8 @@ public final class LoadedTarget implements Closeable {
                 .orElseThrow(
                     () ->
                         new ServiceConfigurationError(
-                            "its adapter has no META-INF/services/" + Target.class.getName())));
+                            "its adapter has no META-INF/services/" + Target.class.getName())),
+            bundle.listEarlierBundles().stream().map(LoadedTarget::load).toList());
       } catch (ServiceConfigurationError | LinkageError error) {
         loader.close();
         String cause = error.getCause() == null ? "" : ": " + error.getCause();
@@ -47,7 +52,16 @@ public final class LoadedTarget implements Closeable {
 
   /** Returns a view that calls {@code wrapper}, which delegates to {@link #getTarget}. */
   public LoadedTarget withTarget(Target wrapper) {
-    return new LoadedTarget(loader, wrapper);
+    return new LoadedTarget(loader, wrapper, earlierBuilds);
+  }
+
+  public List<Target> getEarlierTargets() {
+    return earlierBuilds.stream().map(LoadedTarget::getTarget).toList();
+  }
+
+  /** Returns the same adapter over each build to upgrade from, in the bundle's order. */
+  public List<LoadedTarget> getEarlierBuilds() {
+    return earlierBuilds;
   }
 
   public Target getTarget() {
@@ -61,6 +75,7 @@ public final class LoadedTarget implements Closeable {
 
   @Override
   public void close() {
+    earlierBuilds.forEach(LoadedTarget::close);
     try {
       loader.close();
     } catch (IOException exception) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,9 +20,22 @@ import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 
-/** The jars of one target: its adapter, the library under test, and what those two depend on. */
+/**
+ * The jars of one target: its adapter, the library under test, and what those two depend on.
+ *
+ * @param earlierJars the library jars of the builds to upgrade from
+ */
 public record TargetBundle(
-    String name, List<Path> adapterJars, List<Path> libraryJars, List<Path> dependencyJars) {
+    String name,
+    List<Path> adapterJars,
+    List<Path> libraryJars,
+    List<Path> dependencyJars,
+    List<Path> earlierJars) {
+  public TargetBundle(
+      String name, List<Path> adapterJars, List<Path> libraryJars, List<Path> dependencyJars) {
+    this(name, adapterJars, libraryJars, dependencyJars, List.of());
+  }
+
   /**
    * Finds the jars in {@code home/targets/NAME/{adapter,library,dependencies}}.
    *
@@ -65,7 +79,30 @@ public record TargetBundle(
               .formatted(jars, name, libraryJars.stream().map(Path::getFileName).toList()));
     }
     rejectConflictingClasses(jars);
-    return new TargetBundle(name, adapterJars, List.copyOf(jars), dependencyJars);
+    return new TargetBundle(name, adapterJars, List.copyOf(jars), dependencyJars, earlierJars);
+  }
+
+  public TargetBundle withEarlierJars(List<Path> jars) {
+    return new TargetBundle(name, adapterJars, libraryJars, dependencyJars, List.copyOf(jars));
+  }
+
+  /**
+   * Returns a bundle for each earlier build. A jar that repeats a class of the preceding jars
+   * starts the next build.
+   *
+   * @throws IllegalArgumentException if a jar is unusable, or a build is not of the same library
+   */
+  public List<TargetBundle> listEarlierBundles() {
+    List<List<Path>> builds = new ArrayList<>();
+    for (Path jar : earlierJars) {
+      if (builds.isEmpty()
+          || !Collections.disjoint(
+              listClassFiles(builds.get(builds.size() - 1)), listClassFiles(List.of(jar)))) {
+        builds.add(new ArrayList<>());
+      }
+      builds.get(builds.size() - 1).add(jar);
+    }
+    return builds.stream().map(withEarlierJars(List.of())::withLibraryJars).toList();
   }
 
   /**
@@ -85,6 +122,7 @@ public record TargetBundle(
       }
       hash.putInt(entries.size());
     }
+    listEarlierBundles().forEach(earlier -> hash.putString(earlier.computeBuildId()));
     return HexFormat.of().toHexDigits(hash.getAsLong());
   }
 

@@ -21,5 +21,9 @@ public enum Capability {
    * A node that returns with an older copy of its disk rejoins without breaking a promise. The copy
    * may be from any moment, and neither the node nor its peers are told.
    */
-  DISK_ROLLBACK_RECOVERY
+  DISK_ROLLBACK_RECOVERY,
+  /** {@link TargetNode#stopNode} works. */
+  CLEAN_STOP,
+  /** The library stays safe and live when the wall clock jumps forward or backward. */
+  WALL_CLOCK_JUMPS
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /** Forwards every call to another target. Extend it to vary one aspect of an existing adapter. */
 public abstract class ForwardingTarget implements Target {
@@ -40,6 +41,21 @@ public abstract class ForwardingTarget implements Target {
   @Override
   public Map<String, SettingType> getSettingTypes() {
     return delegate.getSettingTypes();
+  }
+
+  @Override
+  public Set<String> getChangeableSettings() {
+    return delegate.getChangeableSettings();
+  }
+
+  @Override
+  public @Nullable PayloadCodec getPayloadCodec() {
+    return delegate.getPayloadCodec();
+  }
+
+  @Override
+  public @Nullable LogRetention getLogRetention(NodeSettings settings) {
+    return delegate.getLogRetention(settings);
   }
 
   @Override

@@ -36,6 +36,14 @@ public interface NodeEnvironment {
   /** Returns the node's monotonic clock, whose offset and rate differ between nodes. */
   long getTimeMillis();
 
+  /**
+   * Returns the sum of the jumps that the node's wall clock has made and its monotonic clock has
+   * not.
+   */
+  default long getWallClockOffsetMillis() {
+    return 0;
+  }
+
   /** Returns the node's random source, which the run's seed determines. */
   Random getRandom();
 

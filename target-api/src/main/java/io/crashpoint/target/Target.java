@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The adapter of one library, found by {@link java.util.ServiceLoader}. One instance serves many
@@ -51,6 +52,30 @@ public interface Target {
   }
 
   /**
+   * Returns the settings that may differ between nodes and change between starts: names of library
+   * settings, {@code snapshot.chunk_bytes} and {@code snapshot.interval}.
+   */
+  default Set<String> getChangeableSettings() {
+    return Set.of();
+  }
+
+  /**
+   * Returns the library's wire format, or null if it has none. Without it, nodes of two builds
+   * never run together.
+   */
+  default @Nullable PayloadCodec getPayloadCodec() {
+    return null;
+  }
+
+  /**
+   * Returns the log's retention under {@code settings}, which enables the rule against resource
+   * leaks; null if the library bounds its files by age or total size instead.
+   */
+  default @Nullable LogRetention getLogRetention(NodeSettings settings) {
+    return null;
+  }
+
+  /**
    * Returns the role of the file or directory at {@code path}, relative to the data directory.
    * Files of one role are interchangeable to the explorer, so a role holds no index, term or random
    * name.
@@ -81,8 +106,8 @@ public interface Target {
 
   /**
    * Starts a node from its data directory alone. Recovery may continue on executors; it ends with
-   * {@link NodeObserver#reportRecovered}. A node is never closed: after a crash its tasks are
-   * dropped, and its writes and sends are refused.
+   * {@link NodeObserver#reportRecovered}. After a crash or a stop, its tasks are dropped, and its
+   * writes and sends are refused.
    */
   TargetNode startNode(NodeEnvironment environment) throws IOException;
 }

@@ -1,5 +1,7 @@
 package io.crashpoint.target;
 
+import java.util.concurrent.CompletionStage;
+
 /**
  * One incarnation of a node. Any method may be called at any time, during recovery too; the library
  * decides what to refuse. Each call is made as a task of {@link
@@ -41,6 +43,14 @@ public interface TargetNode {
 
   /** Asks a leader to hand over to {@code successor}. The request may be ignored. */
   default void transferLeadership(int successor) {}
+
+  /**
+   * Stops the node as its operator would. The process exits when the result completes; until then,
+   * its tasks run and it may crash. Required by {@link Capability#CLEAN_STOP}.
+   */
+  default CompletionStage<?> stopNode() {
+    throw new UnsupportedOperationException("the adapter does not implement stopNode");
+  }
 
   /** Releases native resources after a crash. It must not touch the data directory. */
   default void releaseResources() {}

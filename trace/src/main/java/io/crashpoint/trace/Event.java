@@ -20,7 +20,7 @@ public sealed interface Event {
     ROLLED_BACK
   }
 
-  /** Fact: the incarnation was killed, or lost power. */
+  /** Fact: the incarnation was killed, exited after a requested stop, or lost power. */
   record Crashed(boolean powerLoss) implements Event {}
 
   /**
@@ -43,7 +43,9 @@ public sealed interface Event {
      * With no fault active, the node did not catch up, or the cluster did not commit, within the
      * bound.
      */
-    STALLED
+    STALLED,
+    /** The node's files, bytes or descriptors kept growing as a fault cycle repeated. */
+    LEAKED
   }
 
   /** Fact: a storage call began. */

@@ -1,6 +1,7 @@
 package io.crashpoint.disk.device;
 
 import io.crashpoint.disk.CallInterceptor;
+import io.crashpoint.disk.ResourceUsage;
 import io.crashpoint.disk.internal.live.UnsyncedShape;
 import io.crashpoint.disk.internal.live.Volume;
 import io.crashpoint.disk.internal.nio.SimulatedFileSystem;
@@ -84,6 +85,15 @@ public final class SimulatedDisk {
    */
   public long getUnsyncedShape(ToLongFunction<String> roleOfPath) {
     return unsyncedShape.computeHash(volume, roleOfPath);
+  }
+
+  public ResourceUsage measureUsage() {
+    return volume.measureUsage();
+  }
+
+  /** Returns the size of the file that a storage call names by {@code path}, without a call. */
+  public long peekFileSize(String path) {
+    return volume.peekFileSize(path);
   }
 
   /** Returns everything that calls on this disk have so far observed of its initial image. */

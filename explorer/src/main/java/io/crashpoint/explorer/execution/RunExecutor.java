@@ -56,7 +56,9 @@ public final class RunExecutor {
   public RunExecutor(Campaign campaign, LoadedTarget target) {
     config = campaign.config();
     this.target = target;
-    factory = new ScenarioFactory(config, target.getTarget(), campaign.buildId());
+    factory =
+        new ScenarioFactory(
+            config, target.getTarget(), target.getEarlierTargets(), campaign.buildId());
   }
 
   public boolean isSweep() {

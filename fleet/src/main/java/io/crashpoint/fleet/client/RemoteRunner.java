@@ -135,7 +135,8 @@ public final class RemoteRunner implements CampaignRunner {
                 .toList(),
             uploadJars(bundle.adapterJars(), timeout),
             uploadJars(bundle.libraryJars(), timeout),
-            uploadJars(bundle.dependencyJars(), timeout));
+            uploadJars(bundle.dependencyJars(), timeout),
+            uploadJars(bundle.earlierJars(), timeout));
     boolean mergeCheck =
         (config.isOpenEnded() && timeLimit != null)
             ? timeLimit.compareTo(MERGE_CHECK_TIME_LIMIT) <= 0

@@ -1,5 +1,7 @@
 package io.crashpoint.fleet.protocol;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.util.StdConverter;
 import io.crashpoint.explorer.Campaign;
@@ -18,6 +20,7 @@ import java.util.stream.Stream;
  * All that a coordinator or a worker needs to run a campaign. Jars are named by content hash.
  *
  * @param profileSeeds one seed of each profile, from which a seed is formatted without the target
+ * @param earlierHashes the jars to upgrade from; absent in a campaign that a release stored
  */
 public record CampaignSpecification(
     String target,
@@ -27,7 +30,8 @@ public record CampaignSpecification(
     List<String> profileSeeds,
     List<String> adapterHashes,
     List<String> libraryHashes,
-    List<String> dependencyHashes) {
+    List<String> dependencyHashes,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> earlierHashes) {
   /** Drops the options that a stored campaign names and that have since been removed. */
   static final class OptionsConverter
       extends StdConverter<Map<String, Long>, SortedMap<Option, Long>> {
@@ -54,7 +58,9 @@ public record CampaignSpecification(
   }
 
   public List<String> listHashes() {
-    return Stream.of(adapterHashes, libraryHashes, dependencyHashes).flatMap(List::stream).toList();
+    return Stream.of(adapterHashes, libraryHashes, dependencyHashes, earlierHashes)
+        .flatMap(List::stream)
+        .toList();
   }
 
   public String formatSeed(Schedule schedule) {

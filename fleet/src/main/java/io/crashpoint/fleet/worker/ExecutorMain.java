@@ -114,7 +114,8 @@ public final class ExecutorMain {
             specification.target(),
             locateJars(specification.adapterHashes()),
             locateJars(specification.libraryHashes()),
-            locateJars(specification.dependencyHashes()));
+            locateJars(specification.dependencyHashes()),
+            locateJars(specification.earlierHashes()));
     String buildId = bundle.computeBuildId();
     if (!buildId.equals(specification.buildId())) {
       throw new IllegalStateException(

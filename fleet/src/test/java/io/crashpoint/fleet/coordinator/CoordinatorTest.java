@@ -291,6 +291,7 @@ final class CoordinatorTest {
             List.of(SEED),
             List.of("0".repeat(64)),
             List.of(),
+            List.of(),
             List.of());
     assertThatThrownBy(
             () ->
@@ -399,6 +400,7 @@ final class CoordinatorTest {
             "full_size: true",
             new TreeMap<>(Map.of(Option.RUNS, runCount)),
             List.of(SEED),
+            List.of(),
             List.of(),
             List.of(),
             List.of());

@@ -154,6 +154,7 @@ public final class LifecycleRules {
           case STOPPED, THREW -> Rule.NODE_FAILED;
           case HUNG -> Rule.NODE_HUNG;
           case STALLED -> Rule.NO_PROGRESS;
+          case LEAKED -> Rule.RESOURCE_LEAK;
         };
     model.reject(node, rule, formatKind(failure), formatKind(failure) + ": " + failure.reason());
   }

@@ -22,7 +22,7 @@ public final class ClockCalls {
   public static long currentTimeMillis() {
     NodeEnvironment environment = Sandbox.getCurrent().getEnvironment();
     if (environment != null) {
-      return EPOCH_MILLIS + environment.getTimeMillis();
+      return EPOCH_MILLIS + environment.getTimeMillis() + environment.getWallClockOffsetMillis();
     }
     return StaticInitializers.isRunning() ? EPOCH_MILLIS : System.currentTimeMillis();
   }

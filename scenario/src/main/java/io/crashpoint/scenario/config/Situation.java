@@ -33,7 +33,14 @@ public enum Situation {
   RESTARTED_NODE_LEADS,
   RESTARTED_NODE_SENDS_SNAPSHOT,
   DISK_ROLLBACK,
-  SNAPSHOT;
+  SNAPSHOT,
+  CLEAN_STOP,
+  CRASH_IN_STOP,
+  UPGRADE,
+  MIXED_BUILDS,
+  FULL_DISK,
+  DESCRIPTOR_LIMIT,
+  FAULT_CYCLE;
 
   /** Returns this situation's bit in a set of situations. */
   public long getBit() {

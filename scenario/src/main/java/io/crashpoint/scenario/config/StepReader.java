@@ -70,7 +70,10 @@ final class StepReader {
         && (!crash.kind().isCrash() || crash.phase() != PhaseFilter.ANY)) {
       throw entry.createError("an I/O error, a slow call or a phase needs at_call");
     }
-    if (step instanceof Step.ChangeVoters change && !isNamedOnly(change.to())) {
+    if (step instanceof Step.ChangeVoters change
+        && (change.to().all()
+            || change.without().all()
+            || change.to().minus(change.without()).isEmpty())) {
       throw entry.createError("expected the names of the new voters");
     }
     return step;

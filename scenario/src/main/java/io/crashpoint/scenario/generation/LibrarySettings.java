@@ -80,7 +80,7 @@ public final class LibrarySettings {
   }
 
   /** Keys and names ignore letter case and word separators. */
-  private static Optional<String> findSpelling(Collection<String> names, String text) {
+  static Optional<String> findSpelling(Collection<String> names, String text) {
     UnaryOperator<String> normalize = name -> name.replaceAll("[-_]", "").toLowerCase(Locale.ROOT);
     return names.stream()
         .filter(name -> normalize.apply(name).equals(normalize.apply(text)))
@@ -97,7 +97,7 @@ public final class LibrarySettings {
     return declaredTypes.getOrDefault(name, isBoolean ? SettingType.BOOLEAN : null);
   }
 
-  private String parseValue(Profile profile, String name, String text) {
+  String parseValue(Profile profile, String name, String text) {
     SettingType type = findType(name);
     if (type == null || getChoices(name).contains(text)) {
       return text;

@@ -1,34 +1,89 @@
 package io.crashpoint.scenario.generation;
 
 import io.crashpoint.disk.DiskModel;
+import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.Profile;
 import io.crashpoint.scenario.config.ScenarioWriter;
 import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.SettingChange;
+import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.Target;
 import io.crashpoint.trace.Digests;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * A profile with every default filled in for one target.
  *
  * @param choices the choices of each setting
+ * @param target its claims are those that hold in the runs of this profile
  * @param tag 16 bits of a hash of all that affects the profile's scenarios
  */
 record ResolvedProfile(
     Profile profile,
     Map<Setting<?>, List<?>> choices,
     SortedMap<String, List<String>> libraryChoices,
+    Target target,
     int tag) {
-  static ResolvedProfile resolve(Profile profile, Target target) {
+  /** A model that excuses failures is drawn this many times less often than each other model. */
+  private static final int SOUND_MODEL_WEIGHT = 4;
+
+  /** The capabilities without which a setting defaults to 0. */
+  private static final Map<Setting<Long>, Set<Capability>> REQUIRED_CAPABILITIES =
+      Map.of(
+          Setting.IO_ERRORS, Set.of(Capability.IO_ERROR_HANDLING),
+          Setting.RESOURCE_LIMITS, Set.of(Capability.IO_ERROR_HANDLING),
+          Setting.LOST_DISK_PERCENT, Set.of(Capability.LOST_DISK_RECOVERY),
+          Setting.DISK_ROLLBACK_PERCENT, Set.of(Capability.DISK_ROLLBACK_RECOVERY),
+          Setting.CLEAN_STOPS, Set.of(Capability.CLEAN_STOP),
+          Setting.CLOCK_JUMPS, Set.of(Capability.WALL_CLOCK_JUMPS),
+          Setting.REJOIN_PERCENT,
+              Set.of(Capability.REJOIN_AFTER_REMOVAL, Capability.LOST_DISK_RECOVERY));
+
+  /**
+   * Returns the profile for runs without an upgrade, and then for each of {@code earlierTargets}.
+   */
+  static List<ResolvedProfile> resolveAll(
+      Profile profile, Target target, List<Target> earlierTargets) {
+    long number = Collections.max(profile.getChoices(Setting.UPGRADE_FROM));
+    if (number > earlierTargets.size()) {
+      throw new ConfigException(
+          "profile '%s': cluster.upgrade_from is %d, but --upgrade-from names %d earlier builds"
+              .formatted(profile.name(), number, earlierTargets.size()));
+    }
+    return Stream.concat(
+            Stream.of(target),
+            earlierTargets.stream().map(earlier -> new CommonTarget(target, earlier)))
+        .map(claims -> resolve(profile, claims, earlierTargets.size()))
+        .toList();
+  }
+
+  private static ResolvedProfile resolve(Profile profile, Target target, int earlierCount) {
     Map<Setting<?>, List<?>> choices = new LinkedHashMap<>();
     Setting.listSettings()
         .forEach(setting -> choices.put(setting, resolveChoices(profile, setting, target)));
+    if (profile.steps() == null && !profile.choices().containsKey(Setting.UPGRADE_FROM)) {
+      choices.put(
+          Setting.UPGRADE_FROM,
+          LongStream.range(0, Math.max(1, 2L * earlierCount))
+              .map(index -> index % 2 == 0 ? 0 : index / 2 + 1)
+              .boxed()
+              .toList());
+    }
+    if (profile.steps() != null) {
+      // Only the check matters here.
+      profile.steps().forEach(step -> ScriptResolver.resolveStep(step, profile, target));
+    }
     SortedMap<String, List<String>> libraryChoices =
         new LibrarySettings(target).resolveChoices(profile);
     String identity =
@@ -42,7 +97,11 @@ record ResolvedProfile(
                 String.valueOf(profile.scenarioSeed()))
             .toString();
     return new ResolvedProfile(
-        profile, choices, libraryChoices, (int) Digests.combine(0, identity.hashCode()) & 0xffff);
+        profile,
+        choices,
+        libraryChoices,
+        target,
+        (int) Digests.combine(0, identity.hashCode()) & 0xffff);
   }
 
   /** Returns the settings that neither the file nor the target restricts. */
@@ -59,6 +118,24 @@ record ResolvedProfile(
     return Objects.requireNonNull(choices.get(setting));
   }
 
+  /** Returns the values that each changeable setting may take, where there are several. */
+  SortedMap<String, List<String>> listChangeableChoices(Settings settings) {
+    SortedMap<String, List<String>> changeable = new TreeMap<>(libraryChoices);
+    for (Setting<Long> setting : SettingChange.SHARED_SETTINGS) {
+      // The run's timeouts allow for chunks that are somewhat smaller than its own.
+      long minimum = setting == Setting.SNAPSHOT_CHUNK_BYTES ? settings.getLong(setting) / 4 : 0;
+      changeable.put(
+          setting.getKey(),
+          profile.getChoices(setting).stream()
+              .filter(value -> value >= minimum)
+              .map(setting.getType()::format)
+              .toList());
+    }
+    changeable.keySet().retainAll(target.getChangeableSettings());
+    changeable.values().removeIf(values -> values.stream().distinct().count() < 2);
+    return changeable;
+  }
+
   private static List<?> resolveChoices(Profile profile, Setting<?> setting, Target target) {
     if (profile.steps() != null || profile.choices().containsKey(setting)) {
       return profile.getChoices(setting);
@@ -67,15 +144,26 @@ record ResolvedProfile(
       return target.getDiskModels().stream()
           .map(Setting.DISK_MODEL.getType()::parse)
           .filter(model -> model != DiskModel.PROCESS || target.getDiskModels().size() == 1)
+          // Damage may stop a cluster before its run is full-size.
+          .filter(
+              model ->
+                  model != DiskModel.CORRUPT
+                      || !profile.isFullSize()
+                      || target.getDiskModels().size() == 1)
+          .flatMap(
+              model ->
+                  Collections.nCopies(
+                      model != DiskModel.CORRUPT && target.getDiskModels().contains("corrupt")
+                          ? SOUND_MODEL_WEIGHT
+                          : 1,
+                      model)
+                      .stream())
           .toList();
     }
     boolean unsupported =
-        (setting == Setting.IO_ERRORS
-                && !target.getCapabilities().contains(Capability.IO_ERROR_HANDLING))
-            || (setting == Setting.LOST_DISK_PERCENT
-                && !target.getCapabilities().contains(Capability.LOST_DISK_RECOVERY))
-            || (setting == Setting.DISK_ROLLBACK_PERCENT
-                && !target.getCapabilities().contains(Capability.DISK_ROLLBACK_RECOVERY));
+        !target
+            .getCapabilities()
+            .containsAll(REQUIRED_CAPABILITIES.getOrDefault(setting, Set.of()));
     return unsupported ? List.of(0L) : profile.getChoices(setting);
   }
 }

@@ -11,6 +11,7 @@ import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Script;
+import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.target.Target;
@@ -29,15 +30,26 @@ public final class ScenarioFactory {
   private static final Step SETTLE = new Step.Settle();
 
   private final List<ResolvedProfile> profiles;
+
+  /** Each profile with the claims that hold for each value of {@link Setting#UPGRADE_FROM}. */
+  private final List<List<ResolvedProfile>> profilesByBuild;
+
   private final SortedMap<String, List<String>> declaredLibraryChoices;
   private final int buildTag;
 
   /** Throws {@link ConfigException} if {@code config} does not suit {@code target}. */
   public ScenarioFactory(CampaignConfig config, Target target, String buildId) {
-    profiles =
+    this(config, target, List.of(), buildId);
+  }
+
+  /** Some runs start on one of {@code earlierTargets}, and upgrade to {@code target}. */
+  public ScenarioFactory(
+      CampaignConfig config, Target target, List<Target> earlierTargets, String buildId) {
+    profilesByBuild =
         config.profiles().stream()
-            .map(profile -> ResolvedProfile.resolve(profile, target))
+            .map(profile -> ResolvedProfile.resolveAll(profile, target, earlierTargets))
             .toList();
+    profiles = profilesByBuild.stream().map(builds -> builds.get(0)).toList();
     declaredLibraryChoices = target.getSettingChoices();
     buildTag = SeedToken.computeBuildTag(buildId);
   }
@@ -65,12 +77,18 @@ public final class ScenarioFactory {
   }
 
   public Scenario createScenario(Schedule schedule) {
-    ResolvedProfile resolved = profiles.get(schedule.profileIndex());
-    Profile profile = resolved.profile();
+    ResolvedProfile withoutUpgrade = profiles.get(schedule.profileIndex());
+    Profile profile = withoutUpgrade.profile();
     long seed = Objects.requireNonNullElse(profile.scenarioSeed(), schedule.seed());
+    long buildNumber =
+        (Long)
+            new RandomStream(seed, "upgrade", 0)
+                .drawElement(withoutUpgrade.getChoices(Setting.UPGRADE_FROM));
+    ResolvedProfile resolved = profilesByBuild.get(schedule.profileIndex()).get((int) buildNumber);
     RandomStream random = new RandomStream(seed, "settings", 0);
     Settings settings =
-        Settings.create(setting -> random.drawElement(resolved.getChoices(setting)));
+        Settings.create(setting -> random.drawElement(resolved.getChoices(setting)))
+            .withValue(Setting.UPGRADE_FROM, buildNumber);
     if ((seed & Swarm.SEED_BIT) != 0 && profile.isGenerated() && !profile.isFullSize()) {
       settings = Swarm.drawSettings(settings, resolved.listFreeSettings(), seed);
     }
@@ -78,14 +96,19 @@ public final class ScenarioFactory {
     resolved
         .libraryChoices()
         .forEach((name, values) -> library.put(name, random.drawElement(values)));
-    List<Step> script = profile.steps();
+    List<Step> script = ScriptResolver.expandScript(resolved, settings, seed);
     List<Branch> redraws =
         schedule.branches().stream().filter(branch -> branch.kind() == Branch.Kind.REDRAW).toList();
     List<Step> steps =
         new ArrayList<>(
-            script == null ? new StepGenerator(settings, seed, redraws).generateSteps() : script);
+            script == null
+                ? new StepGenerator(settings, seed, redraws).generateSteps(resolved)
+                : script);
     finishSteps(steps, profile);
     int scriptedCount = profile.script().stepCount();
+    if (script != null && profile.script().strict()) {
+      scriptedCount = script.size();
+    }
     for (Branch branch : schedule.branches()) {
       scriptedCount = Math.min(scriptedCount, branch.stepCount());
       if (branch.kind() == Branch.Kind.FOLLOW_UP) {
@@ -111,7 +134,10 @@ public final class ScenarioFactory {
     }
     List<Fault> faults =
         Stream.concat(profile.faults().stream(), schedule.faults().stream()).toList();
-    boolean strict = profile.script().strict() && schedule.faults().isEmpty();
+    boolean strict =
+        profile.script().strict()
+            && schedule.faults().isEmpty()
+            && !ScriptResolver.hasRandomFaults(profile);
     Scenario scenario =
         new Scenario(seed, settings, library, steps, new Script(scriptedCount, strict), faults);
     return schedule.reduction() == null ? scenario : reduceScenario(scenario, schedule.reduction());

@@ -34,7 +34,7 @@ final class StepGenerator {
     voterChanges = new VoterChangeGenerator(settings, random, steps);
   }
 
-  List<Step> generateSteps() {
+  List<Step> generateSteps(ResolvedProfile profile) {
     InstallGenerator installs = new InstallGenerator(settings, random, steps, voterChanges);
     LeaderChangeGenerator leaderChanges =
         new LeaderChangeGenerator(settings, random, steps, voterChanges);
@@ -59,6 +59,11 @@ final class StepGenerator {
     if (random.drawPercent(settings.getLong(Setting.DISK_ROLLBACK_PERCENT))) {
       templates.add(() -> diskLosses.addRollback(voterChanges));
     }
+    LifecycleGenerator lifecycle =
+        new LifecycleGenerator(settings, random, steps, voterChanges, profile);
+    templates.addAll(lifecycle.listTemplates());
+    templates.addAll(
+        new ResourceGenerator(settings, random, steps, voterChanges, lifecycle).listTemplates());
     long operationsPerGap = 2 * settings.getLong(Setting.WRITES) / (templates.size() + 1);
     steps.addStep(new Step.Elect(ALL));
 

@@ -49,10 +49,11 @@ public enum Action {
   TRANSFER(Step.Transfer.class, "Asks the leader to hand over to the first of `nodes`.", NODES),
   CHANGE_VOTERS(
       Step.ChangeVoters.class,
-      "Changes the voters to `to`, and waits `until` that stage.",
+      "Changes the voters to those of `to` that are not in `without`, and waits `until` that stage. Either may name the `leader`.",
       TO,
       UNTIL,
-      Parameter.OPTIONAL),
+      Parameter.OPTIONAL,
+      Parameter.WITHOUT),
   SNAPSHOT(
       Step.Snapshot.class,
       "Asks `nodes` for a snapshot.",
@@ -95,6 +96,56 @@ public enum Action {
       NODES,
       OLDER_COPY,
       Parameter.OPTIONAL),
+  STOP(
+      Step.Stop.class,
+      "Asks `nodes` for a clean stop, and restarts each `downtime` after its exit. Waits for the exits unless `wait` is false.",
+      NODES,
+      DOWNTIME,
+      Parameter.WAIT),
+  UPGRADE(
+      Step.Upgrade.class,
+      "Makes the next start of `nodes` use the build under test, in a run that began on an earlier build.",
+      NODES),
+  RECONFIGURE(
+      Step.Reconfigure.class,
+      "Gives `setting` the `value` from the next start of `nodes`. The target declares which settings may change.",
+      NODES,
+      Parameter.SETTING,
+      Parameter.VALUE),
+  JUMP_CLOCK(
+      Step.JumpClock.class,
+      "Moves the wall clock of `nodes` forward, or `backward`, by `duration`. Monotonic clocks and timers do not move.",
+      NODES,
+      DURATION,
+      Parameter.BACKWARD),
+  LIMIT_DISK(
+      Step.LimitDisk.class,
+      "For `duration`, limits the disk of each of `nodes` to what its files take now plus `free_bytes`. The limit outlasts restarts.",
+      NODES,
+      Parameter.FREE_BYTES,
+      DURATION),
+  LIMIT_DESCRIPTORS(
+      Step.LimitDescriptors.class,
+      "For `duration`, limits each of `nodes` to the descriptors that it has open now plus `free_count`. The limit outlasts restarts.",
+      NODES,
+      Parameter.FREE_COUNT,
+      DURATION),
+  CALL_IN_RECOVERY(
+      Step.CallInRecovery.class,
+      "During the next recovery of each of `nodes`, sends it up to `count` rounds of a write, a read, a snapshot request and a late message.",
+      NODES,
+      COUNT),
+  RANDOM_FAULTS(
+      Step.RandomFaults.class,
+      "Arms `count` faults of the kinds that the target supports, each at a random one of the next `within_calls` storage calls of `nodes`. Each run's seed draws them.",
+      COUNT,
+      NODES,
+      Parameter.WITHIN_CALLS),
+  START_CYCLE(Step.StartCycle.class, "Marks the start of the steps that `repeat_cycle` repeats."),
+  REPEAT_CYCLE(
+      Step.RepeatCycle.class,
+      "Repeats the steps since `start_cycle` `count` times, or up to 128 times while a node's files, bytes or descriptors grow. After each repetition, links heal and all members catch up and take a snapshot.",
+      COUNT),
   FILL(
       Step.Fill.class,
       "Adds what is missing for a full-size run: writes, snapshots, an install and a crash."),

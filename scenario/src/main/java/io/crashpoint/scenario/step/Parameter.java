@@ -35,6 +35,21 @@ public record Parameter<T>(String key, ValueType<T> type, T defaultValue) {
   public static final Parameter<Boolean> OPTIONAL =
       new Parameter<>("optional", ValueType.BOOLEAN, false);
 
+  public static final Parameter<Nodes> WITHOUT =
+      new Parameter<>("without", ValueType.NODES, Nodes.NONE);
+  public static final Parameter<String> SETTING =
+      new Parameter<>("setting", new ValueType.Text<>("the name of a setting", text -> text), "");
+  public static final Parameter<String> VALUE =
+      new Parameter<>("value", new ValueType.Text<>("a value of that setting", text -> text), "");
+  public static final Parameter<Boolean> BACKWARD =
+      new Parameter<>("backward", ValueType.BOOLEAN, false);
+  public static final Parameter<Long> FREE_BYTES =
+      new Parameter<>("free_bytes", ValueType.createSize(0, 1L << 40), 0L);
+  public static final Parameter<Long> FREE_COUNT =
+      new Parameter<>("free_count", ValueType.createInteger(0, 1_000_000), 0L);
+  public static final Parameter<Long> WITHIN_CALLS =
+      new Parameter<>("within_calls", ValueType.createInteger(1, 1_000_000_000), 100L);
+
   /** Returns the YAML form of {@code value}. */
   public String formatValue(T value) {
     String text = type.format(value);

@@ -7,5 +7,7 @@ public enum Phase {
   /** From the first chunk of a peer's snapshot through the first storage call after the install. */
   INSTALL,
   LEADER,
-  FOLLOWER
+  FOLLOWER,
+  /** From the request for a clean stop until the process exits. */
+  STOP
 }

@@ -8,7 +8,8 @@ public enum PhaseFilter {
   INSTALL(Phase.INSTALL),
   LEADER(Phase.LEADER),
   FOLLOWER(Phase.FOLLOWER),
-  ANY(null);
+  ANY(null),
+  STOP(Phase.STOP);
 
   private final @Nullable Phase selected;
 

@@ -22,9 +22,21 @@ public record Scenario(
     List<Fault> faults) {
   /** Returns the number of client operations and redeliveries that the steps ask for. */
   public long countOperations() {
-    return steps.stream()
-        .mapToLong(step -> step instanceof Step.Counted counted ? counted.count() : 0)
-        .sum();
+    long total = 0;
+    long cycleStart = 0;
+    for (Step step : steps) {
+      if (step instanceof Step.RepeatCycle cycle) {
+        total +=
+            (total - cycleStart + 1)
+                * Math.max(cycle.count(), Step.RepeatCycle.LEAK_REPETITION_COUNT);
+      } else if (step instanceof Step.Counted counted) {
+        total += counted.count();
+      }
+      if (step instanceof Step.StartCycle || step instanceof Step.RepeatCycle) {
+        cycleStart = total;
+      }
+    }
+    return total;
   }
 
   public Scenario withLibrarySetting(String name, String value) {

@@ -263,6 +263,62 @@ public final class Setting<T> {
           "0 | 0 0 2 8 | 0",
           "Storage calls, drawn uniformly, that return only after an election.");
 
+  public static final Setting<Long> CLEAN_STOPS =
+      new Setting<>(
+          "faults.clean_stops",
+          createInteger(0, 1_000),
+          "0",
+          "Clean stops, some with a crash during or after them, if the target supports them.");
+
+  public static final Setting<Long> RECONFIGURATIONS =
+      new Setting<>(
+          "faults.reconfigurations",
+          createInteger(0, 1_000),
+          "0",
+          "Restarts with other values of the settings that the target declares as changeable.");
+
+  public static final Setting<Long> REJOIN_PERCENT =
+      new Setting<>(
+          "faults.rejoin_percent",
+          PERCENT,
+          "0",
+          "Share of runs in which a voter is removed, wiped and added again, if the target supports it.");
+
+  public static final Setting<Long> CLOCK_JUMPS =
+      new Setting<>(
+          "faults.clock_jumps",
+          createInteger(0, 1_000),
+          "0",
+          "Jumps of a wall clock, if the target supports them.");
+
+  public static final Setting<Long> IDLE_PERCENT =
+      new Setting<>(
+          "faults.idle_percent",
+          PERCENT,
+          "0",
+          "Share of runs with a period of 10 to 640 election timeouts without client operations.");
+
+  public static final Setting<Long> RESOURCE_LIMITS =
+      new Setting<>(
+          "faults.resource_limits",
+          createInteger(0, 1_000),
+          "0",
+          "Periods in which a disk is full or no descriptor is free, if the target handles I/O errors.");
+
+  public static final Setting<Long> CYCLE_PERCENT =
+      new Setting<>(
+          "faults.cycle_percent",
+          PERCENT,
+          "0",
+          "Share of runs that repeat a fault cycle, for a long history and to find resource leaks.");
+
+  public static final Setting<Long> UPGRADE_FROM =
+      new Setting<>(
+          "cluster.upgrade_from",
+          createInteger(0, 100),
+          "0",
+          "The number of the `--upgrade-from` build on which nodes start, or 0. Generated scenarios default to each of them in half of the runs.");
+
   private final int index;
   private final String key;
   private final ValueType<T> type;

@@ -105,7 +105,17 @@ public sealed interface Step {
   record Transfer(Nodes nodes) implements Targeted {}
 
   /** See {@link Action#CHANGE_VOTERS}. */
-  record ChangeVoters(Nodes to, ChangeStage until, boolean optional) implements Step {
+  record ChangeVoters(Nodes to, ChangeStage until, boolean optional, Nodes without)
+      implements Step {
+    public ChangeVoters(Nodes to, ChangeStage until, boolean optional) {
+      this(to, until, optional, Nodes.NONE);
+    }
+
+    /** Returns the fewest voters that the step can select. */
+    public int countMinimumVoters() {
+      return Math.max(1, to.minus(without).countNamed() - (without.leader() ? 1 : 0));
+    }
+
     public ChangeVoters(Nodes to, ChangeStage until) {
       this(to, until, false);
     }
@@ -233,6 +243,47 @@ public sealed interface Step {
     @Override
     public RollBackDisk withOptionalFault() {
       return new RollBackDisk(nodes, afterEvents, true);
+    }
+  }
+
+  /** A step that changes the process or the machine of its nodes. */
+  sealed interface Lifecycle extends Targeted {}
+
+  /** See {@link Action#STOP}. */
+  record Stop(Nodes nodes, Duration downtime, boolean awaited) implements Lifecycle {}
+
+  /** See {@link Action#UPGRADE}. */
+  record Upgrade(Nodes nodes) implements Lifecycle {}
+
+  /** See {@link Action#RECONFIGURE}. */
+  record Reconfigure(Nodes nodes, String setting, String value) implements Lifecycle {}
+
+  /** See {@link Action#JUMP_CLOCK}. */
+  record JumpClock(Nodes nodes, Duration duration, boolean backward) implements Lifecycle {}
+
+  /** See {@link Action#LIMIT_DISK}. */
+  record LimitDisk(Nodes nodes, long freeBytes, Duration duration) implements Lifecycle {}
+
+  /** See {@link Action#LIMIT_DESCRIPTORS}. */
+  record LimitDescriptors(Nodes nodes, long freeCount, Duration duration) implements Lifecycle {}
+
+  /** See {@link Action#CALL_IN_RECOVERY}. */
+  record CallInRecovery(Nodes nodes, long count) implements Lifecycle {}
+
+  /** See {@link Action#RANDOM_FAULTS}. */
+  record RandomFaults(long count, Nodes nodes, long withinCalls) implements Step {}
+
+  /** See {@link Action#START_CYCLE}. */
+  record StartCycle() implements Step {}
+
+  /** See {@link Action#REPEAT_CYCLE}. */
+  record RepeatCycle(long count) implements Counted {
+    /** The repetitions after which a resource that still grows counts as leaked. */
+    public static final int LEAK_REPETITION_COUNT = 128;
+
+    @Override
+    public RepeatCycle withCount(long otherCount) {
+      return new RepeatCycle(otherCount);
     }
   }
 

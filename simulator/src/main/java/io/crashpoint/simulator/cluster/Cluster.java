@@ -146,10 +146,13 @@ public final class Cluster {
     }
   }
 
-  /** Cancels the faults that steps have armed and that are not due yet. */
+  /**
+   * Cancels the faults that steps have armed and that are not due yet, and ends resource limits.
+   */
   public void disarmSteps() {
     faultInjector.disarmSteps();
     diskFaults.disarmSteps();
+    nodes.forEach(node -> node.getLimits().removeLimits());
   }
 
   /** Turns the random network and disk faults off, or on again. */

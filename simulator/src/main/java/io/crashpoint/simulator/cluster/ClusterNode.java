@@ -3,13 +3,17 @@ package io.crashpoint.simulator.cluster;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.ResourceUsage;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.device.DiskState;
+import io.crashpoint.disk.device.SimulatedDisk;
+import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Durations;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.fault.FileRoles;
@@ -22,6 +26,7 @@ import io.crashpoint.simulator.node.IncarnationHost;
 import io.crashpoint.simulator.node.IsolatedNode;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
@@ -43,6 +48,12 @@ public final class ClusterNode implements IncarnationHost {
   private final RandomStream stalls;
   private final NodeDisk disk = new NodeDisk();
   private PhaseTracker phases;
+  private final Deployment deployment;
+  private final ResourceLimits limits;
+  private Target runningTarget;
+  private long wallClockOffsetMillis;
+  private @Nullable Runnable recoveryAction;
+
   private @Nullable Incarnation incarnation;
   private int incarnationNumber;
   private long sequence;
@@ -61,6 +72,9 @@ public final class ClusterNode implements IncarnationHost {
         new StorageInterceptor(cluster, recorder, id, new FileRoles(context.target().getTarget()));
 
     stalls = context.createRandom("stalls", id);
+    deployment = new Deployment(context);
+    limits = new ResourceLimits(context.queue());
+    runningTarget = deployment.getContext().target().getTarget();
   }
 
   /** Starts the node if it is down, and formats its disk before the first start. */
@@ -69,7 +83,7 @@ public final class ClusterNode implements IncarnationHost {
       return;
     }
     if (incarnationNumber == 0) {
-      disk.setFormattedImage(IsolatedNode.formatDisk(context, id));
+      disk.setFormattedImage(IsolatedNode.formatDisk(deployment.getContext(), id));
     }
     releaseResources();
     incarnationNumber++;
@@ -77,12 +91,55 @@ public final class ClusterNode implements IncarnationHost {
     phases = new PhaseTracker(context.getClaimLevel());
     storage.resetIncarnationState();
 
-    Incarnation started = new Incarnation(context, this, id, incarnationNumber, disk.getImage());
+    Target nextTarget = deployment.getContext().target().getTarget();
+    recorder
+        .getStatistics()
+        .noteSituation(Situation.UPGRADE, incarnationNumber > 1 && nextTarget != runningTarget);
+    runningTarget = nextTarget;
+    Incarnation started =
+        new Incarnation(deployment.getContext(), this, id, incarnationNumber, disk.getImage());
     incarnation = started;
     recordEvent(new Event.Started(disk.recordStart()));
     started.startNode();
     if (incarnationNumber > 1) {
       cluster.reportRestart(id);
+    }
+    if (recoveryAction != null) {
+      context.queue().scheduleAfter(0, recoveryAction);
+      recoveryAction = null;
+    }
+  }
+
+  /** Asks a running node for a clean stop; it restarts {@code downtimeMicros} after its exit. */
+  public void requestStop(long downtimeMicros) {
+    if (incarnation == null || !incarnation.isAlive() || phases.getPhase() == Phase.STOP) {
+      return;
+    }
+    Incarnation stopping = incarnation;
+    // The exit waits for the end of the task that completes the stop.
+    Runnable exit =
+        () -> context.queue().scheduleAfter(0, () -> exitProcess(stopping, downtimeMicros));
+    phases.recordStopRequest();
+    stopping.submitCall(
+        node ->
+            node.stopNode()
+                .whenComplete(
+                    (result, failure) -> {
+                      if (failure == null) {
+                        exit.run();
+                      } else {
+                        stopping.reportFailure(failure);
+                      }
+                    }));
+  }
+
+  private void exitProcess(Incarnation stopping, long downtimeMicros) {
+    if (stopping.isAlive()) {
+      DiskState state = stopping.end();
+      recorder.getStatistics().noteSituation(Situation.CLEAN_STOP, true);
+      recordEvent(new Event.Crashed(false));
+      scheduleRestart(
+          state.createImage(DiskModel.PROCESS, storage.getLossAtStop()), downtimeMicros);
     }
   }
 
@@ -103,6 +160,9 @@ public final class ClusterNode implements IncarnationHost {
             address == null ? phases.getPhase() : address.phase(),
             effect.kind(),
             storage.getPreviousFault());
+    recorder
+        .getStatistics()
+        .noteSituation(Situation.CRASH_IN_STOP, phases.getPhase() == Phase.STOP);
     DiskState state = incarnation.end();
     cluster.reportFault(new InjectedFault(id, address, effect, armingStep, state));
     recordEvent(new Event.Crashed(powerLoss));
@@ -166,7 +226,8 @@ public final class ClusterNode implements IncarnationHost {
     DiskState state = Objects.requireNonNull(incarnation).end();
     cluster.reportFailure(cause);
     boolean ioFault = storage.hasIoFault();
-    recordEvent(new Event.Failed(kind, cause.reason(), ioFault || corrupted));
+    boolean excused = kind != Event.FailureKind.LEAKED && (ioFault || corrupted);
+    recordEvent(new Event.Failed(kind, cause.reason(), excused));
     // A node that stopped on damaged data needs an operator.
     retired = corrupted && !ioFault;
     scheduleRestart(
@@ -185,10 +246,17 @@ public final class ClusterNode implements IncarnationHost {
     Network network = cluster.getNetwork();
     long messageId = network.createMessageId();
     recordEvent(new Event.MessageSent(messageId, receiver, message));
-    network.sendPacket(new Packet(messageId, id, receiver, payload, message), departureMicros);
+    Object sent =
+        context.getSetting(Setting.UPGRADE_FROM) == 0
+            ? payload
+            : new BuildPayload(runningTarget, payload);
+    network.sendPacket(new Packet(messageId, id, receiver, sent, message), departureMicros);
   }
 
   void receivePacket(Packet packet) {
+    if (packet.payload() instanceof BuildPayload tagged && !tagged.canReach(runningTarget)) {
+      return;
+    }
     if (incarnation != null) {
       Incarnation receiver = incarnation;
       receiver.submitCall(
@@ -196,9 +264,19 @@ public final class ClusterNode implements IncarnationHost {
             receiver.recordEvent(
                 new Event.MessageReceived(packet.id(), packet.sender(), packet.message()));
 
-            node.receiveMessage(packet.sender(), packet.payload());
+            node.receiveMessage(packet.sender(), convertPayload(packet.payload()));
           });
     }
+  }
+
+  private Object convertPayload(Object payload) {
+    if (payload instanceof BuildPayload tagged) {
+      recorder
+          .getStatistics()
+          .noteSituation(Situation.MIXED_BUILDS, tagged.sender() != runningTarget);
+      return tagged.convertPayload(runningTarget);
+    }
+    return payload;
   }
 
   @Override
@@ -250,6 +328,45 @@ public final class ClusterNode implements IncarnationHost {
     return incarnation != null && incarnation.isAlive() && phases.isRecovered()
         ? incarnation.getStateMachine().getDigest().lastCommandIndex()
         : -1;
+  }
+
+  /** Returns what the node's files take and, if it is running, its descriptors. */
+  public ResourceUsage measureUsage() {
+    return (incarnation != null && incarnation.isAlive()
+            ? incarnation.getDisk()
+            : new SimulatedDisk(disk.getImage(), call -> null))
+        .measureUsage();
+  }
+
+  /** Sets what runs at the node's next start, once its recovery has begun. */
+  public void setRecoveryAction(Runnable action) {
+    recoveryAction = action;
+  }
+
+  public void moveWallClock(long deltaMillis) {
+    wallClockOffsetMillis += deltaMillis;
+  }
+
+  @Override
+  public long getWallClockOffsetMillis() {
+    return wallClockOffsetMillis;
+  }
+
+  public Deployment getDeployment() {
+    return deployment;
+  }
+
+  public ResourceLimits getLimits() {
+    return limits;
+  }
+
+  /** Returns the adapter, over its build, of the latest incarnation. */
+  public Target getRunningTarget() {
+    return runningTarget;
+  }
+
+  public boolean isRecovering() {
+    return isRunning() && !phases.isRecovered();
   }
 
   /** Returns the number of events in all incarnations. */

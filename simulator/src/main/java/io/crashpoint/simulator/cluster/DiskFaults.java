@@ -76,7 +76,8 @@ public final class DiskFaults {
         || context.scenario().steps().stream()
             .anyMatch(
                 other ->
-                    other instanceof Step.ChangeVoters change && change.to().countNamed() == 1)) {
+                    other instanceof Step.ChangeVoters change
+                        && change.countMinimumVoters() == 1)) {
       injector.recordSkippedStep(step, stepIndex, "the scenario has a group of one voter");
       return false;
     }

@@ -20,6 +20,7 @@ final class PhaseTracker {
   private boolean installing;
   private boolean installEnding;
   private boolean installClaimOpen;
+  private boolean stopping;
   private long leaderTerm;
 
   PhaseTracker(ClaimLevel level) {
@@ -62,7 +63,14 @@ final class PhaseTracker {
     return phase;
   }
 
+  void recordStopRequest() {
+    stopping = true;
+  }
+
   Phase getPhase() {
+    if (stopping) {
+      return Phase.STOP;
+    }
     if (!recovered) {
       return Phase.RECOVERY;
     }

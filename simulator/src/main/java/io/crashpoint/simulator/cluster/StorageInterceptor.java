@@ -109,6 +109,18 @@ final class StorageInterceptor {
               injection.armingStep(),
               incarnation.getDisk().captureState()));
     }
+    if (error == null || error == IoFault.SHORT_WRITE) {
+      IoFault limitError =
+          cluster.getNode(nodeId).getLimits().findError(call, incarnation.getDisk());
+      if (limitError != null) {
+        error = limitError;
+        ioErrorInjected = true;
+        recorder
+            .getStatistics()
+            .noteSituation(
+                error == IoFault.EMFILE ? Situation.DESCRIPTOR_LIMIT : Situation.FULL_DISK, true);
+      }
+    }
     recordCall(call, declaredRole, error != null);
     return error;
   }

@@ -270,6 +270,11 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
   }
 
   @Override
+  public long getWallClockOffsetMillis() {
+    return host.getWallClockOffsetMillis();
+  }
+
+  @Override
   public Random getRandom() {
     return libraryRandom;
   }

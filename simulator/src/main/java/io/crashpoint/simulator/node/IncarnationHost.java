@@ -24,6 +24,11 @@ public interface IncarnationHost {
   /** The library stopped, threw or hung; the host ends the incarnation. */
   void handleFailure(Event.FailureKind kind, FailureCause cause);
 
+  /** See {@link io.crashpoint.target.NodeEnvironment#getWallClockOffsetMillis}. */
+  default long getWallClockOffsetMillis() {
+    return 0;
+  }
+
   /** Returns an extra delay in microseconds for the next background task. */
   default long drawStall() {
     return 0;

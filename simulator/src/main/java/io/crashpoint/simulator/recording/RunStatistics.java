@@ -90,9 +90,8 @@ public final class RunStatistics {
     if (validator.getClaimLevel() != ClaimLevel.LOG) {
       countUnreportedEvent(node, event);
     }
-    if (event instanceof Event.Crashed) {
-      crashCount++;
-    } else if (event instanceof Event.SnapshotRestored) {
+
+    if (event instanceof Event.SnapshotRestored) {
       restoreCount++;
     } else if (event instanceof Event.BecameLeader) {
       noteSituation(Situation.RESTARTED_NODE_LEADS, incarnation > 1);
@@ -146,6 +145,7 @@ public final class RunStatistics {
 
   /** Notes a crash of {@code node}, before the validator learns of it. */
   public void noteCrash(int node, Phase phase, FaultKind kind, @Nullable FaultKind previousFault) {
+    crashCount++;
     NodeView view = validator.getNodeView(node);
     long ownVoters = view.configuration().voters();
     long savedVoters = validator.getSavedConfiguration().voters();

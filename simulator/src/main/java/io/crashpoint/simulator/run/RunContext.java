@@ -3,6 +3,7 @@ package io.crashpoint.simulator.run;
 import io.crashpoint.disk.device.PagePool;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.scenario.generation.CommonTarget;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
@@ -17,7 +18,18 @@ public record RunContext(
   public static RunContext create(LoadedTarget target, Scenario scenario, PagePool pagePool) {
     Sandbox sandbox = Sandbox.getCurrent();
     sandbox.resetRun();
-    return new RunContext(target, scenario, new EventQueue(), sandbox, pagePool);
+    int number = scenario.settings().getInt(Setting.UPGRADE_FROM);
+    LoadedTarget runTarget =
+        number == 0
+            ? target
+            : target.withTarget(
+                new CommonTarget(target.getTarget(), target.getEarlierTargets().get(number - 1)));
+    return new RunContext(runTarget, scenario, new EventQueue(), sandbox, pagePool);
+  }
+
+  /** Returns this run as a node with another build or other settings sees it. */
+  public RunContext withDeployment(LoadedTarget nodeTarget, Scenario nodeScenario) {
+    return new RunContext(nodeTarget, nodeScenario, queue, sandbox, pagePool);
   }
 
   public static Configuration getInitialConfiguration(Scenario scenario) {

@@ -32,6 +32,7 @@ public final class StepRunner {
   private final LeaderSteps leaderSteps;
   private final ProgressSteps progressSteps;
   private final FaultSteps faultSteps;
+  private final LifecycleSteps lifecycleSteps;
   private final VoterChangeSteps voterChangeSteps;
   private final List<OverlappingWrite> overlappingWrites = new ArrayList<>();
 
@@ -45,6 +46,7 @@ public final class StepRunner {
     leaderSteps = new LeaderSteps(context, cluster, validator, monitor);
     progressSteps = new ProgressSteps(context, cluster, clients, validator, monitor);
     faultSteps = new FaultSteps(cluster);
+    lifecycleSteps = new LifecycleSteps(context, cluster, clients);
     voterChangeSteps = new VoterChangeSteps(context, cluster, validator, monitor);
   }
 
@@ -54,6 +56,11 @@ public final class StepRunner {
     if (cause != null) {
       monitor.recordIncompleteStep(step, stepIndex, cause);
     }
+  }
+
+  private @Nullable String runRepeatedStep(Step step, int stepIndex) {
+    monitor.startStep(step, stepIndex);
+    return dispatchStep(step, stepIndex);
   }
 
   /** Describes the first scripted step that had to complete and did not; null if there is none. */
@@ -79,7 +86,14 @@ public final class StepRunner {
     } else if (step instanceof Step.Wait wait) {
       context.queue().runUntil(() -> false, Durations.toMicros(wait.duration()));
     } else if (step instanceof Step.ChangeVoters change) {
-      return voterChangeSteps.changeVoters(change);
+      String cause =
+          change.to().plus(change.without()).leader() ? leaderSteps.waitForLeader() : null;
+      return cause == null ? voterChangeSteps.changeVoters(change) : cause;
+    } else if (step instanceof Step.RepeatCycle cycle) {
+      return new FaultCycle(context, cluster, recorder, this::runRepeatedStep)
+          .repeatCycle(cycle, stepIndex);
+    } else if (step instanceof Step.StartCycle) {
+      return null;
     } else if (step instanceof Step.Block block) {
       return blockLinks(block, monitor.isScripted(step, stepIndex));
     } else if (step instanceof Step.Fill) {
@@ -123,6 +137,8 @@ public final class StepRunner {
       return suspendNodes(selected, suspension);
     } else if (step instanceof Step.Crash crash) {
       faultSteps.injectFault(nodes, crash, stepIndex);
+    } else if (step instanceof Step.Lifecycle lifecycle) {
+      return lifecycleSteps.runStep(lifecycle);
     } else if (step instanceof Step.Restart) {
       selected.forEach(ClusterNode::start);
     } else if (step instanceof Step.Injecting diskStep) {
@@ -142,12 +158,15 @@ public final class StepRunner {
     if (step instanceof Step.Isolate
         || step instanceof Step.Heal
         || step instanceof Step.Elect
+        || step instanceof Step.Upgrade
+        || step instanceof Step.Reconfigure
         || step.isArmedFault()) {
       return null; // These also hold for a node that starts later.
     }
     boolean immediate =
         step instanceof Step.Burst
             || step instanceof Step.Redeliver
+            || step instanceof Step.Stop
             || step instanceof Step.Suspending
             || step instanceof Step.Crash
             || (step instanceof Step.Snapshot snapshot && !snapshot.awaited());

@@ -37,13 +37,18 @@ final class VoterChangeSteps {
     if (!context.getClaimLevel().includes(ClaimLevel.VOTERS)) {
       return "the target's claim level is below " + ClaimLevel.VOTERS;
     }
-    long voters = excludeRemovedNodes(step.to().named());
+
+    long selected = cluster.resolveNodes(step.to()) & ~cluster.resolveNodes(step.without());
+    if (selected == 0) {
+      return "it selects no voter";
+    }
+    long voters = excludeRemovedNodes(selected);
 
     cluster.startNewNodes(voters);
     cluster.waitForLeader();
     long previousVoters = cluster.getSavedVoters();
     String cause = monitor.runAttempts(() -> attemptChange(voters, step.until(), previousVoters));
-    return voters == step.to().named()
+    return voters == selected
         ? cause
         : "the voters were changed to "
             + NodeSet.formatNodes(voters)

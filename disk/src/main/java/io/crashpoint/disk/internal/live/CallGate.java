@@ -53,7 +53,12 @@ public final class CallGate {
   }
 
   static IOException createException(StorageCall call, IoFault fault) {
-    String reason = fault == IoFault.ENOSPC ? "No space left on device" : "Input/output error";
+    String reason =
+        switch (fault) {
+          case ENOSPC, DISK_FULL -> "No space left on device";
+          case EMFILE -> "Too many open files";
+          case EIO, SHORT_WRITE -> "Input/output error";
+        };
     return new FileSystemException(call.path(), call.targetPath(), reason);
   }
 }

@@ -91,7 +91,7 @@ public final class OpenFile {
     if (fault != null) {
       storedCount =
           switch (fault) {
-            case EIO -> 0;
+            case EIO, DISK_FULL, EMFILE -> 0;
             case ENOSPC -> length / 2;
             case SHORT_WRITE -> (length + 1) / 2;
           };

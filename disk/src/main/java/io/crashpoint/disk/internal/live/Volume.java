@@ -1,6 +1,7 @@
 package io.crashpoint.disk.internal.live;
 
 import io.crashpoint.disk.CallInterceptor;
+import io.crashpoint.disk.ResourceUsage;
 import io.crashpoint.disk.internal.content.Hashes;
 import io.crashpoint.disk.internal.content.PageAllocator;
 import io.crashpoint.disk.internal.content.PageWriter;
@@ -161,6 +162,34 @@ public final class Volume {
     }
     return new VolumeState(
         journal, states, nextInodeId, Hashes.combineHashes(lineageHash, version));
+  }
+
+  public ResourceUsage measureUsage() {
+    long fileCount = 0;
+    long byteCount = 0;
+    long descriptorCount = 0;
+    for (Inode inode : inodes) {
+      if (inode.hasName() || inode.openCount > 0) {
+        fileCount++;
+        byteCount += inode.peekSize();
+        descriptorCount += inode.openCount - inode.mappings.size();
+      }
+    }
+    return new ResourceUsage(fileCount, byteCount, descriptorCount);
+  }
+
+  /** Returns the size of the newest file whose current or last name is {@code path}, or 0. */
+  public long peekFileSize(String path) {
+    long size = 0;
+    for (Inode inode : inodes) {
+      if (inode.path.equals(path)) {
+        size = inode.peekSize();
+        if (inode.hasName()) {
+          break;
+        }
+      }
+    }
+    return size;
   }
 
   public List<Observation> listObservations() {

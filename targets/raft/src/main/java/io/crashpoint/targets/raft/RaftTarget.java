@@ -6,8 +6,10 @@ import io.crashpoint.raft.RaftNode;
 import io.crashpoint.raft.RaftSettings;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.KeyValueStateMachine;
+import io.crashpoint.target.LogRetention;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.NodeSettings;
+import io.crashpoint.target.PayloadCodec;
 import io.crashpoint.target.SettingType;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
@@ -20,11 +22,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Starts nodes of the Raft library inside the simulator. */
 public final class RaftTarget implements Target {
   /** The library creates this directory itself, so that its sync of the parent is tested too. */
   public static final String DIRECTORY_NAME = "data";
+
+  private final boolean hasStorageStatus = hasLibraryClass("StorageStatus");
 
   @Override
   public ProtocolProfile getProtocolProfile() {
@@ -33,7 +38,24 @@ public final class RaftTarget implements Target {
 
   @Override
   public Set<Capability> getCapabilities() {
-    return EnumSet.allOf(Capability.class);
+    Set<Capability> capabilities = EnumSet.allOf(Capability.class);
+    // The quorum rule against rollbacks came with StorageStatus; an earlier library lacks both.
+    if (!hasStorageStatus) {
+      capabilities.remove(Capability.DISK_ROLLBACK_RECOVERY);
+    }
+    return capabilities;
+  }
+
+  private static boolean hasLibraryClass(String simpleName) {
+    try {
+      Class.forName(
+          RaftNode.class.getPackageName() + "." + simpleName,
+          false,
+          RaftNode.class.getClassLoader());
+      return true;
+    } catch (ClassNotFoundException exception) {
+      return false;
+    }
   }
 
   @Override
@@ -68,6 +90,24 @@ public final class RaftTarget implements Target {
         SettingType.BOOLEAN,
         "catch_up_election_timeouts",
         new SettingType.IntegerRange(1, 10_000));
+  }
+
+  @Override
+  public Set<String> getChangeableSettings() {
+    Set<String> names = new TreeSet<>(getSettingChoices().keySet());
+    names.addAll(List.of("snapshot.chunk_bytes", "snapshot.interval"));
+    return names;
+  }
+
+  @Override
+  public PayloadCodec getPayloadCodec() {
+    return new WireFormat();
+  }
+
+  @Override
+  public LogRetention getLogRetention(NodeSettings settings) {
+    return new LogRetention(
+        getInteger(settings, "retained_entries"), getInteger(settings, "segment_bytes"));
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.crashpoint.raft.Message;
 import io.crashpoint.raft.RaftNode;
 import io.crashpoint.target.OperationCallback;
 import io.crashpoint.target.TargetNode;
+import java.util.concurrent.CompletionStage;
 
 /** Forwards the harness's calls to a {@link RaftNode}. */
 final class RaftTargetNode implements TargetNode {
@@ -46,5 +47,10 @@ final class RaftTargetNode implements TargetNode {
   @SuppressWarnings("FutureReturnValueIgnored") // The request may be ignored.
   public void transferLeadership(int successor) {
     node.transferLeadership(successor);
+  }
+
+  @Override
+  public CompletionStage<?> stopNode() {
+    return node.stopNode();
   }
 }

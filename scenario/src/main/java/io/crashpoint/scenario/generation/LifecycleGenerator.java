@@ -1,0 +1,211 @@
+package io.crashpoint.scenario.generation;
+
+import io.crashpoint.scenario.step.ChangeStage;
+import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.step.PhaseFilter;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Settings;
+import io.crashpoint.scenario.step.Step;
+import io.crashpoint.target.Capability;
+import io.crashpoint.trace.NodeSet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SortedMap;
+
+/** Generates the step templates of routine operations: stops, upgrades and changes of settings. */
+final class LifecycleGenerator {
+  private final Settings settings;
+  private final RandomStream random;
+  private final StepList steps;
+  private final VoterChangeGenerator voterChanges;
+  private final SortedMap<String, List<String>> changeableChoices;
+  private final boolean cleanStops;
+
+  LifecycleGenerator(
+      Settings settings,
+      RandomStream random,
+      StepList steps,
+      VoterChangeGenerator voterChanges,
+      ResolvedProfile profile) {
+    this.settings = settings;
+    this.random = random;
+    this.steps = steps;
+    this.voterChanges = voterChanges;
+    changeableChoices = profile.listChangeableChoices(settings);
+    cleanStops = profile.target().getCapabilities().contains(Capability.CLEAN_STOP);
+  }
+
+  List<Runnable> listTemplates() {
+    List<Runnable> templates = new ArrayList<>();
+    templates.addAll(Collections.nCopies(settings.getInt(Setting.CLEAN_STOPS), this::addCleanStop));
+    templates.addAll(Collections.nCopies(settings.getInt(Setting.CLOCK_JUMPS), this::addClockJump));
+    if (!changeableChoices.isEmpty()) {
+      templates.addAll(
+          Collections.nCopies(settings.getInt(Setting.RECONFIGURATIONS), this::addReconfiguration));
+    }
+    if (settings.getLong(Setting.UPGRADE_FROM) > 0) {
+      // The other templates can then run between the two parts, on mixed builds.
+      templates.add(
+          () -> addUpgrade(random.drawNodes(voterChanges.getVoters(), random.nextInt(3))));
+      templates.add(() -> addUpgrade(Nodes.createRange(settings.getNodeCount())));
+    }
+    if (random.drawPercent(settings.getLong(Setting.REJOIN_PERCENT))) {
+      templates.add(this::addRejoin);
+    }
+    if (random.drawPercent(settings.getLong(Setting.IDLE_PERCENT))) {
+      templates.add(this::addIdlePeriod);
+    }
+    return templates;
+  }
+
+  /**
+   * Whatever a stop leaves for the next start must be right if the stop is interrupted, and must
+   * not outlive a later change to the log. So the node stops with a log that is about to be
+   * appended to, truncated or replaced, and often crashes soon after its restart.
+   */
+  private void addCleanStop() {
+    Nodes node = voterChanges.drawVoter();
+    Nodes stopped = random.drawPercent(15) ? Nodes.ALL : node;
+    boolean isolated = random.nextBoolean();
+    if (isolated && random.drawPercent(60)) {
+      steps.addStep(new Step.Elect(node));
+      steps.addStep(new Step.Isolate(node));
+      steps.addStep(new Step.Burst(random.drawBetween(1, 12), node));
+      steps.addStepSometimes(70, new Step.Wait(steps.drawDuration()));
+    } else {
+      steps.addStepSometimes(isolated ? 100 : 0, new Step.Isolate(node));
+      steps.addWrites(8, random.nextBoolean());
+      steps.addStepSometimes(30, new Step.Snapshot(node, false));
+      steps.addStep(
+          new Step.Wait(
+              random.drawMicros(settings.getValue(Setting.DISK_LATENCY).multipliedBy(4))));
+    }
+    if (random.drawPercent(25)) {
+      addArmedCrash(node, 4, PhaseFilter.STOP);
+    }
+    steps.addStep(new Step.Stop(stopped, steps.drawDuration(), true));
+    if (isolated) {
+      steps.addStep(new Step.Elect(voterChanges.getVoters().minus(node)));
+      steps.addWrites(6, true);
+      steps.addStepSometimes(25, new Step.Snapshot(Nodes.LEADER));
+    }
+    if (random.drawPercent(60)) {
+      addArmedCrash(node, 8, random.drawPercent(30) ? PhaseFilter.RECOVERY : PhaseFilter.FOLLOWER);
+    }
+    steps.addStep(new Step.Heal(node));
+    steps.addStep(new Step.CatchUp(node));
+  }
+
+  private void addArmedCrash(Nodes nodes, long callCount, PhaseFilter phase) {
+    if (settings.getLong(Setting.CRASHES) > 0) {
+      steps.addArmedFault(
+          nodes, steps.drawCrash(steps.drawDuration(), Nodes.NONE), callCount, phase);
+    }
+  }
+
+  /** Restarts {@code nodes}, by a clean stop in half of the cases if the target supports it. */
+  void addRestart(Nodes nodes) {
+    if (cleanStops && random.nextBoolean()) {
+      steps.addStep(new Step.Stop(nodes, steps.drawDuration(), true));
+    } else {
+      steps.addCrash(nodes, steps.drawDuration());
+    }
+  }
+
+  /** Restarts {@code nodes} together or one at a time; a first recovery may be interrupted. */
+  private void addRollout(Nodes nodes) {
+    List<Nodes> groups = new ArrayList<>();
+    if (random.drawPercent(30)) {
+      groups.add(nodes);
+    } else {
+      Arrays.stream(NodeSet.toArray(nodes.named()))
+          .mapToObj(Nodes::createSingleton)
+          .forEach(groups::add);
+    }
+    while (!groups.isEmpty()) {
+      Nodes group = groups.remove(random.nextInt(groups.size()));
+      if (random.drawPercent(30)) {
+        addArmedCrash(group, 12, PhaseFilter.RECOVERY);
+      }
+      addRestart(group);
+      steps.addWrites(4, random.nextBoolean());
+      steps.addStepSometimes(70, new Step.CatchUp(group));
+    }
+  }
+
+  private void addUpgrade(Nodes nodes) {
+    if (!nodes.isEmpty()) {
+      steps.addStepSometimes(
+          50,
+          new Step.Snapshot(
+              random.nextBoolean() ? Nodes.ALL : voterChanges.drawVoter(), random.nextBoolean()));
+      steps.addStep(new Step.Upgrade(nodes));
+      addRollout(Nodes.createNamed(nodes.named() & voterChanges.getVoters().named()));
+    }
+  }
+
+  private void addReconfiguration() {
+    Nodes nodes = random.drawNodes(voterChanges.getVoters(), random.drawPercent(70) ? 1 : 3);
+    changeableChoices.forEach(
+        (name, values) -> {
+          if (random.nextBoolean()) {
+            steps.addStep(new Step.Reconfigure(nodes, name, random.drawElement(values)));
+          }
+        });
+    addRollout(nodes);
+  }
+
+  /** A voter is removed, loses its disk while the others remember it, and is added again. */
+  private void addRejoin() {
+    Nodes voters = voterChanges.getVoters();
+    if (voters.countNamed() < 3) {
+      return;
+    }
+    Nodes node = voterChanges.drawVoter();
+    steps.addStep(new Step.Heal(Nodes.ALL));
+    steps.addStep(new Step.ChangeVoters(voters.minus(node), ChangeStage.COMMITTED));
+    steps.addStepSometimes(50, new Step.Write(random.drawBetween(1, 8)));
+    steps.addStepSometimes(30, new Step.Snapshot(Nodes.LEADER));
+    steps.addStep(new Step.LoseDisk(node));
+    steps.addStepSometimes(30, new Step.Redeliver(Nodes.ALL, random.drawBetween(1, 16)));
+    steps.addStep(new Step.ChangeVoters(voters, ChangeStage.COMMITTED));
+    steps.addStep(new Step.CatchUp(node));
+  }
+
+  /** Names, orders and leases that depend on the wall clock show at the next snapshot or start. */
+  private void addClockJump() {
+    Nodes node = random.drawPercent(30) ? Nodes.LEADER : voterChanges.drawVoter();
+    steps.addStepSometimes(50, new Step.Snapshot(node));
+    steps.addStep(
+        new Step.JumpClock(
+            node,
+            Duration.ofMillis(random.drawBetween(1, 1L << random.drawBetween(6, 21))),
+            random.drawPercent(60)));
+    steps.addWrites(6, true);
+    steps.addStepSometimes(50, new Step.Snapshot(node));
+    if (random.nextBoolean()) {
+      addRestart(node);
+    }
+  }
+
+  /** Each doubling of the period is half as likely, so each scale gets the same CPU time. */
+  private void addIdlePeriod() {
+    long timeoutCount = 10;
+    while (timeoutCount < 500 && random.nextBoolean()) {
+      timeoutCount *= 2;
+    }
+    Nodes node = voterChanges.drawVoter();
+    steps.addStepSometimes(30, new Step.Isolate(node));
+    steps.addStepSometimes(30, new Step.Snapshot(Nodes.ALL));
+    Duration period = settings.getValue(Setting.ELECTION_TIMEOUT).multipliedBy(timeoutCount);
+    steps.addStep(new Step.Wait(Collections.min(List.of(period, Duration.ofHours(1)))));
+    steps.addStep(new Step.Heal(node));
+    if (random.nextBoolean()) {
+      addRestart(random.nextBoolean() ? Nodes.ALL : node);
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.crashpoint.scenario.generation;
+
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.step.PhaseFilter;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Settings;
+import io.crashpoint.scenario.step.Step;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Generates the step templates that exhaust a resource, or repeat a fault cycle to find leaks. */
+final class ResourceGenerator {
+  private static final int MIN_REPETITION_COUNT = 2;
+  private static final int MAX_REPETITION_COUNT = 256;
+
+  private final Settings settings;
+  private final RandomStream random;
+  private final StepList steps;
+  private final VoterChangeGenerator voterChanges;
+  private final LifecycleGenerator lifecycle;
+
+  ResourceGenerator(
+      Settings settings,
+      RandomStream random,
+      StepList steps,
+      VoterChangeGenerator voterChanges,
+      LifecycleGenerator lifecycle) {
+    this.settings = settings;
+    this.random = random;
+    this.steps = steps;
+    this.voterChanges = voterChanges;
+    this.lifecycle = lifecycle;
+  }
+
+  List<Runnable> listTemplates() {
+    List<Runnable> templates =
+        new ArrayList<>(
+            Collections.nCopies(settings.getInt(Setting.RESOURCE_LIMITS), this::addLimit));
+    if (random.drawPercent(settings.getLong(Setting.CYCLE_PERCENT))) {
+      templates.add(this::addCycle);
+    }
+    return templates;
+  }
+
+  /** The limit is reached by an append, a snapshot, an install or a recovery. */
+  private void addLimit() {
+    Nodes node = voterChanges.drawVoter();
+    Nodes limited = random.drawPercent(10) ? Nodes.ALL : node;
+    int work = random.nextInt(4);
+    if (work == 0) {
+      addLag(node);
+    }
+    Duration duration =
+        settings.getValue(Setting.ELECTION_TIMEOUT).multipliedBy(random.drawBetween(1, 3));
+    long freeBytes =
+        random.drawBetween(
+            0,
+            random.drawElement(List.of(0L, 1_000L, 2 * settings.getLong(Setting.SNAPSHOT_BYTES))));
+    steps.addStep(
+        random.drawPercent(70)
+            ? new Step.LimitDisk(limited, freeBytes, duration)
+            : new Step.LimitDescriptors(limited, random.nextInt(2), duration));
+    switch (work) {
+      case 0 -> steps.addStep(new Step.Heal(node));
+      case 1 -> steps.addStep(new Step.Snapshot(node, false));
+      case 2 -> lifecycle.addRestart(node);
+      default -> steps.addStepSometimes(50, new Step.Elect(node));
+    }
+    steps.addWrites(12, false);
+    steps.addStep(new Step.Wait(duration));
+  }
+
+  /** Leaves {@code node} isolated and behind the leader's snapshot. */
+  private void addLag(Nodes node) {
+    steps.addStep(new Step.Isolate(node));
+    steps.addStep(new Step.Write(random.drawBetween(4, 12)));
+    steps.addStep(new Step.Snapshot(Nodes.LEADER));
+  }
+
+  /** One kind of work, interrupted in the same way in each repetition. */
+  private void addCycle() {
+    Nodes node = voterChanges.drawVoter();
+    steps.addStep(new Step.Heal(Nodes.ALL));
+    steps.addStep(new Step.StartCycle());
+    switch (random.nextInt(7)) {
+      case 0, 1 -> {
+        addLag(node);
+        addInterruption(node, settings.getSnapshotChunkCount() + 6, PhaseFilter.INSTALL);
+        steps.addStep(new Step.Heal(node));
+        steps.addStep(new Step.CatchUp(node));
+      }
+      case 2 -> addAbandonedTransfer(node);
+      case 3 -> {
+        steps.addWrites(4, true);
+        addInterruption(node, 8, PhaseFilter.ANY);
+        steps.addStep(new Step.Snapshot(node));
+      }
+      case 4 -> {
+        steps.addStep(new Step.Elect(node));
+        steps.addStep(new Step.Isolate(node));
+        steps.addStep(new Step.Burst(random.drawBetween(1, 8), node));
+        steps.addStep(new Step.Elect(voterChanges.getVoters().minus(node)));
+      }
+      case 5 -> {
+        addInterruption(node, 12, random.nextBoolean() ? PhaseFilter.RECOVERY : PhaseFilter.ANY);
+        steps.addWrites(4, true);
+      }
+      default -> lifecycle.addRestart(random.drawPercent(30) ? Nodes.ALL : node);
+    }
+    long count = MIN_REPETITION_COUNT;
+    while (count < MAX_REPETITION_COUNT && random.drawPercent(40)) {
+      count *= 2;
+    }
+    steps.addStep(new Step.RepeatCycle(count));
+  }
+
+  /** The transfer stalls on the node's disk, and the link or the leader changes meanwhile. */
+  private void addAbandonedTransfer(Nodes node) {
+    addLag(node);
+    Duration stall =
+        settings.getValue(Setting.HEARTBEAT_INTERVAL).multipliedBy(random.drawBetween(2, 4));
+    steps.addStep(new Step.StallDisk(node, stall, steps.drawExecutor()));
+    steps.addStep(new Step.Heal(node));
+    steps.addStep(new Step.Wait(stall));
+    steps.addStepSometimes(40, new Step.Elect(voterChanges.getVoters().minus(node)));
+    addLag(node);
+  }
+
+  private void addInterruption(Nodes node, long callCount, PhaseFilter phase) {
+    if (settings.getLong(Setting.IO_ERRORS) > 0 && random.drawPercent(30)) {
+      steps.addArmedFault(
+          node, FaultEffect.drawIoError(FaultKind.ENOSPC, random), callCount, phase);
+    } else if (settings.getLong(Setting.CRASHES) > 0) {
+      steps.addArmedFault(
+          node, steps.drawCrash(steps.drawDuration(), Nodes.NONE), callCount, phase);
+    }
+    if (phase == PhaseFilter.RECOVERY) {
+      lifecycle.addRestart(node);
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package io.crashpoint.simulator.step;
+
+import io.crashpoint.model.validation.TraceValidator;
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Step;
+import io.crashpoint.simulator.cluster.Cluster;
+import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.liveness.LivenessCheck;
+import io.crashpoint.simulator.liveness.ResourceHistory;
+import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.recording.Recorder;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.LogRetention;
+import io.crashpoint.target.NodeSettings;
+import io.crashpoint.trace.Event;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Repeats a cycle of steps, and reports a node whose resources grow with each repetition. */
+final class FaultCycle {
+  /** Runs one step. */
+  interface StepDispatcher {
+    /** Returns why {@code step} is incomplete, or null. */
+    @Nullable String runStep(Step step, int stepIndex);
+  }
+
+  private static final int ENTRY_OVERHEAD_BYTES = 200;
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
+  /** Brings every member to the same state, in which it needs none of its log. */
+  private static final List<Step> COMPACTION_STEPS =
+      List.of(
+          new Step.Heal(Nodes.ALL),
+          new Step.Restart(Nodes.ALL),
+          new Step.CatchUp(Nodes.ALL),
+          new Step.Snapshot(Nodes.ALL),
+          new Step.Write(1),
+          new Step.CatchUp(Nodes.ALL));
+
+  private final RunContext context;
+  private final Cluster cluster;
+  private final Recorder recorder;
+  private final StepDispatcher dispatcher;
+  private final List<ResourceHistory> histories;
+
+  /** The nodes that were members at every sample. */
+  private long measuredNodes = -1;
+
+  FaultCycle(RunContext context, Cluster cluster, Recorder recorder, StepDispatcher dispatcher) {
+    this.context = context;
+    this.cluster = cluster;
+    this.recorder = recorder;
+    this.dispatcher = dispatcher;
+    long maxEntryBytes = ENTRY_OVERHEAD_BYTES + 2 * context.getSetting(Setting.VALUE_BYTES);
+    histories =
+        cluster.getNodes().stream().map(node -> new ResourceHistory(maxEntryBytes)).toList();
+  }
+
+  /** Returns why {@code step} is incomplete, or null. */
+  @Nullable String repeatCycle(Step.RepeatCycle step, int stepIndex) {
+    List<Step> steps = context.scenario().steps();
+    int firstIndex = stepIndex;
+    while (firstIndex > 0
+        && !(steps.get(firstIndex - 1) instanceof Step.StartCycle
+            || steps.get(firstIndex - 1) instanceof Step.RepeatCycle)) {
+      firstIndex--;
+    }
+    long repetitionCount = step.count();
+    for (long count = 1; count <= repetitionCount; count++) {
+      for (int index = firstIndex; index < stepIndex; index++) {
+        dispatcher.runStep(steps.get(index), index);
+      }
+      String cause = compactLogs(stepIndex);
+      if (cause != null) {
+        return count > step.count() ? null : "after repetition " + count + ", " + cause;
+      }
+      addSamples();
+      if (count == repetitionCount && count > 1) {
+        recorder.getStatistics().noteSituation(Situation.FAULT_CYCLE, true);
+        repetitionCount = checkGrowth(count);
+      }
+    }
+    return null;
+  }
+
+  /** A fault that is still armed or active may fail an attempt. */
+  private @Nullable String compactLogs(int stepIndex) {
+    String cause = null;
+    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !context.queue().isHalted(); attempt++) {
+      cause = null;
+      for (int index = 0; index < COMPACTION_STEPS.size() && cause == null; index++) {
+        cause = dispatcher.runStep(COMPACTION_STEPS.get(index), stepIndex);
+      }
+      if (cause == null) {
+        return null;
+      }
+    }
+    return Objects.requireNonNullElse(cause, "the run ended");
+  }
+
+  private void addSamples() {
+    TraceValidator validator = recorder.getValidator();
+    measuredNodes &= LivenessCheck.getMembers(validator);
+    for (ClusterNode node : cluster.selectNodes(Nodes.createNamed(measuredNodes))) {
+      histories.get(node.getId()).addSample(node.measureUsage(), validator.getSavedIndex());
+    }
+  }
+
+  /** Returns the number of repetitions that the growth after {@code count} of them calls for. */
+  private long checkGrowth(long count) {
+    for (ClusterNode node : cluster.selectNodes(Nodes.createNamed(measuredNodes))) {
+      FailureCause growth = findGrowth(node);
+      if (growth != null && count < Step.RepeatCycle.LEAK_REPETITION_COUNT) {
+        return Math.min(2 * count, Step.RepeatCycle.LEAK_REPETITION_COUNT);
+      } else if (growth != null) {
+        node.handleFailure(Event.FailureKind.LEAKED, growth);
+        break;
+      }
+    }
+    return count;
+  }
+
+  private @Nullable FailureCause findGrowth(ClusterNode node) {
+    List<NodeSettings> settings = new ArrayList<>();
+    node.withIncarnation(incarnation -> settings.add(incarnation.getSettings()));
+    LogRetention retention =
+        settings.isEmpty() || node.isRecovering()
+            ? null
+            : node.getRunningTarget().getLogRetention(settings.get(0));
+    return retention == null ? null : histories.get(node.getId()).findGrowth(retention);
+  }
+}

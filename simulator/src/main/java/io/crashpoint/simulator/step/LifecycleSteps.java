@@ -1,0 +1,142 @@
+package io.crashpoint.simulator.step;
+
+import io.crashpoint.disk.Loss;
+import io.crashpoint.scenario.step.Durations;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Step;
+import io.crashpoint.simulator.cluster.Cluster;
+import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.network.Network;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.simulator.workload.Clients;
+import io.crashpoint.target.Capability;
+import io.crashpoint.target.Target;
+import io.crashpoint.target.TargetNode;
+import io.crashpoint.trace.NodeSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the steps that change a node's process or machine. */
+final class LifecycleSteps {
+  private static final int STOP_ELECTION_TIMEOUTS = 20;
+
+  private final RunContext context;
+  private final Cluster cluster;
+  private final Clients clients;
+
+  LifecycleSteps(RunContext context, Cluster cluster, Clients clients) {
+    this.context = context;
+    this.cluster = cluster;
+    this.clients = clients;
+  }
+
+  /** Returns why {@code step} is incomplete, or null. */
+  @Nullable String runStep(Step.Lifecycle step) {
+    if (step instanceof Step.Stop stop) {
+      return stopNodes(stop);
+    }
+    if (step instanceof Step.Upgrade) {
+      return upgradeNodes(step.nodes());
+    }
+    if (step instanceof Step.Reconfigure change) {
+      listMachines(step.nodes()).forEach(node -> node.getDeployment().changeSetting(change));
+    } else {
+      cluster.selectNodes(step.nodes()).forEach(node -> changeMachine(node, step));
+    }
+    return null;
+  }
+
+  private void changeMachine(ClusterNode node, Step.Lifecycle step) {
+    if (step instanceof Step.JumpClock jump) {
+      node.moveWallClock((jump.backward() ? -1 : 1) * jump.duration().toMillis());
+    } else if (step instanceof Step.LimitDisk limit) {
+      node.getLimits()
+          .limitCapacity(node.measureUsage().byteCount() + limit.freeBytes(), limit.duration());
+    } else if (step instanceof Step.LimitDescriptors limit) {
+      node.getLimits()
+          .limitDescriptors(
+              node.measureUsage().descriptorCount() + limit.freeCount(), limit.duration());
+    } else if (step instanceof Step.CallInRecovery calls) {
+      node.setRecoveryAction(() -> callInRecovery(node, calls.count()));
+    } else {
+      throw new IllegalArgumentException("no case for step " + step.format());
+    }
+  }
+
+  /** Includes the spares that have not started. */
+  private List<ClusterNode> listMachines(Nodes selector) {
+    return Arrays.stream(NodeSet.toArray(cluster.resolveNodes(selector)))
+        .mapToObj(cluster::getNode)
+        .toList();
+  }
+
+  private @Nullable String stopNodes(Step.Stop step) {
+    Map<Boolean, List<ClusterNode>> nodesBySupport =
+        cluster.selectNodes(step.nodes()).stream()
+            .filter(ClusterNode::isRunning)
+            .collect(
+                Collectors.partitioningBy(
+                    node ->
+                        node.getRunningTarget().getCapabilities().contains(Capability.CLEAN_STOP)));
+    if (!Objects.requireNonNull(nodesBySupport.get(false)).isEmpty()) {
+      return "the target does not declare CLEAN_STOP";
+    }
+    List<BooleanSupplier> exits = new ArrayList<>();
+    for (ClusterNode node : Objects.requireNonNull(nodesBySupport.get(true))) {
+      int incarnationNumber = node.getIncarnationNumber();
+      exits.add(() -> !node.isRunning() || node.getIncarnationNumber() != incarnationNumber);
+      node.requestStop(Durations.toMicros(step.downtime()));
+    }
+    return !step.awaited()
+            || context
+                .queue()
+                .runUntil(
+                    () -> exits.stream().allMatch(BooleanSupplier::getAsBoolean),
+                    context.getElectionTimeouts(STOP_ELECTION_TIMEOUTS)
+                        + context.getSnapshotTimeMicros())
+        ? null
+        : "a node did not exit";
+  }
+
+  /** Builds that cannot exchange messages are switched on all nodes at once, by a process kill. */
+  private @Nullable String upgradeNodes(Nodes selector) {
+    if (context.getSetting(Setting.UPGRADE_FROM) == 0) {
+      return "the run began on the build under test; set cluster.upgrade_from";
+    }
+    Target target = context.target().getTarget();
+    boolean rolling = target.getPayloadCodec() != null;
+    for (ClusterNode node : listMachines(rolling ? selector : Nodes.ALL)) {
+      node.getDeployment().upgradeBuild();
+      if (!rolling && node.getRunningTarget() != target) {
+        cluster.crashNodes(
+            Nodes.createSingleton(node.getId()),
+            FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL));
+      }
+    }
+    return null;
+  }
+
+  private void callInRecovery(ClusterNode node, long roundCount) {
+    if (roundCount == 0 || !node.isRecovering()) {
+      return;
+    }
+    clients.callOnce(node, false);
+    clients.callOnce(node, true);
+    node.submitCall(TargetNode::requestSnapshot);
+    cluster.getNetwork().redeliverPackets(node.getId(), 1, Network.Chunks.NONE);
+    context
+        .queue()
+        .scheduleAfter(
+            1 + context.getMicros(Setting.DISK_LATENCY) / 2,
+            () -> callInRecovery(node, roundCount - 1));
+  }
+}
