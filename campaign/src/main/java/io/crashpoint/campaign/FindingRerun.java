@@ -1,8 +1,5 @@
 package io.crashpoint.campaign;
 
-import io.crashpoint.disk.DiskModel;
-import io.crashpoint.disk.Loss;
-import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.RunResult;
@@ -17,23 +14,14 @@ import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Profile;
 import io.crashpoint.scenario.config.Strategy;
 import io.crashpoint.scenario.seed.Schedule;
-import io.crashpoint.scenario.step.CallAddress;
-import io.crashpoint.scenario.step.Fault;
-import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.FaultKind;
-import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
-import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.recording.RunListener;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Reruns an earlier finding on this build: its own scenario, then the crash points near its last
@@ -42,8 +30,6 @@ import java.util.stream.Stream;
 final class FindingRerun {
   /** Calls that change the disk, on each side of the fault's. */
   private static final int NEIGHBOUR_DISTANCE = 8;
-
-  private static final int MAX_LOSS_COUNT = 6;
 
   /**
    * @param campaign the one whose seeds {@code groups} hold
@@ -56,8 +42,6 @@ final class FindingRerun {
       Campaign campaign,
       List<FindingGroup> groups,
       List<String> errors) {}
-
-  private record Point(CallAddress address, DiskState disk) {}
 
   private final FindingFile file;
   private final Campaign campaign;
@@ -117,7 +101,8 @@ final class FindingRerun {
     if (own.verdict() == Verdict.ERROR) {
       return earlier.withStatus(FindingStatus.NOT_REPRODUCED, own.message());
     }
-    List<Schedule> neighbours = listNeighbours();
+    List<Schedule> neighbours =
+        NeighbouringFaults.listSchedules(executor, recorded, NEIGHBOUR_DISTANCE);
     neighbours.forEach(this::runSchedule);
     if (groups.containsKey(file.id())) {
       return earlier.withStatus(FindingStatus.ONGOING, "a neighbouring crash point shows it");
@@ -167,72 +152,5 @@ final class FindingRerun {
               new TreeSet<>(List.of(campaign.config().profiles().get(0).name()))));
     }
     return result;
-  }
-
-  private List<Schedule> listNeighbours() {
-    if (recorded.faults().isEmpty()) {
-      return List.of();
-    }
-    Fault last = recorded.faults().get(recorded.faults().size() - 1);
-    Schedule base = recorded.withFaults(recorded.faults().subList(0, recorded.faults().size() - 1));
-    Scenario scenario = executor.getScenarioFactory().createScenario(base);
-    List<Point> points = new ArrayList<>();
-    Simulation.runScenario(
-        executor.getTarget(),
-        scenario,
-        new RunListener() {
-          @Override
-          public void onCrashPoint(CrashPoint point) {
-            CallAddress address = point.address();
-            if (address.node() == last.address().node()
-                && (address.call().isMutation() || address.isSameSite(last.address()))) {
-              points.add(new Point(address, point.disk().captureState()));
-            }
-          }
-        });
-    int nearest =
-        IntStream.range(0, points.size())
-            .boxed()
-            .min(
-                Comparator.comparingLong(
-                    index -> measureDistance(points.get(index).address(), last.address())))
-            .orElse(0);
-    List<Schedule> neighbours = new ArrayList<>();
-    for (Point point :
-        points.subList(
-            Math.max(0, nearest - NEIGHBOUR_DISTANCE),
-            Math.min(points.size(), nearest + NEIGHBOUR_DISTANCE + 1))) {
-      for (FaultEffect effect :
-          listEffects(point, last.effect(), scenario.settings().getDiskModel())) {
-        neighbours.add(base.withFault(new Fault(point.address(), effect), null));
-      }
-    }
-    return neighbours;
-  }
-
-  /**
-   * A loss names files and writes by position, so a power loss is also tried with the disk's own
-   * classes.
-   */
-  private static List<FaultEffect> listEffects(Point point, FaultEffect effect, DiskModel model) {
-    Stream<Loss> losses =
-        effect.kind() == FaultKind.POWER_LOSS
-            ? point.disk().listLosses(model).stream().limit(MAX_LOSS_COUNT)
-            : Stream.of();
-    return Stream.concat(Stream.of(effect.loss()), losses)
-        .distinct()
-        .map(loss -> new FaultEffect(effect.kind(), loss, effect.downtime(), effect.peers()))
-        .toList();
-  }
-
-  /** Compares incarnation, phase, role, call kind and occurrence, in that order of importance. */
-  private static long measureDistance(CallAddress address, CallAddress expected) {
-    return (address.incarnation() == expected.incarnation() ? 0 : 1L << 35)
-        + (address.phase() == expected.phase() ? 0 : 1L << 34)
-        + (CallAddress.hashRole(address.role()) == CallAddress.hashRole(expected.role())
-            ? 0
-            : 1L << 33)
-        + (address.call() == expected.call() ? 0 : 1L << 32)
-        + Math.abs(address.occurrence() - expected.occurrence());
   }
 }
