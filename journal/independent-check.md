@@ -6,6 +6,100 @@ The project's tests were written together with its code, and share its assumptio
 started from the documents, and drove the built command with throwaway scripts that share no code with
 the model, on one loaded 32-core machine, over loopback. Explanations of causes are model-labelled.
 
+## Third check: the fixes of wrong answers
+
+It compares the release (`840aa14`) with `6192d32`. The last two cluster runs, the replaced tests and
+the three fixes below ran on `0789941`. Later commits were not checked.
+
+### The Raft service
+
+Five voters ran over loopback with a snapshot every 700 entries. 16 HTTP clients sent puts, reads and
+compare-and-sets to random nodes, 40% of them to two keys. Each of three runs had eight faults twice:
+
+- the leader and a follower killed; the same paused; two restarted, and then two others killed;
+- all killed, and four started; a voter change with one voter down, and then a restart of all;
+- beside a stale minority, and unannounced: an empty disk, a follower's older copy, the leader's older copy.
+
+| Promise | Result |
+|---|---|
+| An acknowledged write survives, also one empty or older disk; reads are linearizable; no index is used twice | 100,530 calls and 18,569 acknowledged writes: none lost, stale, forked or out of order |
+| A refused write has no effect | None was ever read |
+| Any minority may be down; a restart of all needs 4 of 5 | Writes resumed after every fault. In the first run, 30 writes took at most 1.3 s after two kills, and 2.4 s after a restart of all |
+| A paused leader does not stall the followers' clients | In the one pause inspected, forwarded writes got 504 after 0.8 s and writes resumed after 1.0 s |
+| A restart recovers the newest configuration | In the first run, the four voters reported it after both restarts |
+| Files are owner-only; `A,A` is refused | Yes |
+
+The check can fail. On the release, one older follower copy gave 28 reused indexes and 7 stale values,
+and the history checker found 30 of 30 stale reads injected into the new histories.
+
+In the second run, the two paused nodes ended with SIGHUP when the shell that had started the script exited,
+and one wait timed out. Its history is included. The third run repeats that seed in the foreground, without either.
+
+`validate` reports `durable-entry-lost` for a node that was rolled back without `--restored`, as the
+manual says: its trace claims the node's own disk.
+
+Not checked: partitions and power loss on real nodes, rollbacks among replaced voters, `--trust-disk`,
+the rolling upgrade and `postgres-ha`.
+
+### Wrong passes and false alarms
+
+The numbers are exit statuses. Library code was tested by adding one statement to the example library.
+
+| Input | Release | Now |
+|---|---|---|
+| A voter change or an election that times out; no workload; a swept node without a crash point | 0 | 3 |
+| `faults` beside `steps`; an empty `saved_findings` directory; `pre_vote: yes` | 0 | 2 |
+| `segment_bytes: 4KiB` | 1 | 0 |
+| `pipeline_depth` of -1 or 0; `max_batch_entries` of 2^31 - 1 | 1 | 2 |
+| A merge key; a non-ASCII path under `LC_ALL=C` | Refused | 0 |
+| `CompletableFuture.join` in every run | No record under `--time-limit` | An error with its stack, also without a limit and in `verify-target` |
+| 16 bad traces of `earlier-term-entry-committed-by-count`, without `crashed`, and without `step` too | 9 pass | All are violations; 4 good traces pass |
+| A static `Path` or `FileSystem` | 0, with a real file | 0, with none |
+| `FileHandler`; an exempted class with a `File` or a file name | 0, with a real file | 3 |
+| `force(0, 0)` as the only sync of a mapping | 0 | 1 |
+| Puts through a `ByteBuffer` variable and `channel.force`; four `java.io` and mapping details in one test | 1 | 0 |
+| A JDBC URL without a database name | Prints the password | Does not |
+
+Findings of two snapshot mutants name a process kill and print different expected and actual voters.
+Out of memory is named as such. My inputs for slices, duplicates, chained puts, a put beside a channel write, renamed trace
+files, a lone surrogate and `redeliver` gave the right result on both builds, so they show nothing about those fixes.
+JUnit's `checkCampaign` was checked only by its own tests. The failed fsync and the 200,000-run night were not checked.
+
+### Defects found and fixed
+
+1. **A saved finding whose fault was never reached passed the gate.** It is now inconclusive. This is
+   not rare: the release's `wrong-recovered-voters-32e20f.yaml` no longer reaches its call.
+2. **A `FileHandler` named in `LogManager.readConfiguration` wrote a real file, and the run passed.**
+   The call is now an escape.
+3. **`check --target microraft` printed a stack trace** if the ledger opened before the target's SQLite
+   driver, which then read `org.sqlite.tmpdir` and found a deleted directory.
+
+### Open points
+
+Each gives a violation on both builds:
+
+- A write below a hard-coded `/tmp`. The data directory is the root of the simulated disk, so an
+  error for that path could hide the real loss of a subdirectory named `tmp`.
+- Code that compares a written file's modification time with the clock. The disk has no clock.
+- Code that relies on the order of small integers in a `HashMap`, which the JDK does not promise.
+
+Read, not run: K20 is a real bug, but `node-failed` overstates its effect.
+
+### Are the replaced tests as strict?
+
+| Test | Change | Judgement |
+|---|---|---|
+| `GapLengthTest` | A heartbeat follows the gap | As strict: the case without a gap still fails, and `CommitOriginTest` rejects a commit that no message announced |
+| `UnorderedValidatorTest` | Three passes became inconclusive or assert their reason | Stricter about passes; every expected violation remains |
+| `DiskLossIT` | A rollback that was refused is now injected in every run | Stricter; the inconclusive case has its own test |
+| `ScriptedFaultIT`, `SearchIT` | One voter instead of two; the kill is armed earlier | The assertions are unchanged |
+| `ClusterFaultIT` | Waits for confirmed nodes first | The faults, load and limits are unchanged |
+
+All pass. `ClusterFaultIT` once timed out at its last `PUT /v1/voters`. Its logs show that E could not listen
+after the restart of all (`Address already in use`), so the leader rightly abandoned the change twice.
+The port is below the ephemeral range. Other test clusters drew ports from the same range at that time,
+and probably took it while E was down.
+
 ## Second check: chosen faults, slow calls and disk rollbacks
 
 It found no wrong answer. It ran on `9ffd946`, and again on `e610176`, which changes only the text of
