@@ -9,6 +9,9 @@ final class ExitStatus {
   static final int BAD_INPUT = 2;
   static final int UNDECIDED = 3;
 
+  /** Tells git bisect to skip the commit. It reads 2 and 3 as bad. */
+  static final int BISECT_SKIP = 125;
+
   private ExitStatus() {}
 
   static int convertVerdict(Verdict verdict) {

@@ -2,7 +2,9 @@ package io.crashpoint.cli;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crashpoint.campaign.BisectCheck;
 import io.crashpoint.campaign.Build;
+import io.crashpoint.campaign.DiskExport;
 import io.crashpoint.campaign.LibrarySettingTrial;
 import io.crashpoint.campaign.ProcessClock;
 import io.crashpoint.explorer.RunResult;
@@ -87,8 +89,46 @@ final class ReplayCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Prints one JSON object.")
   private boolean json;
 
+  @Option(
+      names = "--disk-output",
+      paramLabel = "DIR",
+      description = "Writes each node's crashed data directory as real files.")
+  private @Nullable Path diskDirectory;
+
+  @Option(
+      names = "--bisect",
+      description =
+          "For git bisect run: also tries the neighbouring faults, and exits with 0 (good), 1 (bad) or 125 (skip).")
+  private boolean bisect;
+
   @Override
   public Integer call() throws IOException {
+    return bisect ? judgeBuild() : replaySource();
+  }
+
+  private int judgeBuild() {
+    BisectCheck.Result result;
+    try {
+      CampaignConfig finding = ConfigReader.read(Path.of(source));
+      try (Build build = targetOptions.loadBuild(finding)) {
+        result = BisectCheck.checkBuild(build, finding);
+      }
+    } catch (RuntimeException | LinkageError exception) {
+      result =
+          new BisectCheck.Result(BisectCheck.Answer.SKIP, String.valueOf(exception.getMessage()));
+    }
+    specification
+        .commandLine()
+        .getOut()
+        .println(ValueType.formatName(result.answer()) + ": " + result.reason());
+    return switch (result.answer()) {
+      case GOOD -> ExitStatus.PASS;
+      case BAD -> ExitStatus.VIOLATION;
+      case SKIP -> ExitStatus.BISECT_SKIP;
+    };
+  }
+
+  private int replaySource() throws IOException {
     boolean isFile = !source.matches("[A-Za-z0-9_-]+") || Files.exists(Path.of(source));
     SeedToken token = isFile ? null : SeedToken.parse(source);
     Path file = isFile ? Path.of(source) : configFile;
@@ -137,6 +177,10 @@ final class ReplayCommand implements Callable<Integer> {
                     targetOptions.getTargetName(config), scenario, new TreeMap<>()))
             .flush();
         return ExitStatus.PASS;
+      }
+      if (diskDirectory != null) {
+        DiskExport.exportDisks(build, scenario, diskDirectory)
+            .forEach(specification.commandLine().getErr()::println);
       }
       Evidence evidence = runScenario(build, scenario);
       ReplayCommands commands = targetOptions.createReplayCommands(configFile);
