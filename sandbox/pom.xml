@@ -29,4 +29,41 @@
       <artifactId>hash4j</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <!-- The fixed copy of java.util.concurrent that threaded targets run on: OpenJDK 17's
+               classes (GPL-2.0 with the Classpath Exception). Another version changes schedules. -->
+          <execution>
+            <id>unpack-concurrency-classes</id>
+            <phase>generate-resources</phase>
+            <goals>
+              <goal>unpack</goal>
+            </goals>
+            <configuration>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>org.qbicc.rt</groupId>
+                  <artifactId>qbicc-rt-java.base</artifactId>
+                  <version>17.alpha.0.57</version>
+                  <includes>java/util/concurrent/*.class,java/util/concurrent/locks/*.class,java/util/Timer*.class,java/util/TaskQueue.class,java/util/Collections.class,java/util/Collections$Synchronized*.class</includes>
+                  <excludes>**/*$_*</excludes>
+                  <outputDirectory>${project.build.outputDirectory}/META-INF/crashpoint/jdk</outputDirectory>
+                  <fileMappers>
+                    <fileMapper implementation="org.codehaus.plexus.components.io.filemappers.FileExtensionMapper">
+                      <targetExtension>.bin</targetExtension>
+                    </fileMapper>
+                  </fileMappers>
+                </artifactItem>
+              </artifactItems>
+              <markersDirectory>${project.build.outputDirectory}/META-INF/crashpoint/jdk</markersDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

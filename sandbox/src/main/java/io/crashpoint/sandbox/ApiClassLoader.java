@@ -1,9 +1,11 @@
 package io.crashpoint.sandbox;
 
+import io.crashpoint.sandbox.concurrent.SimulatedThread;
 import io.crashpoint.sandbox.files.FileCalls;
 import io.crashpoint.sandbox.ordering.HashCodes;
 import io.crashpoint.sandbox.random.SimulatedRandom;
 import io.crashpoint.sandbox.runtime.Loops;
+import io.crashpoint.sandbox.threads.StaticFields;
 import io.crashpoint.sandbox.time.ClockCalls;
 import io.crashpoint.target.Target;
 import io.crashpoint.trace.Event;
@@ -19,6 +21,8 @@ final class ApiClassLoader extends ClassLoader {
           Target.class.getPackageName(),
           Event.class.getPackageName(),
           Loops.class.getPackageName(),
+          SimulatedThread.class.getPackageName(),
+          StaticFields.class.getPackageName(),
           FileCalls.class.getPackageName(),
           ClockCalls.class.getPackageName(),
           SimulatedRandom.class.getPackageName(),

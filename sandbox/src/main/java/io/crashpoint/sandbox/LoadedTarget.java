@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox;
 
+import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.target.Target;
 import java.io.Closeable;
 import java.io.IOException;
@@ -71,6 +72,10 @@ public final class LoadedTarget implements Closeable {
   /** Returns whether the class with the binary name {@code className} is in a library jar. */
   public boolean isLibraryClass(String className) {
     return loader.isLibraryClass(className);
+  }
+
+  public ThreadMode getThreadMode() {
+    return loader.getThreadMode();
   }
 
   @Override

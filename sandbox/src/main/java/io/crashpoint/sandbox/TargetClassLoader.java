@@ -1,8 +1,11 @@
 package io.crashpoint.sandbox;
 
+import io.crashpoint.sandbox.rewriting.ClassOrigin;
 import io.crashpoint.sandbox.rewriting.ClassRewriter;
 import io.crashpoint.sandbox.rewriting.InterceptionPolicy;
+import io.crashpoint.sandbox.rewriting.Relocation;
 import io.crashpoint.sandbox.runtime.TargetLoader;
+import io.crashpoint.sandbox.runtime.ThreadMode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -49,7 +52,20 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader {
     try (InputStream resource = openEntry(InterceptionPolicy.RESOURCE_NAME)) {
       policy = InterceptionPolicy.read(resource);
     }
-    rewriter = new ClassRewriter(this::readClass, policy);
+    rewriter = new ClassRewriter(this::readClass, this::getOrigin, policy);
+  }
+
+  ThreadMode getThreadMode() {
+    return policy.threads();
+  }
+
+  private ClassOrigin getOrigin(String className) {
+    if (isLibraryClass(className)) {
+      return ClassOrigin.LIBRARY;
+    }
+    return adapterClassFiles.contains(getEntryName(className))
+        ? ClassOrigin.ADAPTER
+        : ClassOrigin.DEPENDENCY;
   }
 
   boolean isLibraryClass(String className) {
@@ -60,12 +76,12 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader {
   protected Class<?> findClass(String name) throws ClassNotFoundException {
     byte[] bytes = readClassFile(name);
     if (bytes == null) {
-      throw new ClassNotFoundException(name);
+      bytes = rewriter.generateClass(name);
+      if (bytes == null) {
+        throw new ClassNotFoundException(name);
+      }
     } else if (!policy.isUnmodified(name)) {
-      // Dependencies fill static caches on first use, so their iteration counts differ between
-      // runs.
-      boolean countsLoops = isLibraryClass(name) || adapterClassFiles.contains(getEntryName(name));
-      bytes = rewriter.rewriteClass(name, new ClassReader(bytes), countsLoops);
+      bytes = rewriter.rewriteClass(name, new ClassReader(bytes));
     } else if (ClassRewriter.canAccessFiles(bytes)) {
       bytes = rewriter.guardClass(new ClassReader(bytes));
     }
@@ -87,7 +103,12 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader {
 
   private byte @Nullable [] readClassFile(String name) {
     try (InputStream classFile = openEntry(getEntryName(name))) {
-      return classFile == null ? null : classFile.readAllBytes();
+      byte[] bytes = classFile == null ? null : classFile.readAllBytes();
+      if (policy.threads() == ThreadMode.NONE || policy.isUnmodified(name.replace('/', '.'))) {
+        return bytes;
+      }
+      bytes = bytes == null ? Relocation.readJdkClass(name.replace('.', '/')) : bytes;
+      return bytes == null ? null : Relocation.relocateNames(bytes);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

@@ -77,6 +77,8 @@ final class FixtureBundle {
             new Random(seed),
             "getTimeMillis",
             1234L,
+            "getWallClockOffsetMillis",
+            0L,
             "getObserver",
             createProxy(NodeObserver.class, Map.of()));
     return createProxy(NodeEnvironment.class, results);

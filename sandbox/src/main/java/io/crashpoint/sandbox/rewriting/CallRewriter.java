@@ -90,7 +90,12 @@ final class CallRewriter extends ClassVisitor {
           next.visitMethodInsn(Opcodes.INVOKESTATIC, runtimeClass, name, staticDescriptor, false);
     }
     if (Replacements.isEscape(jdkOwner, name, descriptor, allowsThreads)) {
-      String action = "call of " + jdkOwner.replace('/', '.') + '.' + name;
+      String action =
+          "call of "
+              + jdkOwner.replace('/', '.')
+              + '.'
+              + name
+              + Replacements.getAdvice(jdkOwner, name, descriptor);
       return next -> {
         next.visitLdcInsn(action);
         emitRuntimeCall(next, Escapes.class, "reportEscape", "(Ljava/lang/String;)V");

@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.rewriting;
 
+import io.crashpoint.sandbox.runtime.ThreadMode;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Function;
@@ -10,6 +11,7 @@ import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.commons.ClassRemapper;
 import org.objectweb.asm.commons.SimpleRemapper;
+import org.objectweb.asm.tree.ClassNode;
 
 /** Applies every rewriter of this package to the classes of one target. */
 public final class ClassRewriter {
@@ -27,16 +29,42 @@ public final class ClassRewriter {
 
   private final ClassHierarchy hierarchy;
   private final InterceptionPolicy policy;
+  private final Function<String, ClassOrigin> origins;
+  private final StaticFieldIsolation isolation;
 
-  /** {@code classFiles} maps an internal name to a class of the target, and any other to null. */
+  /**
+   * {@code classFiles} maps an internal name to a class of the target, and any other to null.
+   * {@code origins} takes a binary name.
+   */
   public ClassRewriter(
-      Function<String, @Nullable ClassReader> classFiles, InterceptionPolicy policy) {
+      Function<String, @Nullable ClassReader> classFiles,
+      Function<String, ClassOrigin> origins,
+      InterceptionPolicy policy) {
     hierarchy = new ClassHierarchy(classFiles);
     this.policy = policy;
+    this.origins = name -> policy.adjustOrigin(name, origins.apply(name));
+    isolation =
+        new StaticFieldIsolation(
+            classFiles,
+            name -> this.origins.apply(name.replace('/', '.')) != ClassOrigin.DEPENDENCY);
+  }
+
+  /** Returns the class that holds another's static fields, or null if {@code name} is not one. */
+  public byte @Nullable [] generateClass(String name) {
+    ClassNode holder = isolation.createHolder(name.replace('.', '/'));
+    if (holder == null) {
+      return null;
+    }
+    ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
+    holder.accept(
+        new ClassRemapper(writer, new SimpleRemapper(Opcodes.ASM9, Replacements.RENAMED_CLASSES)));
+    return writer.toByteArray();
   }
 
   /** Returns the rewritten class file of the class with the binary name {@code name}. */
-  public byte[] rewriteClass(String name, ClassReader reader, boolean countsLoops) {
+  public byte[] rewriteClass(String name, ClassReader reader) {
+    ClassOrigin origin = origins.apply(name);
+    boolean hasThreads = policy.threads() != ThreadMode.NONE;
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
     ClassVisitor visitor =
         new ClassRemapper(writer, new SimpleRemapper(Opcodes.ASM9, Replacements.RENAMED_CLASSES));
@@ -46,13 +74,17 @@ public final class ClassRewriter {
     CallInstrumenter mappedBuffers = new MappedBufferRewriter(realFiles);
     CallRewriter calls = new CallRewriter(mappedBuffers, hierarchy, policy.allowsThreads(name));
     visitor =
+        hasThreads ? new ThreadRewriter(calls, isolation, origin == ClassOrigin.DEPENDENCY) : calls;
+    visitor =
         new MethodReferenceRewriter(
-            calls,
+            visitor,
             call ->
                 calls.rewritesCall(call)
+                    || (hasThreads && ThreadRewriter.findReplacement(call) != null)
                     || mappedBuffers.instrumentsCall(call)
                     || realFiles.instrumentsCall(call));
-    if (countsLoops) {
+    // Dependencies fill static caches on first use, so their iteration counts differ between runs.
+    if (origin != ClassOrigin.DEPENDENCY) {
       visitor = new LoopRewriter(visitor);
     }
     reader.accept(visitor, ClassReader.EXPAND_FRAMES);

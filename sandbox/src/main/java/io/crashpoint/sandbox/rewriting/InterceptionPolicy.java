@@ -1,21 +1,29 @@
 package io.crashpoint.sandbox.rewriting;
 
+import io.crashpoint.sandbox.runtime.ThreadMode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An adapter's exceptions from interception, read from {@value #RESOURCE_NAME}. Each value is a
- * comma-separated list of class name prefixes.
+ * An adapter's exceptions from interception, read from {@value #RESOURCE_NAME}. Each list holds
+ * class name prefixes, separated by commas.
  *
  * @param unmodifiedClasses not redirected, for example a JDBC driver over native code
  * @param harmlessThreadClasses may start threads, which must not affect a run
+ * @param sharedClasses classes of the library or adapter whose static fields all nodes share
+ * @param isolatedClasses dependencies that are treated like the library's own classes
  */
 public record InterceptionPolicy(
-    List<String> unmodifiedClasses, List<String> harmlessThreadClasses) {
+    List<String> unmodifiedClasses,
+    List<String> harmlessThreadClasses,
+    ThreadMode threads,
+    List<String> sharedClasses,
+    List<String> isolatedClasses) {
   public static final String RESOURCE_NAME = "META-INF/crashpoint/interception.properties";
 
   public static InterceptionPolicy read(@Nullable InputStream resource) throws IOException {
@@ -26,10 +34,14 @@ public record InterceptionPolicy(
     InterceptionPolicy policy =
         new InterceptionPolicy(
             removePrefixes(properties, "unmodifiedClasses"),
-            removePrefixes(properties, "harmlessThreadClasses"));
+            removePrefixes(properties, "harmlessThreadClasses"),
+            removeThreadMode(properties),
+            removePrefixes(properties, "sharedClasses"),
+            removePrefixes(properties, "isolatedClasses"));
     if (!properties.isEmpty()) {
       throw new IllegalArgumentException(
-          "%s has unknown keys %s: expected unmodifiedClasses or harmlessThreadClasses"
+          ("%s has unknown keys %s: expected unmodifiedClasses, harmlessThreadClasses, threads,"
+                  + " sharedClasses or isolatedClasses")
               .formatted(RESOURCE_NAME, properties.keySet()));
     }
     return policy;
@@ -41,6 +53,32 @@ public record InterceptionPolicy(
 
   boolean allowsThreads(String className) {
     return harmlessThreadClasses.stream().anyMatch(className::startsWith);
+  }
+
+  /** Returns how a class that the bundle lists under {@code origin} is treated. */
+  ClassOrigin adjustOrigin(String className, ClassOrigin origin) {
+    if (threads == ThreadMode.NONE) {
+      return origin;
+    } else if (isUnmodified(className) || sharedClasses.stream().anyMatch(className::startsWith)) {
+      return ClassOrigin.DEPENDENCY;
+    }
+    return origin == ClassOrigin.DEPENDENCY
+            && isolatedClasses.stream().anyMatch(className::startsWith)
+        ? ClassOrigin.LIBRARY
+        : origin;
+  }
+
+  private static ThreadMode removeThreadMode(Properties properties) {
+    String value = properties.getProperty("threads", "none").strip();
+    properties.remove("threads");
+    return Arrays.stream(ThreadMode.values())
+        .filter(mode -> mode.name().equalsIgnoreCase(value))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "%s has threads='%s': expected none, executors or simulated"
+                        .formatted(RESOURCE_NAME, value)));
   }
 
   private static List<String> removePrefixes(Properties properties, String key) {

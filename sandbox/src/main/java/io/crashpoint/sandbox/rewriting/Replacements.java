@@ -17,6 +17,7 @@ import io.crashpoint.sandbox.ordering.OrderedCollections;
 import io.crashpoint.sandbox.ordering.OrderedIdentityMap;
 import io.crashpoint.sandbox.random.SimulatedRandom;
 import io.crashpoint.sandbox.random.SimulatedSecureRandom;
+import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.ProcessCalls;
 import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.time.ClockCalls;
@@ -123,6 +124,17 @@ final class Replacements {
         || (!allowsThreads && THREAD_CALLS.matcher(call).lookingAt());
   }
 
+  /** Says how to resolve the escape of a call for which {@link #isEscape} holds. */
+  static String getAdvice(String owner, String name, String descriptor) {
+    if (name.startsWith("parallel")) {
+      return "; use a sequential stream";
+    }
+    return THREAD_CALLS.matcher(owner + '.' + name + descriptor).lookingAt()
+        ? Escapes.THREAD_ADVICE
+        : "; configure the library not to make this call, or, if its result cannot affect a run,"
+            + " list the calling class in unmodifiedClasses";
+  }
+
   static Pattern compileAlternatives(String... alternatives) {
     return Pattern.compile(String.join("|", alternatives));
   }
@@ -135,7 +147,7 @@ final class Replacements {
                 entry -> Type.getInternalName(entry.getValue())));
   }
 
-  private static Map<String, String> indexMethods(Class<?>... runtimeClasses) {
+  static Map<String, String> indexMethods(Class<?>... runtimeClasses) {
     Map<String, String> methods = new HashMap<>();
     for (Class<?> runtimeClass : runtimeClasses) {
       for (Method method : runtimeClass.getDeclaredMethods()) {

@@ -7,6 +7,10 @@ import java.util.WeakHashMap;
 
 /** Turns a call that would make a run nondeterministic into an error that names its call site. */
 public final class Escapes {
+  /** Says how to resolve an escape that uses a thread. */
+  public static final String THREAD_ADVICE =
+      "; set threads=simulated in the adapter's interception.properties";
+
   private static final StackWalker STACK_WALKER =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 

@@ -16,6 +16,7 @@ public final class RunState {
   /** For each class name, the number of its instances that have received a hash code. */
   private final Map<String, Integer> hashedObjectCounts = new HashMap<>();
 
+  private final Map<Class<?>, Object> singletons = new HashMap<>();
   private long temporaryNameCount;
 
   /** In a static initializer, the sandbox state to restore at its end; otherwise null. */
@@ -28,6 +29,11 @@ public final class RunState {
 
   public Random getRandom() {
     return random;
+  }
+
+  /** Returns, by class, the thread and the static fields of code that runs outside a node. */
+  public Map<Class<?>, Object> getSingletons() {
+    return singletons;
   }
 
   /** Returns the number of the next temporary file. */

@@ -2,6 +2,8 @@ package io.crashpoint.sandbox.runtime;
 
 import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.target.NodeEnvironment;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,9 @@ public final class Sandbox {
    */
   public static final long BASE_BUDGET = 10_000_000;
 
+  /** Precedes the internal name of a JDK class that a threaded target gets its own copy of. */
+  public static final String RELOCATION_PREFIX = "simulated/";
+
   /** The cost of an event, which limits a hang to 100,000 events beyond its extension. */
   private static final int EVENT_COST = 100;
 
@@ -24,7 +29,9 @@ public final class Sandbox {
   private static final StackWalker STACK_WALKER =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
+  private final List<Integer> heldLockStripes = new ArrayList<>();
   private @Nullable NodeEnvironment environment;
+  private @Nullable NodeProcess process;
   private RunState runState = new RunState(0);
   private long remainingBudget;
   private long extraIterations;
@@ -34,6 +41,7 @@ public final class Sandbox {
 
   private record SavedState(
       @Nullable NodeEnvironment environment,
+      @Nullable NodeProcess process,
       RunState runState,
       long remainingBudget,
       long extraIterations,
@@ -42,6 +50,10 @@ public final class Sandbox {
       @Nullable String escape) {}
 
   private Sandbox() {
+    listenToDisk();
+  }
+
+  private static void listenToDisk() {
     SimulatedDisk.setUnsupportedCallListener(
         callName -> Escapes.reportEscape("the simulated disk does not support " + callName));
   }
@@ -51,8 +63,25 @@ public final class Sandbox {
     return CURRENT.get();
   }
 
+  /** Makes the calling thread work for the simulation that {@code sandbox} belongs to. */
+  public static void setCurrent(Sandbox sandbox) {
+    CURRENT.set(sandbox);
+    listenToDisk();
+  }
+
+  /** Undoes {@link #setCurrent}. */
+  public static void clearCurrent() {
+    CURRENT.remove();
+  }
+
   /** Begins a task of the node that {@code environment} belongs to, with a new loop budget. */
   public void enter(NodeEnvironment environment) {
+    enter(environment, null);
+  }
+
+  /** {@code process} holds the node's threads, if its target has any. */
+  public void enter(NodeEnvironment environment, @Nullable NodeProcess process) {
+    this.process = process;
     this.environment = environment;
     remainingBudget = BASE_BUDGET;
     extraIterations = 0;
@@ -62,6 +91,7 @@ public final class Sandbox {
 
   /** Ends the task. */
   public void exit() {
+    process = null;
     environment = null;
   }
 
@@ -75,6 +105,7 @@ public final class Sandbox {
   public Object saveRunState() {
     return new SavedState(
         environment,
+        process,
         runState,
         remainingBudget,
         extraIterations,
@@ -87,6 +118,7 @@ public final class Sandbox {
   public void restoreRunState(Object state) {
     SavedState saved = (SavedState) state;
     environment = saved.environment;
+    process = saved.process;
     runState = saved.runState;
     remainingBudget = saved.remainingBudget;
     extraIterations = saved.extraIterations;
@@ -115,7 +147,10 @@ public final class Sandbox {
    * @throws LoopBudgetError if the budget is spent or the recursion is too deep
    */
   public void chargeEvent() {
-    chargeIterations(EVENT_COST, 1);
+    if (process != null) {
+      process.noteProgress();
+    }
+    chargeBudget(EVENT_COST, 1);
     if (environment != null
         && ++eventCount % EVENTS_PER_DEPTH_CHECK == 0
         && countTargetFrames() > MAX_TARGET_FRAME_COUNT) {
@@ -131,6 +166,12 @@ public final class Sandbox {
 
   /** Charges the running task for {@code iterations}; called by {@link Loops}. */
   public void chargeIterations(int iterations, int iterationCost) {
+    if (process == null || !process.chargeLoop(iterations * iterationCost)) {
+      chargeBudget(iterations, iterationCost);
+    }
+  }
+
+  private void chargeBudget(int iterations, int iterationCost) {
     if (environment == null) {
       return;
     }
@@ -150,6 +191,16 @@ public final class Sandbox {
     return environment;
   }
 
+  /** Returns the running node's threads; null where {@link #getEnvironment} is, or without any. */
+  public @Nullable NodeProcess getProcess() {
+    return process;
+  }
+
+  /** Returns the locks on shared objects that this simulation holds. */
+  public List<Integer> getHeldLockStripes() {
+    return heldLockStripes;
+  }
+
   public RunState getRunState() {
     return runState;
   }
@@ -164,12 +215,14 @@ public final class Sandbox {
   /** Suspends the task for a static initializer, which uses {@code initializerState}. */
   public void suspendTask(RunState initializerState) {
     environment = null;
+    process = null;
     runState = initializerState;
   }
 
-  /** Returns whether {@code frame} belongs to a class of a target. */
+  /** Returns whether {@code frame} belongs to a class of a target, and not to its JDK copy. */
   public static boolean isTargetFrame(StackWalker.StackFrame frame) {
-    return frame.getDeclaringClass().getClassLoader() instanceof TargetLoader;
+    return frame.getDeclaringClass().getClassLoader() instanceof TargetLoader
+        && !frame.getClassName().startsWith("simulated.java.");
   }
 
   private static long countTargetFrames() {

@@ -1,10 +1,12 @@
 package io.crashpoint.simulator.node;
 
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.threads.BlockedThread;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.InvalidSettingException;
 import io.crashpoint.trace.Event;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -60,6 +62,26 @@ final class FailureClassifier {
       Class<?> type = exception.getClass();
       return new Failure(kind, new FailureCause(type.getName(), type.getSimpleName()));
     }
+  }
+
+  /** Describes a deadlock by its threads' stacks, and groups it by where they wait. */
+  static Failure describeDeadlock(List<BlockedThread> cycle) {
+    String stacks =
+        cycle.stream()
+            .map(
+                thread ->
+                    thread.frames().stream()
+                        .map(FailureCause::formatFrame)
+                        .collect(
+                            Collectors.joining(" < ", "thread '" + thread.name() + "' at ", "")))
+            .collect(Collectors.joining("; ", "deadlock: ", ""));
+    String site =
+        cycle.stream()
+            .flatMap(thread -> thread.frames().stream().limit(1))
+            .map(FailureCause::formatMethod)
+            .sorted()
+            .collect(Collectors.joining(" and ", "deadlock in ", ""));
+    return new Failure(Event.FailureKind.HUNG, new FailureCause(stacks, site));
   }
 
   private static FailureCause describeException(Throwable exception, LoadedTarget target) {

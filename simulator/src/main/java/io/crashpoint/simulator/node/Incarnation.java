@@ -6,7 +6,10 @@ import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.disk.device.SimulatedDisk;
+import io.crashpoint.sandbox.runtime.RunState;
 import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.threads.SharedLocks;
+import io.crashpoint.sandbox.threads.ThreadScheduler;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
@@ -94,6 +97,7 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
             clock,
             context.createRandom("timing", index),
             context.getMicros(Setting.DISK_LATENCY),
+            context.target().getThreadMode(),
             this);
   }
 
@@ -130,23 +134,63 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
   @Override
   public void runTask(Runnable task) {
     Sandbox sandbox = context.sandbox();
-    sandbox.enter(this);
-    sandbox.extendBudget(extraIterations);
+    enterSandbox();
     try {
       task.run();
     } catch (Throwable exception) {
       reportException(Event.FailureKind.THREW, exception);
     } finally {
-      if (sandbox.isBudgetExceeded() || ++silentTaskCount > MAX_SILENT_TASK_COUNT) {
+      if (sandbox.isBudgetExceeded()
+          || (!scheduler.hasLibraryThreads() && ++silentTaskCount > MAX_SILENT_TASK_COUNT)) {
         endWithFailure(FailureClassifier.HANG);
       }
+      SharedLocks.releaseAll(sandbox);
       sandbox.exit();
     }
     if (runError != null) {
+      discardThreads();
       FailureClassifier.throwRunError(runError);
     }
     if (!alive && targetNode != null) {
       releaseResources();
+    }
+  }
+
+  private void enterSandbox() {
+    context.sandbox().enter(this, scheduler.getThreads());
+    context.sandbox().extendBudget(extraIterations);
+  }
+
+  @Override
+  public void renewBudget() {
+    if (context.sandbox().isBudgetExceeded()) {
+      endWithFailure(FailureClassifier.HANG);
+    }
+    enterSandbox();
+  }
+
+  @Override
+  public void handleTaskException(Throwable exception) {
+    reportException(Event.FailureKind.THREW, exception);
+  }
+
+  @Override
+  public void handleThreadException(String threadName, Throwable exception) {
+    if (FailureClassifier.isRunError(exception)) {
+      handleTaskException(exception);
+    }
+  }
+
+  /** Frees the stacks of the threads. Whatever their unwinding does leaves no mark on the run. */
+  private void discardThreads() {
+    ThreadScheduler threads = scheduler.getThreads();
+    if (threads != null && threads.hasLiveThreads()) {
+      Sandbox sandbox = context.sandbox();
+      Object runState = sandbox.saveRunState();
+      sandbox.suspendTask(new RunState(0));
+      enterSandbox();
+      threads.discardThreads();
+      sandbox.restoreRunState(runState);
     }
   }
 
@@ -167,8 +211,10 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
   public void releaseResources() {
     TargetNode node = targetNode;
     targetNode = null;
+    discardThreads();
     if (node != null) {
-      context.sandbox().enter(this);
+      enterSandbox();
+      scheduler.setInlineExecutor(scheduler.getProtocolExecutor());
       try {
         node.releaseResources();
       } finally {
@@ -201,13 +247,27 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
   private @Nullable IoFault interceptCall(StorageCall call) {
     context.sandbox().chargeEvent();
     silentTaskCount = 0;
+    boolean isSync =
+        call.kind() == CallKind.SYNC
+            || call.kind() == CallKind.DATA_SYNC
+            || call.kind() == CallKind.SYNC_DIRECTORY;
+    // The disk reads a file's state only after it has intercepted the sync, so others may run here.
+    boolean suspends = isSync && scheduler.hasLibraryThreads();
+    String role = storageRole;
+    if (suspends) {
+      storageRole = null;
+      scheduler.awaitDisk(host.drawStall());
+      storageRole = role;
+    }
     IoFault fault = host.interceptCall(call);
     if (!alive) {
       throw new CrashSignal();
     }
-    if (call.kind() == CallKind.SYNC
-        || call.kind() == CallKind.DATA_SYNC
-        || call.kind() == CallKind.SYNC_DIRECTORY) {
+    if (suspends) {
+      storageRole = null;
+      scheduler.awaitTaskTime();
+      storageRole = role;
+    } else if (isSync) {
       scheduler.addSyncLatency();
     }
     return fault;
@@ -223,7 +283,8 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
     }
   }
 
-  private void endWithFailure(FailureClassifier.Failure failure) {
+  @Override
+  public void endWithFailure(FailureClassifier.Failure failure) {
     if (alive) {
       host.handleFailure(failure.kind(), failure.cause());
     }
@@ -286,7 +347,7 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
 
   @Override
   public TaskExecutor createBackgroundExecutor(String name) {
-    return scheduler.createBackgroundExecutor(host::drawStall);
+    return scheduler.createBackgroundExecutor(name, host::drawStall);
   }
 
   @Override

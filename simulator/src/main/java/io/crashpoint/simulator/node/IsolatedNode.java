@@ -11,6 +11,7 @@ import io.crashpoint.disk.device.PagePool;
 import io.crashpoint.disk.device.ReadSet;
 import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.fault.FileRoles;
 import io.crashpoint.simulator.run.RunContext;
@@ -37,6 +38,7 @@ public final class IsolatedNode implements IncarnationHost {
   private final SortedSet<Long> repairs = new TreeSet<>();
   private final List<RecoveryPoint> points = new ArrayList<>();
   private boolean capturePoints;
+  private boolean formatted;
   private long previousCallHash;
   private @Nullable RecoveredState state;
   private Event.@Nullable Failed failure;
@@ -78,12 +80,27 @@ public final class IsolatedNode implements IncarnationHost {
   /** Returns the formatted disk of a node that has never run. */
   public static DiskImage formatDisk(RunContext context, int node) {
     Target target = context.target().getTarget();
+    // Threads block while they format, and the cluster must not run meanwhile.
+    boolean blocks = context.target().getThreadMode() == ThreadMode.SIMULATED;
+    RunContext ownContext = blocks ? context.withNewQueue() : context;
     IsolatedNode formatter =
-        new IsolatedNode(context, node, DiskImage.EMPTY, new FileRoles(target));
+        new IsolatedNode(ownContext, node, DiskImage.EMPTY, new FileRoles(target));
     formatter.incarnation.runAdapterCall(
-        () ->
-            target.formatNode(
-                formatter.incarnation, RunContext.getInitialConfiguration(context.scenario())));
+        () -> {
+          target.formatNode(
+              formatter.incarnation, RunContext.getInitialConfiguration(context.scenario()));
+          formatter.formatted = true;
+        });
+    if (!ownContext
+        .queue()
+        .runUntil(
+            () -> formatter.formatted || formatter.failure != null,
+            context.getLivenessBoundMicros())) {
+      formatter.handleFailure(
+          Event.FailureKind.STALLED, new FailureCause("formatNode did not return", ""));
+    }
+    DiskState formattedDisk = formatter.incarnation.end();
+    formatter.incarnation.releaseResources();
     if (formatter.failure != null) {
       throw new IllegalStateException(
           "the target could not format node "
@@ -93,10 +110,7 @@ public final class IsolatedNode implements IncarnationHost {
     }
     // The process model keeps unsynced data unsynced.
     boolean synced = target.getCapabilities().contains(Capability.DURABLE_FORMAT);
-    return formatter
-        .incarnation
-        .end()
-        .createImage(synced ? DiskModel.PROCESS : DiskModel.LINUX, Loss.NONE);
+    return formattedDisk.createImage(synced ? DiskModel.PROCESS : DiskModel.LINUX, Loss.NONE);
   }
 
   /**

@@ -24,6 +24,15 @@ record NodeClock(long offsetMillis, long ratePercent) {
     return offsetMillis + nowMicros * ratePercent / (100 * ValueType.MILLISECOND);
   }
 
+  long getTimeNanos(long nowMicros) {
+    return offsetMillis * 1_000_000 + nowMicros * ratePercent * 10;
+  }
+
+  /** Returns the virtual microseconds in which the clock advances by {@code delayNanos}. */
+  long convertNanos(long delayNanos) {
+    return delayNanos / (ratePercent * 10) + 1;
+  }
+
   /** Returns the virtual microseconds in which the clock advances by {@code delayMillis}. */
   long convertDelay(long delayMillis) {
     long boundedMillis = Math.max(0, Math.min(delayMillis, MAX_TIMER_MILLIS));

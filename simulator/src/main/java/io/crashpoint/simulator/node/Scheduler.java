@@ -1,11 +1,18 @@
 package io.crashpoint.simulator.node;
 
+import io.crashpoint.sandbox.runtime.ThreadMode;
+import io.crashpoint.sandbox.threads.ScheduledThread;
+import io.crashpoint.sandbox.threads.ThreadScheduler;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.target.TaskExecutor;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when the tasks of one incarnation run, and accounts for the virtual time they take. */
 public final class Scheduler {
@@ -18,6 +25,17 @@ public final class Scheduler {
 
     /** Called at the start of a task that a timer started. */
     void onTimer();
+
+    /** Gives the thread that is about to run a new loop budget. */
+    void renewBudget();
+
+    /** Handles what a task threw on a simulated thread. */
+    void handleTaskException(Throwable exception);
+
+    /** Handles an exception that ended a thread of the library. */
+    void handleThreadException(String threadName, Throwable exception);
+
+    void endWithFailure(FailureClassifier.Failure failure);
   }
 
   /** A background executor's longest start delay is the disk latency, halved 0 to 5 times. */
@@ -30,6 +48,13 @@ public final class Scheduler {
   private final TaskRunner runner;
   private final SimulatedExecutor protocolExecutor;
   private final List<SimulatedExecutor> backgroundExecutors = new ArrayList<>();
+  private final ThreadMode mode;
+  private final @Nullable ThreadScheduler threads;
+
+  /** The hash of the latest storage call of each thread that the library owns. */
+  private final Map<ScheduledThread, Long> lastCallHashes = new HashMap<>();
+
+  private long diskStallEndMicros;
   private SimulatedExecutor currentExecutor;
   private long taskElapsedMicros;
 
@@ -38,13 +63,19 @@ public final class Scheduler {
       NodeClock clock,
       RandomStream timing,
       long diskLatencyMicros,
+      ThreadMode mode,
       TaskRunner runner) {
+    this.mode = mode;
     this.queue = queue;
     this.clock = clock;
     this.timing = timing;
     this.diskLatencyMicros = diskLatencyMicros;
     this.runner = runner;
-    protocolExecutor = new SimulatedExecutor(this, queue, () -> 1);
+    threads =
+        mode == ThreadMode.NONE
+            ? null
+            : new ThreadScheduler(new NodeThreads(queue, clock, this, runner), mode);
+    protocolExecutor = new SimulatedExecutor("protocol", this, queue, () -> 1);
     currentExecutor = protocolExecutor;
   }
 
@@ -52,24 +83,62 @@ public final class Scheduler {
     return protocolExecutor;
   }
 
+  @Nullable ThreadScheduler getThreads() {
+    return threads;
+  }
+
+  /** Returns whether the library starts threads and blocks, so that a sync suspends its caller. */
+  boolean hasLibraryThreads() {
+    return mode == ThreadMode.SIMULATED;
+  }
+
   /** Creates an executor each of whose tasks also waits for {@code stallMicros}. */
-  TaskExecutor createBackgroundExecutor(LongSupplier stallMicros) {
+  TaskExecutor createBackgroundExecutor(String name, LongSupplier stallMicros) {
     // Executors differ in speed, so that over many seeds each of them falls behind the others.
     long maximumDelay = diskLatencyMicros >> timing.nextInt(SPEED_CLASS_COUNT);
     SimulatedExecutor executor =
         new SimulatedExecutor(
-            this, queue, () -> 1 + timing.nextLong(maximumDelay + 1) + stallMicros.getAsLong());
+            name,
+            this,
+            queue,
+            () -> 1 + timing.nextLong(maximumDelay + 1) + stallMicros.getAsLong());
     backgroundExecutors.add(executor);
     return executor;
   }
 
-  /** Runs {@code task} of {@code executor}, and returns the time at which it ends. */
-  long runTask(SimulatedExecutor executor, Runnable task) {
+  /** Runs {@code task} of {@code executor}, and tells the executor when it has ended. */
+  void runTask(SimulatedExecutor executor, Runnable task) {
     if (!runner.isAlive()) {
-      return 0;
+      executor.finishTask(0);
+    } else if (threads != null && (hasLibraryThreads() || threads.hasLiveThreads())) {
+      threads.startTask(executor.getThread(threads), () -> runOnThread(executor, task));
+    } else {
+      currentExecutor = executor;
+      setInlineExecutor(executor);
+      runner.runTask(task);
+      setInlineExecutor(null);
+      executor.finishTask(endTaskTime());
     }
-    currentExecutor = executor;
-    runner.runTask(task);
+  }
+
+  /** Sets the executor whose task runs on the caller's stack; null ends that task. */
+  void setInlineExecutor(@Nullable SimulatedExecutor executor) {
+    if (threads != null) {
+      threads.setInlineThread(executor == null ? null : executor.getThread(threads));
+    }
+  }
+
+  private void runOnThread(SimulatedExecutor executor, Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable exception) {
+      runner.handleTaskException(exception);
+    }
+    executor.finishTask(getTaskTimeMicros());
+  }
+
+  /** Returns the time that the running task has reached, and starts the next one from zero. */
+  long endTaskTime() {
     long endMicros = getTaskTimeMicros();
     taskElapsedMicros = 0;
     return endMicros;
@@ -106,12 +175,32 @@ public final class Scheduler {
     delayTask(timing.nextLong(diskLatencyMicros + 1));
   }
 
-  public boolean hasBackgroundExecutors() {
-    return !backgroundExecutors.isEmpty();
+  /** Suspends a thread of the library for the latency of one sync, and while its disk stalls. */
+  void awaitDisk(long stallMicros) {
+    delayTask(Math.max(stallMicros, diskStallEndMicros - queue.getNowMicros()));
+    addSyncLatency();
+    awaitTaskTime();
   }
 
-  /** Blocks background executor {@code number}, counted from 1, or all of them for 0. */
+  /** Suspends a thread of the library until virtual time has caught up with its own. */
+  void awaitTaskTime() {
+    long delayMicros = endTaskTime() - queue.getNowMicros();
+    if (delayMicros > 0) {
+      Objects.requireNonNull(threads).delay(delayMicros);
+    }
+  }
+
+  /** Returns whether {@link #stallExecutors} has any effect. */
+  public boolean hasBackgroundExecutors() {
+    return hasLibraryThreads() || !backgroundExecutors.isEmpty();
+  }
+
+  /**
+   * Blocks background executor {@code number}, counted from 1, or all of them for 0. A library with
+   * its own threads has all of its syncs blocked too.
+   */
   public void stallExecutors(long number, long untilMicros) {
+    diskStallEndMicros = Math.max(diskStallEndMicros, untilMicros);
     for (int index = 0; index < backgroundExecutors.size(); index++) {
       if (number == 0 || (number - 1) % backgroundExecutors.size() == index) {
         backgroundExecutors.get(index).blockUntil(untilMicros);
@@ -123,10 +212,15 @@ public final class Scheduler {
   public void pauseUntil(long untilMicros) {
     protocolExecutor.blockUntil(untilMicros);
     stallExecutors(0, untilMicros);
+    if (threads != null) {
+      threads.pauseUntil(untilMicros);
+    }
   }
 
   /** Stores the hash of the running task's storage call; returns its executor's previous one. */
   public long exchangeLastCallHash(long callHash) {
-    return currentExecutor.exchangeLastCallHash(callHash);
+    return threads == null
+        ? currentExecutor.exchangeLastCallHash(callHash)
+        : Objects.requireNonNullElse(lastCallHashes.put(threads.getCurrentThread(), callHash), 0L);
   }
 }

@@ -1,9 +1,12 @@
 package io.crashpoint.simulator.node;
 
+import io.crashpoint.sandbox.threads.ScheduledThread;
+import io.crashpoint.sandbox.threads.ThreadScheduler;
 import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.target.TaskExecutor;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A serial executor in virtual time. A task runs at one instant. The time that its syncs take
@@ -14,6 +17,7 @@ import java.util.function.LongSupplier;
 final class SimulatedExecutor implements TaskExecutor {
   private record Task(long earliestMicros, Runnable action) {}
 
+  private final String name;
   private final Scheduler scheduler;
   private final EventQueue queue;
   private final LongSupplier startDelay;
@@ -22,8 +26,10 @@ final class SimulatedExecutor implements TaskExecutor {
   private long availableMicros;
   private boolean scheduled;
   private long lastCallHash;
+  private @Nullable ScheduledThread thread;
 
-  SimulatedExecutor(Scheduler scheduler, EventQueue queue, LongSupplier startDelay) {
+  SimulatedExecutor(String name, Scheduler scheduler, EventQueue queue, LongSupplier startDelay) {
+    this.name = name;
     this.scheduler = scheduler;
     this.queue = queue;
     this.startDelay = startDelay;
@@ -83,7 +89,20 @@ final class SimulatedExecutor implements TaskExecutor {
 
   private void runTask(Runnable task) {
     scheduled = true;
-    blockUntil(scheduler.runTask(this, task));
+    scheduler.runTask(this, task);
+  }
+
+  /** Returns the thread on which the tasks of a threaded target run. */
+  ScheduledThread getThread(ThreadScheduler threads) {
+    if (thread == null) {
+      thread = threads.createThread(name);
+    }
+    return thread;
+  }
+
+  /** Ends the running task, which takes until {@code endMicros}. */
+  void finishTask(long endMicros) {
+    blockUntil(endMicros);
     scheduled = false;
     scheduleNextTask();
   }

@@ -32,6 +32,11 @@ public record RunContext(
     return new RunContext(nodeTarget, nodeScenario, queue, sandbox, pagePool);
   }
 
+  /** Returns this context with a virtual time of its own, which starts from zero. */
+  public RunContext withNewQueue() {
+    return new RunContext(target, scenario, new EventQueue(), sandbox, pagePool);
+  }
+
   public static Configuration getInitialConfiguration(Scenario scenario) {
     return new Configuration(scenario.settings().getInitialVoters(), 0, 0);
   }

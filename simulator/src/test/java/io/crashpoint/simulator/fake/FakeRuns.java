@@ -3,6 +3,7 @@ package io.crashpoint.simulator.fake;
 import io.crashpoint.disk.device.PagePool;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.sandbox.rewriting.InterceptionPolicy;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
@@ -20,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -66,13 +68,34 @@ public final class FakeRuns {
   }
 
   private static LoadedTarget loadTarget() {
+    return loadTarget("", List.of());
+  }
+
+  /** Loads the fake adapter with the interception {@code policy}, and a library of classes. */
+  public static LoadedTarget loadTarget(String policy, List<Class<?>> libraryClasses) {
+    Path adapter =
+        writeJar(
+            List.of(FakeTarget.class, FakeNode.class),
+            Map.of(
+                "META-INF/services/" + Target.class.getName(),
+                FakeTarget.class.getName(),
+                InterceptionPolicy.RESOURCE_NAME,
+                policy));
+    Path library = writeJar(libraryClasses, Map.of());
+    return LoadedTarget.load(
+        new TargetBundle("fake", List.of(adapter), List.of(library), List.of()));
+  }
+
+  private static Path writeJar(List<Class<?>> classes, Map<String, String> resources) {
     try {
       Path jar = Files.createTempFile("fake-target", ".jar");
       jar.toFile().deleteOnExit();
       try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(jar))) {
-        output.putNextEntry(new ZipEntry("META-INF/services/" + Target.class.getName()));
-        output.write(FakeTarget.class.getName().getBytes(StandardCharsets.UTF_8));
-        for (Class<?> type : List.of(FakeTarget.class, FakeNode.class)) {
+        for (Map.Entry<String, String> resource : resources.entrySet()) {
+          output.putNextEntry(new ZipEntry(resource.getKey()));
+          output.write(resource.getValue().getBytes(StandardCharsets.UTF_8));
+        }
+        for (Class<?> type : classes) {
           String name = type.getName().replace('.', '/') + ".class";
           output.putNextEntry(new ZipEntry(name));
           try (InputStream classFile = type.getResourceAsStream("/" + name)) {
@@ -80,7 +103,7 @@ public final class FakeRuns {
           }
         }
       }
-      return LoadedTarget.load(new TargetBundle("fake", List.of(jar), List.of(), List.of()));
+      return jar;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

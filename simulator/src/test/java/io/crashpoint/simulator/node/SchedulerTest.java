@@ -2,6 +2,7 @@ package io.crashpoint.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.target.TaskExecutor;
@@ -13,14 +14,14 @@ class SchedulerTest implements Scheduler.TaskRunner {
   private final EventQueue queue = new EventQueue();
   private final NodeClock fastClock = new NodeClock(7_000, 200);
   private final Scheduler scheduler =
-      new Scheduler(queue, fastClock, new RandomStream(1, "timing", 0), 0, this);
+      new Scheduler(queue, fastClock, new RandomStream(1, "timing", 0), 0, ThreadMode.NONE, this);
   private final TaskExecutor protocol = scheduler.getProtocolExecutor();
   private final List<String> log = new ArrayList<>();
   private boolean alive = true;
 
   @Test
   void delayOfATaskDelaysWhatItPostsAndItsSuccessor() {
-    TaskExecutor background = scheduler.createBackgroundExecutor(() -> 0);
+    TaskExecutor background = scheduler.createBackgroundExecutor("test", () -> 0);
     protocol.execute(
         () -> {
           background.execute(createTask("before"));
@@ -54,7 +55,7 @@ class SchedulerTest implements Scheduler.TaskRunner {
   @Test
   void stallBlocksOnlyItsExecutor() {
     for (int number = 1; number <= 6; number++) {
-      scheduler.createBackgroundExecutor(() -> 0).execute(createTask("executor" + number));
+      scheduler.createBackgroundExecutor("test", () -> 0).execute(createTask("executor" + number));
     }
     scheduler.stallExecutors(6, 900);
     runQueue();
@@ -64,7 +65,7 @@ class SchedulerTest implements Scheduler.TaskRunner {
 
   @Test
   void pauseBlocksEveryExecutor() {
-    scheduler.createBackgroundExecutor(() -> 0).execute(createTask("background"));
+    scheduler.createBackgroundExecutor("test", () -> 0).execute(createTask("background"));
     protocol.execute(createTask("protocol"));
     scheduler.pauseUntil(900);
 
@@ -90,6 +91,18 @@ class SchedulerTest implements Scheduler.TaskRunner {
   private void runQueue() {
     queue.runUntil(() -> false, 1_000_000);
   }
+
+  @Override
+  public void renewBudget() {}
+
+  @Override
+  public void handleTaskException(Throwable exception) {}
+
+  @Override
+  public void handleThreadException(String threadName, Throwable exception) {}
+
+  @Override
+  public void endWithFailure(FailureClassifier.Failure failure) {}
 
   @Override
   public boolean isAlive() {

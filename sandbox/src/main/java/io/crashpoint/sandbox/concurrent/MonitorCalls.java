@@ -1,0 +1,106 @@
+package io.crashpoint.sandbox.concurrent;
+
+import io.crashpoint.sandbox.runtime.Escapes;
+import io.crashpoint.sandbox.runtime.Replaces;
+import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.threads.SharedLocks;
+import io.crashpoint.sandbox.threads.ThreadScheduler;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/** Replaces the monitor instructions, {@code wait} and {@code notify}, and guards handlers. */
+public final class MonitorCalls {
+  private MonitorCalls() {}
+
+  public static void enterMonitor(Object object) {
+    Objects.requireNonNull(object);
+    ThreadScheduler scheduler = ThreadScheduler.findCurrent();
+    if (scheduler != null) {
+      scheduler.getMonitors().enter(object);
+    }
+  }
+
+  public static void exitMonitor(Object object) {
+    ThreadScheduler scheduler = ThreadScheduler.findCurrent();
+    if (scheduler != null) {
+      scheduler.getMonitors().exit(object);
+    }
+  }
+
+  /** Enters a monitor in a class whose static fields parallel simulations share. */
+  public static void enterSharedMonitor(Object object) {
+    enterMonitor(object);
+    SharedLocks.lock(Sandbox.getCurrent(), object);
+  }
+
+  public static void exitSharedMonitor(Object object) {
+    SharedLocks.unlock(Sandbox.getCurrent(), object);
+    exitMonitor(object);
+  }
+
+  @Replaces(Object.class)
+  public static void wait(Object object) throws InterruptedException {
+    wait(object, 0, 0);
+  }
+
+  @Replaces(Object.class)
+  public static void wait(Object object, long millis) throws InterruptedException {
+    wait(object, millis, 0);
+  }
+
+  @Replaces(Object.class)
+  public static void wait(Object object, long millis, int nanos) throws InterruptedException {
+    long timeoutNanos = SimulatedThread.convertTimeout(millis, nanos);
+    ThreadScheduler.requireCurrent("call of java.lang.Object.wait")
+        .getMonitors()
+        .awaitNotification(object, timeoutNanos == 0 ? ThreadScheduler.NO_TIMEOUT : timeoutNanos);
+  }
+
+  @Replaces(TimeUnit.class)
+  public static void timedWait(TimeUnit unit, Object object, long timeout)
+      throws InterruptedException {
+    if (timeout > 0) {
+      wait(object, Math.max(1, unit.toMillis(timeout)));
+    }
+  }
+
+  @Replaces(Object.class)
+  public static void notify(Object object) {
+    notifyWaiters(object, 1);
+  }
+
+  @Replaces(Object.class)
+  public static void notifyAll(Object object) {
+    notifyWaiters(object, Integer.MAX_VALUE);
+  }
+
+  private static void notifyWaiters(Object object, int maxCount) {
+    ThreadScheduler scheduler = ThreadScheduler.findCurrent();
+    if (scheduler != null) {
+      scheduler.getMonitors().notifyWaiters(object, maxCount);
+    }
+  }
+
+  /**
+   * Called at the start of every exception handler; returns true if the node has ended. It also
+   * sees the errors that must end the run, which a future or a catch block would hide.
+   */
+  public static boolean shouldSkipHandler(Throwable exception) {
+    ThreadScheduler scheduler = ThreadScheduler.findCurrent();
+    if (exception instanceof IncompatibleClassChangeError
+        || exception instanceof NoClassDefFoundError) {
+      String message = String.valueOf(exception.getMessage()).replace('/', '.');
+      if (message.contains(Sandbox.RELOCATION_PREFIX.replace('/', '.') + "java.")
+          || message.contains(MonitorCalls.class.getPackageName())) {
+        throw Escapes.blockEscape(
+            "use of an API that is not simulated ("
+                + exception
+                + "); only the thread APIs of Java 17 are, and no class of the JDK or in"
+                + " unmodifiedClasses accepts their objects");
+      }
+    } else if (scheduler != null && exception instanceof OutOfMemoryError) {
+      scheduler.getHost().reportUncaughtException("", exception);
+    }
+    return scheduler != null && !scheduler.getHost().isAlive();
+  }
+}

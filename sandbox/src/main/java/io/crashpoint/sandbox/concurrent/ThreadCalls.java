@@ -1,0 +1,102 @@
+package io.crashpoint.sandbox.concurrent;
+
+import io.crashpoint.sandbox.random.SimulatedRandom;
+import io.crashpoint.sandbox.runtime.Replaces;
+import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.threads.ThreadScheduler;
+import io.crashpoint.sandbox.time.ClockCalls;
+import java.util.ServiceLoader;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/** Replaces the JDK methods outside {@link Thread} that block or depend on the running thread. */
+public final class ThreadCalls {
+  private static final long NANOS_PER_MILLI = 1_000_000;
+  private static final StackWalker STACK_WALKER =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
+  private ThreadCalls() {}
+
+  /** Has the resolution that timed waits need, and lets time pass for a thread that polls it. */
+  @Replaces(System.class)
+  public static long nanoTime() {
+    ThreadScheduler scheduler = ThreadScheduler.findCurrent();
+    if (scheduler == null) {
+      return ClockCalls.nanoTime();
+    }
+    scheduler.chargePoll();
+    return scheduler.getHost().getClockNanos();
+  }
+
+  @Replaces(System.class)
+  public static long currentTimeMillis() {
+    SimulatedThread.onSpinWait();
+    return ClockCalls.currentTimeMillis();
+  }
+
+  @Replaces(TimeUnit.class)
+  public static void sleep(TimeUnit unit, long timeout) throws InterruptedException {
+    long nanos = unit.toNanos(timeout);
+    if (nanos > 0) {
+      SimulatedThread.sleep(nanos / NANOS_PER_MILLI, (int) (nanos % NANOS_PER_MILLI));
+    }
+  }
+
+  @Replaces(TimeUnit.class)
+  public static void timedJoin(TimeUnit unit, SimulatedThread thread, long timeout)
+      throws InterruptedException {
+    if (timeout > 0) {
+      thread.join(Math.max(1, unit.toMillis(timeout)));
+    }
+  }
+
+  /** A node is only ever killed, so its hooks never run. */
+  @Replaces(Runtime.class)
+  public static void addShutdownHook(Runtime runtime, SimulatedThread hook) {}
+
+  @Replaces(Runtime.class)
+  public static boolean removeShutdownHook(Runtime runtime, SimulatedThread hook) {
+    return true;
+  }
+
+  @Replaces(ServiceLoader.class)
+  public static <T> ServiceLoader<T> load(Class<T> service) {
+    return ServiceLoader.load(service, SimulatedThread.currentThread().getContextClassLoader());
+  }
+
+  static ClassLoader findTargetLoader() {
+    return STACK_WALKER
+        .walk(frames -> frames.filter(Sandbox::isTargetFrame).findFirst())
+        .map(frame -> frame.getDeclaringClass().getClassLoader())
+        .orElseGet(ClassLoader::getPlatformClassLoader);
+  }
+
+  /** Selects a thread's queue in a fork-join pool, and its counter cell in a map. */
+  @Replaces(ThreadLocalRandom.class)
+  public static int getProbe() {
+    return advanceProbe(SimulatedThread.currentThread().hashCode());
+  }
+
+  @Replaces(ThreadLocalRandom.class)
+  public static int advanceProbe(int probe) {
+    return probe * 0x9e3779b9 + 1;
+  }
+
+  @SuppressWarnings("removal") // The descriptor must equal the JDK's.
+  @Replaces(ThreadLocalRandom.class)
+  public static void setInheritedAccessControlContext(
+      SimulatedThread thread, java.security.AccessControlContext context) {}
+
+  @Replaces(ThreadLocalRandom.class)
+  public static void localInit() {}
+
+  @Replaces(ThreadLocalRandom.class)
+  public static int nextSecondarySeed() {
+    return SimulatedRandom.current().nextInt() | 1 << 16;
+  }
+
+  @Replaces(ThreadLocalRandom.class)
+  public static void eraseThreadLocals(SimulatedThread thread) {
+    thread.locals.clear();
+  }
+}

@@ -1,0 +1,145 @@
+package io.crashpoint.sandbox.rewriting;
+
+import io.crashpoint.sandbox.concurrent.JdkInternals;
+import io.crashpoint.sandbox.concurrent.SimulatedInheritableThreadLocal;
+import io.crashpoint.sandbox.concurrent.SimulatedLockSupport;
+import io.crashpoint.sandbox.concurrent.SimulatedOwnableSynchronizer;
+import io.crashpoint.sandbox.concurrent.SimulatedThread;
+import io.crashpoint.sandbox.concurrent.SimulatedThreadGroup;
+import io.crashpoint.sandbox.concurrent.SimulatedThreadLocal;
+import io.crashpoint.sandbox.concurrent.StrongReferences;
+import io.crashpoint.sandbox.runtime.Sandbox;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.commons.ClassRemapper;
+import org.objectweb.asm.commons.Remapper;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/**
+ * Points a threaded target at simulated threads. It renames the JDK classes that have a simulated
+ * counterpart, and moves {@code java.util.concurrent} into the target's loader, where it is
+ * rewritten like the library. That copy is always Java 17's, which the build unpacks from a Maven
+ * artifact, so a schedule does not depend on the running JDK (journal/thread-scheduler.md).
+ */
+public final class Relocation extends Remapper {
+  private static final String PREFIX = Sandbox.RELOCATION_PREFIX;
+  private static final String COLLECTIONS = "java/util/Collections";
+  private static final Pattern RELOCATED_CLASSES =
+      Pattern.compile(
+          "java/util/(Timer(Task|Thread|\\$.*)?|TaskQueue|Collections\\$Synchronized\\w+"
+              + "|concurrent/(?!atomic/|\\w+Exception$"
+              + "|(TimeUnit|ConcurrentMap|Callable|Executor|ThreadLocalRandom)$).*)");
+  private static final Map<String, Class<?>> RENAMED_CLASSES =
+      Map.ofEntries(
+          Map.entry("java/lang/Thread", SimulatedThread.class),
+          Map.entry(
+              "java/lang/Thread$UncaughtExceptionHandler",
+              SimulatedThread.UncaughtExceptionHandler.class),
+          Map.entry("java/lang/ThreadGroup", SimulatedThreadGroup.class),
+          Map.entry("java/lang/ThreadLocal", SimulatedThreadLocal.class),
+          Map.entry("java/lang/InheritableThreadLocal", SimulatedInheritableThreadLocal.class),
+          Map.entry("java/lang/ref/WeakReference", StrongReferences.Weak.class),
+          Map.entry("java/lang/ref/SoftReference", StrongReferences.Soft.class),
+          Map.entry("java/lang/ref/PhantomReference", StrongReferences.Phantom.class),
+          Map.entry("java/lang/ref/Cleaner", StrongReferences.IdleCleaner.class),
+          Map.entry("jdk/internal/ref/CleanerFactory", StrongReferences.IdleCleaner.class),
+          Map.entry("java/util/WeakHashMap", LinkedHashMap.class),
+          Map.entry("java/util/concurrent/locks/LockSupport", SimulatedLockSupport.class),
+          Map.entry(
+              "java/util/concurrent/locks/AbstractOwnableSynchronizer",
+              SimulatedOwnableSynchronizer.class),
+          Map.entry("jdk/internal/misc/Unsafe", JdkInternals.class),
+          Map.entry("jdk/internal/util/ArraysSupport", JdkInternals.class));
+
+  private Relocation() {
+    super(Opcodes.ASM9);
+  }
+
+  /** Returns the class file of the JDK class that is relocated to {@code name}, or null. */
+  public static byte @Nullable [] readJdkClass(String name) throws IOException {
+    if (!isRelocated(name)) {
+      return null;
+    }
+    String resource = "/META-INF/crashpoint/jdk/" + name.substring(PREFIX.length()) + ".bin";
+    try (InputStream classFile = Relocation.class.getResourceAsStream(resource)) {
+      return classFile == null ? null : classFile.readAllBytes();
+    }
+  }
+
+  static boolean isRelocated(String internalName) {
+    return internalName.startsWith(PREFIX);
+  }
+
+  /** Returns {@code classFile} with every name of a renamed or relocated class replaced. */
+  public static byte[] relocateNames(byte[] classFile) {
+    ClassNode node = new ClassNode();
+    new ClassReader(classFile).accept(new ClassRemapper(node, new Relocation()), 0);
+    if (node.name.equals(COLLECTIONS)) {
+      // Only the wrappers are relocated: their monitors must be the ones that the library enters.
+      node.name = PREFIX + COLLECTIONS;
+      node.fields.clear();
+      node.methods.removeIf(method -> !method.name.startsWith("synchronized"));
+    }
+    if (node.name.startsWith(PREFIX + COLLECTIONS)) {
+      node.innerClasses.clear();
+      node.nestMembers = null;
+      node.nestHostClass = null;
+    }
+    if (node.name.equals(PREFIX + "java/util/concurrent/ForkJoinPool")) {
+      removePoolNumbers(node);
+    }
+    for (MethodNode method : node.methods) {
+      for (AbstractInsnNode instruction : method.instructions) {
+        if (instruction instanceof MethodInsnNode call
+            && call.owner.equals(COLLECTIONS)
+            && call.name.startsWith("synchronized")) {
+          call.owner = PREFIX + COLLECTIONS;
+        }
+      }
+    }
+    ClassWriter writer = new ClassWriter(0);
+    node.accept(writer);
+    return writer.toByteArray();
+  }
+
+  /** The counter of pools is used through a handle, which cannot reach an incarnation's field. */
+  private static void removePoolNumbers(ClassNode pool) {
+    // A field with a constant value stays in its class.
+    pool.fields.stream()
+        .filter(field -> field.name.equals("poolIds"))
+        .forEach(field -> field.value = 0);
+    for (MethodNode method : pool.methods) {
+      for (AbstractInsnNode instruction : method.instructions.toArray()) {
+        if (instruction instanceof MethodInsnNode call
+            && (call.name + call.desc).equals("getAndAdd(I)I")) {
+          method.instructions.insertBefore(call, new InsnNode(Opcodes.POP2));
+          method.instructions.set(call, new InsnNode(Opcodes.ICONST_0));
+        }
+      }
+    }
+  }
+
+  @Override
+  public String map(String internalName) {
+    Class<?> renamed = RENAMED_CLASSES.get(internalName);
+    if (renamed != null) {
+      return Type.getInternalName(renamed);
+    }
+    return internalName.startsWith("java/util/")
+            && RELOCATED_CLASSES.matcher(internalName).matches()
+        ? PREFIX + internalName
+        : internalName;
+  }
+}

@@ -1,0 +1,276 @@
+package io.crashpoint.sandbox.rewriting;
+
+import io.crashpoint.sandbox.concurrent.ProcessState;
+import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.threads.StaticFields;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/**
+ * Gives each incarnation its own static fields. They move from their class to a generated subclass
+ * of {@link StaticFields}, and the static initializer runs again in each incarnation.
+ */
+final class StaticFieldIsolation {
+  private static final String HOLDER_SUFFIX = "$$StaticFields";
+  private static final String INITIALIZER = "crashpoint$initialize";
+  private static final String GETTER = "getCurrent";
+  private static final String BASE_CLASS = Type.getInternalName(StaticFields.class);
+  private static final String CONCURRENT = Sandbox.RELOCATION_PREFIX + "java/util/concurrent/";
+
+  /** The relocated classes whose static fields hold threads or number them. */
+  private static final Set<String> ISOLATED_JDK_CLASSES =
+      Set.of(
+          Sandbox.RELOCATION_PREFIX + "java/util/Timer",
+          CONCURRENT + "Executors$DefaultThreadFactory",
+          CONCURRENT + "CompletableFuture$Delayer",
+          CONCURRENT + "ForkJoinPool");
+
+  /** Matches the descriptors of the types whose values all incarnations can share. */
+  private static final Pattern IMMUTABLE_TYPES =
+      Replacements.compileAlternatives(
+          "[ZBCSIJFD]",
+          "Ljava/lang/(String|Boolean|Integer|Long|Double|Class|invoke/(Var|Method)Handle);",
+          "Ljava/(util/regex/Pattern|time/Duration|nio/charset/Charset|nio/ByteOrder);",
+          "Ljava/util/concurrent/(TimeUnit|atomic/\\w+FieldUpdater);",
+          "L(org/slf4j/Logger|java/lang/System\\$Logger);");
+
+  /** Matches the classes whose methods an initializer can call without an effect on a node. */
+  private static final Pattern EFFECT_FREE_OWNERS =
+      Pattern.compile("java/.*|org/slf4j/LoggerFactory");
+
+  private final Function<String, @Nullable ClassReader> classFiles;
+  private final Predicate<String> ownsState;
+  private final Map<String, Optional<Declaration>> declarations = new ConcurrentHashMap<>();
+  private final AtomicInteger lastIndex = new AtomicInteger(ProcessState.INDEX);
+
+  /**
+   * A class of the target.
+   *
+   * @param index its number if it is isolated, and otherwise -1
+   * @param hasEffects whether its initializer must run even if none of its fields is used
+   */
+  private record Declaration(
+      ClassNode node, int index, boolean hasInitializer, boolean hasEffects) {
+    boolean isIsolated() {
+      return index >= 0;
+    }
+  }
+
+  /** {@code ownsState} selects, by internal name, the classes that incarnations must not share. */
+  StaticFieldIsolation(
+      Function<String, @Nullable ClassReader> classFiles, Predicate<String> ownsState) {
+    this.classFiles = classFiles;
+    this.ownsState = ownsState;
+  }
+
+  private @Nullable Declaration findDeclaration(@Nullable String name) {
+    return name == null || name.startsWith("java/")
+        ? null
+        : declarations.computeIfAbsent(name, this::readDeclaration).orElse(null);
+  }
+
+  private Optional<Declaration> readDeclaration(String name) {
+    ClassReader reader = classFiles.apply(name);
+    if (reader == null) {
+      return Optional.empty();
+    }
+    ClassNode node = new ClassNode();
+    reader.accept(node, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
+    MethodNode initializer = findInitializer(node);
+    boolean hasEffects =
+        initializer != null && !Relocation.isRelocated(name) && hasEffects(initializer);
+    node.methods.clear();
+    // An interface can hold the initializer as a static method only since Java 8.
+    boolean isMovable =
+        (node.access & (Opcodes.ACC_ENUM | Opcodes.ACC_SYNTHETIC)) == 0
+            && ((node.access & Opcodes.ACC_INTERFACE) == 0
+                || (node.version & 0xffff) >= Opcodes.V1_8);
+    boolean isIsolated =
+        ISOLATED_JDK_CLASSES.contains(name)
+            || (isMovable
+                && ownsState.test(name)
+                && (hasEffects || node.fields.stream().anyMatch(StaticFieldIsolation::isMutable)));
+    return Optional.of(
+        new Declaration(
+            node, isIsolated ? lastIndex.incrementAndGet() : -1, initializer != null, hasEffects));
+  }
+
+  private static @Nullable MethodNode findInitializer(ClassNode node) {
+    return node.methods.stream()
+        .filter(method -> method.name.equals("<clinit>"))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static boolean hasEffects(MethodNode initializer) {
+    return Arrays.stream(initializer.instructions.toArray())
+        .anyMatch(
+            instruction ->
+                (instruction instanceof MethodInsnNode call
+                        && !EFFECT_FREE_OWNERS.matcher(call.owner).matches())
+                    || (instruction instanceof FieldInsnNode field
+                        && !field.owner.startsWith("java/")
+                        && !IMMUTABLE_TYPES.matcher(field.desc).matches()));
+  }
+
+  private static boolean isMoved(FieldNode field) {
+    return (field.access & Opcodes.ACC_STATIC) != 0 && field.value == null;
+  }
+
+  private static boolean isMutable(FieldNode field) {
+    return isMoved(field)
+        && ((field.access & Opcodes.ACC_FINAL) == 0
+            || !IMMUTABLE_TYPES.matcher(field.desc).matches());
+  }
+
+  /** Moves the static fields out of {@code node}, and redirects its accesses to moved fields. */
+  void rewriteClass(ClassNode node) {
+    Declaration declaration = findDeclaration(node.name);
+    for (MethodNode method : node.methods) {
+      for (AbstractInsnNode instruction : method.instructions.toArray()) {
+        if (instruction.getOpcode() == Opcodes.GETSTATIC
+            || instruction.getOpcode() == Opcodes.PUTSTATIC) {
+          redirectAccess(method.instructions, (FieldInsnNode) instruction);
+        }
+      }
+    }
+    if (declaration == null || !declaration.isIsolated()) {
+      return;
+    }
+    node.fields.removeIf(StaticFieldIsolation::isMoved);
+    for (MethodNode method : node.methods) {
+      boolean isStatic =
+          (method.access & (Opcodes.ACC_STATIC | Opcodes.ACC_SYNTHETIC | Opcodes.ACC_NATIVE))
+              == Opcodes.ACC_STATIC;
+      if (method.name.equals("<clinit>")) {
+        method.name = INITIALIZER;
+        method.access = Opcodes.ACC_PUBLIC | Opcodes.ACC_STATIC | Opcodes.ACC_SYNTHETIC;
+      } else if (declaration.hasEffects && (isStatic || method.name.equals("<init>"))) {
+        method.instructions.insert(new InsnNode(Opcodes.POP));
+        method.instructions.insert(createGetterCall(node.name));
+      }
+    }
+  }
+
+  private void redirectAccess(InsnList instructions, FieldInsnNode access) {
+    if (access.getOpcode() == Opcodes.GETSTATIC
+        && access.owner.equals(CONCURRENT + "CompletableFuture")
+        && access.name.equals("ASYNC_POOL")) {
+      // The class stays shared, which keeps its VarHandles constant.
+      String pool = CONCURRENT + "ForkJoinPool";
+      instructions.set(
+          access, new MethodInsnNode(Opcodes.INVOKESTATIC, pool, "commonPool", "()L" + pool + ";"));
+      return;
+    }
+    Declaration owner = findMovedFieldOwner(access);
+    if (owner == null) {
+      return;
+    }
+    instructions.insertBefore(access, createGetterCall(owner.node.name));
+    boolean isRead = access.getOpcode() == Opcodes.GETSTATIC;
+    if (!isRead) {
+      // value, holder -> holder, value
+      boolean isWide = Type.getType(access.desc).getSize() == 2;
+      instructions.insertBefore(access, new InsnNode(isWide ? Opcodes.DUP_X2 : Opcodes.DUP_X1));
+      instructions.insertBefore(access, new InsnNode(Opcodes.POP));
+    }
+    access.setOpcode(isRead ? Opcodes.GETFIELD : Opcodes.PUTFIELD);
+    access.owner = owner.node.name + HOLDER_SUFFIX;
+  }
+
+  private @Nullable Declaration findMovedFieldOwner(FieldInsnNode access) {
+    Declaration owner = resolveField(access.owner, access.name);
+    return owner != null
+            && owner.isIsolated()
+            && owner.node.fields.stream()
+                .anyMatch(field -> field.name.equals(access.name) && isMoved(field))
+        ? owner
+        : null;
+  }
+
+  /** Returns the class that declares the field, searched in the order of JVMS 5.4.3.2. */
+  private @Nullable Declaration resolveField(@Nullable String className, String fieldName) {
+    Declaration declaration = findDeclaration(className);
+    if (declaration == null
+        || declaration.node.fields.stream().anyMatch(field -> field.name.equals(fieldName))) {
+      return declaration;
+    }
+    return Stream.concat(
+            declaration.node.interfaces.stream(), Stream.ofNullable(declaration.node.superName))
+        .map(supertype -> resolveField(supertype, fieldName))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static MethodInsnNode createGetterCall(String className) {
+    String holder = className + HOLDER_SUFFIX;
+    return new MethodInsnNode(Opcodes.INVOKESTATIC, holder, GETTER, "()L" + holder + ";");
+  }
+
+  /**
+   * Returns the generated class with the internal name {@code holder}, or null if there is none.
+   */
+  @Nullable ClassNode createHolder(String holder) {
+    Declaration owner =
+        holder.endsWith(HOLDER_SUFFIX)
+            ? findDeclaration(holder.substring(0, holder.length() - HOLDER_SUFFIX.length()))
+            : null;
+    if (owner == null || !owner.isIsolated()) {
+      return null;
+    }
+    ClassNode node = new ClassNode();
+    node.visit(Opcodes.V17, Opcodes.ACC_PUBLIC | Opcodes.ACC_FINAL, holder, null, BASE_CLASS, null);
+    owner.node.fields.stream()
+        .filter(StaticFieldIsolation::isMoved)
+        .forEach(field -> node.visitField(Opcodes.ACC_PUBLIC, field.name, field.desc, null, null));
+
+    MethodVisitor code = node.visitMethod(Opcodes.ACC_PUBLIC, "<init>", "()V", null, null);
+    code.visitVarInsn(Opcodes.ALOAD, 0);
+    code.visitMethodInsn(Opcodes.INVOKESPECIAL, BASE_CLASS, "<init>", "()V", false);
+    code.visitInsn(Opcodes.RETURN);
+
+    code = node.visitMethod(Opcodes.ACC_PROTECTED, "initialize", "()V", null, null);
+    Declaration parent = findDeclaration(owner.node.superName);
+    if (parent != null && parent.isIsolated()) {
+      createGetterCall(parent.node.name).accept(code);
+    }
+    if (owner.hasInitializer) {
+      boolean isInterface = (owner.node.access & Opcodes.ACC_INTERFACE) != 0;
+      code.visitMethodInsn(Opcodes.INVOKESTATIC, owner.node.name, INITIALIZER, "()V", isInterface);
+    }
+    code.visitInsn(Opcodes.RETURN);
+
+    int access = Opcodes.ACC_PUBLIC | Opcodes.ACC_STATIC;
+    code = node.visitMethod(access, GETTER, "()L" + holder + ";", null, null);
+    code.visitLdcInsn(owner.index);
+    code.visitLdcInsn(Type.getObjectType(holder));
+    CallRewriter.emitRuntimeCall(
+        code, StaticFields.class, "getInstance", "(ILjava/lang/Class;)L" + BASE_CLASS + ";");
+    code.visitTypeInsn(Opcodes.CHECKCAST, holder);
+    code.visitInsn(Opcodes.ARETURN);
+    return node;
+  }
+}

@@ -1,0 +1,175 @@
+package io.crashpoint.sandbox.rewriting;
+
+import io.crashpoint.sandbox.concurrent.MachineCalls;
+import io.crashpoint.sandbox.concurrent.MonitorCalls;
+import io.crashpoint.sandbox.concurrent.StrongReferences;
+import io.crashpoint.sandbox.concurrent.ThreadCalls;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FrameNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.LineNumberNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
+/** Rewrites the monitors, blocking calls, handlers and static fields of a threaded target. */
+final class ThreadRewriter extends ClassNode {
+  private static final String MONITOR_CALLS = Type.getInternalName(MonitorCalls.class);
+  private static final String OBJECT = "java/lang/Object";
+  private static final Object[] THROWABLE = {"java/lang/Throwable"};
+  private static final Pattern OBJECT_METHODS =
+      Pattern.compile("wait\\((J|JI)?\\)V|notify(All)?\\(\\)V");
+  private static final Map<String, String> METHODS =
+      Replacements.indexMethods(
+          MachineCalls.class, MonitorCalls.class, StrongReferences.class, ThreadCalls.class);
+
+  private final ClassVisitor next;
+  private final StaticFieldIsolation isolation;
+  private final boolean isShared;
+
+  /** {@code isShared} says whether parallel simulations share the class's static fields. */
+  ThreadRewriter(ClassVisitor next, StaticFieldIsolation isolation, boolean isShared) {
+    super(Opcodes.ASM9);
+    this.next = next;
+    this.isolation = isolation;
+    this.isShared = isShared;
+  }
+
+  /** Returns the call that replaces {@code call}, or null. */
+  static @Nullable MethodInsnNode findReplacement(MethodInsnNode call) {
+    boolean isStatic = call.getOpcode() == Opcodes.INVOKESTATIC;
+    String owner =
+        !isStatic && OBJECT_METHODS.matcher(call.name + call.desc).matches() ? OBJECT : call.owner;
+    String descriptor = isStatic ? call.desc : CallRewriter.prependReceiver(owner, call.desc);
+    String runtimeClass = METHODS.get(owner + '.' + call.name + descriptor);
+    return runtimeClass == null
+        ? null
+        : new MethodInsnNode(Opcodes.INVOKESTATIC, runtimeClass, call.name, descriptor);
+  }
+
+  @Override
+  public void visitEnd() {
+    // A class literal needs Java 5.
+    version = (version & 0xffff) < Opcodes.V1_5 ? Opcodes.V1_5 : version;
+    // The garbage collector would call a finalizer on a real thread.
+    methods.removeIf(method -> method.name.equals("finalize") && method.desc.equals("()V"));
+    for (MethodNode method : methods) {
+      if (method.instructions.size() > 0) {
+        expandSynchronizedMethod(method);
+        replaceInstructions(method.instructions);
+        guardHandlers(method);
+      }
+    }
+    isolation.rewriteClass(this);
+    accept(next);
+  }
+
+  private void expandSynchronizedMethod(MethodNode method) {
+    if ((method.access & Opcodes.ACC_SYNCHRONIZED) == 0) {
+      return;
+    }
+    method.access &= ~Opcodes.ACC_SYNCHRONIZED;
+    boolean isStatic = (method.access & Opcodes.ACC_STATIC) != 0;
+    InsnList instructions = method.instructions;
+    for (AbstractInsnNode instruction : instructions.toArray()) {
+      if (instruction.getOpcode() >= Opcodes.IRETURN && instruction.getOpcode() <= Opcodes.RETURN) {
+        instructions.insertBefore(instruction, createMonitorCode(isStatic, Opcodes.MONITOREXIT));
+      }
+    }
+    LabelNode bodyStart = new LabelNode();
+    LabelNode handler = new LabelNode();
+    instructions.insert(bodyStart);
+    instructions.insert(createMonitorCode(isStatic, Opcodes.MONITORENTER));
+    // A thread that blocks on entry shows the method's first line.
+    for (AbstractInsnNode instruction : instructions) {
+      if (instruction instanceof LineNumberNode firstLine) {
+        LabelNode entry = new LabelNode();
+        instructions.insert(new LineNumberNode(firstLine.line, entry));
+        instructions.insert(entry);
+        break;
+      }
+    }
+    instructions.add(handler);
+    instructions.add(
+        new FrameNode(Opcodes.F_NEW, isStatic ? 0 : 1, new Object[] {name}, 1, THROWABLE));
+    instructions.add(createMonitorCode(isStatic, Opcodes.MONITOREXIT));
+    instructions.add(new InsnNode(Opcodes.ATHROW));
+    method.tryCatchBlocks.add(new TryCatchBlockNode(bodyStart, handler, handler, null));
+  }
+
+  private InsnList createMonitorCode(boolean isStatic, int opcode) {
+    InsnList code = new InsnList();
+    code.add(
+        isStatic ? new LdcInsnNode(Type.getObjectType(name)) : new VarInsnNode(Opcodes.ALOAD, 0));
+    code.add(new InsnNode(opcode));
+    return code;
+  }
+
+  private void replaceInstructions(InsnList instructions) {
+    for (AbstractInsnNode instruction : instructions.toArray()) {
+      int opcode = instruction.getOpcode();
+      if (opcode == Opcodes.MONITORENTER || opcode == Opcodes.MONITOREXIT) {
+        String hook =
+            (opcode == Opcodes.MONITORENTER ? "enter" : "exit")
+                + (isShared ? "SharedMonitor" : "Monitor");
+        instructions.set(
+            instruction,
+            new MethodInsnNode(Opcodes.INVOKESTATIC, MONITOR_CALLS, hook, "(L" + OBJECT + ";)V"));
+      } else if (instruction instanceof MethodInsnNode call) {
+        MethodInsnNode replacement = findReplacement(call);
+        if (replacement != null) {
+          instructions.set(call, replacement);
+        } else if (call.owner.equals("sun/misc/Signal") && call.name.equals("handle")) {
+          // A node receives no signal, and the checker keeps its own handlers.
+          instructions.insertBefore(call, new InsnNode(Opcodes.POP2));
+          instructions.set(call, new InsnNode(Opcodes.ACONST_NULL));
+        }
+      }
+    }
+  }
+
+  /** Makes each handler rethrow at once after a kill, from outside every range that it covers. */
+  private static void guardHandlers(MethodNode method) {
+    if (method.tryCatchBlocks.isEmpty()) {
+      return;
+    }
+    InsnList instructions = method.instructions;
+    LabelNode rethrow = new LabelNode();
+    Set<AbstractInsnNode> handlerStarts = new LinkedHashSet<>();
+    for (TryCatchBlockNode block : method.tryCatchBlocks) {
+      AbstractInsnNode start = block.handler;
+      while (start.getOpcode() < 0) {
+        start = start.getNext();
+      }
+      handlerStarts.add(start);
+    }
+    for (AbstractInsnNode start : handlerStarts) {
+      instructions.insertBefore(start, new InsnNode(Opcodes.DUP));
+      instructions.insertBefore(
+          start,
+          new MethodInsnNode(
+              Opcodes.INVOKESTATIC,
+              MONITOR_CALLS,
+              "shouldSkipHandler",
+              "(Ljava/lang/Throwable;)Z"));
+      instructions.insertBefore(start, new JumpInsnNode(Opcodes.IFNE, rethrow));
+    }
+    instructions.add(rethrow);
+    instructions.add(new FrameNode(Opcodes.F_NEW, 0, new Object[0], 1, THROWABLE));
+    instructions.add(new InsnNode(Opcodes.ATHROW));
+  }
+}

@@ -1,0 +1,73 @@
+package io.crashpoint.sandbox.threads;
+
+import io.crashpoint.sandbox.runtime.Sandbox;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds cycles of threads in which each waits, without a timeout, for a lock of the next. */
+final class Deadlocks {
+  /** A cycle must last this long, because an interrupt can end a wait for a lock. */
+  private static final long CONFIRMATION_MICROS = 10_000_000;
+
+  private static final int MAX_FRAME_COUNT = 8;
+  private static final StackWalker STACK_WALKER =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
+  private final ThreadScheduler scheduler;
+  private final ThreadHost host;
+
+  Deadlocks(ThreadScheduler scheduler, ThreadHost host) {
+    this.scheduler = scheduler;
+    this.host = host;
+  }
+
+  /** Checks whether the wait that {@code thread} has just started closes a cycle. */
+  void checkWait(ScheduledThread thread) {
+    if (!findCycle(thread).isEmpty()) {
+      long waitCount = thread.waitCount;
+      host.scheduleAt(
+          host.getNowMicros() + CONFIRMATION_MICROS, () -> confirmCycle(thread, waitCount));
+    }
+  }
+
+  private void confirmCycle(ScheduledThread thread, long waitCount) {
+    List<ScheduledThread> cycle = findCycle(thread);
+    if (thread.waitCount == waitCount && !cycle.isEmpty()) {
+      scheduler.captureStacks(cycle);
+      host.reportDeadlock(
+          cycle.stream()
+              .map(member -> new BlockedThread(member.getName(), member.capturedFrames))
+              .toList());
+    }
+  }
+
+  private static List<ScheduledThread> findCycle(ScheduledThread first) {
+    ScheduledThread next = findLockOwner(first);
+    if (next == null) {
+      return List.of();
+    }
+    List<ScheduledThread> path = new ArrayList<>(List.of(first));
+    for (; next != null && !path.contains(next); next = findLockOwner(next)) {
+      path.add(next);
+    }
+    return first.equals(next) ? path : List.of();
+  }
+
+  private static @Nullable ScheduledThread findLockOwner(ScheduledThread thread) {
+    return thread.waitKind != null && !thread.hasTimeout && thread.blocker instanceof OwnedLock lock
+        ? lock.getOwningThread()
+        : null;
+  }
+
+  /** Returns the innermost frames of the target on the calling thread's stack. */
+  static List<StackTraceElement> captureFrames() {
+    return STACK_WALKER.walk(
+        frames ->
+            frames
+                .filter(Sandbox::isTargetFrame)
+                .limit(MAX_FRAME_COUNT)
+                .map(StackWalker.StackFrame::toStackTraceElement)
+                .toList());
+  }
+}

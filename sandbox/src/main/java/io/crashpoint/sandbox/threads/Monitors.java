@@ -1,0 +1,136 @@
+package io.crashpoint.sandbox.threads;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The monitors of one incarnation that a thread holds or waits for. */
+@SuppressWarnings("ReferenceEquality") // A monitor belongs to an object's identity.
+public final class Monitors {
+  private final ThreadScheduler scheduler;
+
+  /** Few monitors are in use at once, and a search needs no identity hash code. */
+  private final List<Monitor> activeMonitors = new ArrayList<>();
+
+  private @Nullable Monitor spareMonitor;
+
+  private static final class Monitor implements OwnedLock {
+    final List<ScheduledThread> entrants = new ArrayList<>();
+    final List<ScheduledThread> waiters = new ArrayList<>();
+    @Nullable Object object;
+    @Nullable ScheduledThread owner;
+    int holdCount;
+
+    /** The enters without an exit, of the owner, the entrants and the waiters. */
+    int useCount;
+
+    @Override
+    public @Nullable ScheduledThread getOwningThread() {
+      return owner;
+    }
+  }
+
+  Monitors(ThreadScheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  public void enter(Object object) {
+    Monitor monitor = findMonitor(object);
+    if (monitor == null) {
+      monitor = spareMonitor == null ? new Monitor() : spareMonitor;
+      spareMonitor = null;
+      monitor.object = object;
+      activeMonitors.add(monitor);
+    }
+    monitor.useCount++;
+    acquire(monitor, 1);
+  }
+
+  public void exit(Object object) {
+    Monitor monitor = findMonitor(object);
+    // The handler of a synchronized block covers itself, so an exception here would loop forever.
+    if (monitor == null || monitor.owner != scheduler.getCurrentThread()) {
+      return;
+    }
+    if (--monitor.holdCount == 0) {
+      release(monitor);
+    }
+    if (--monitor.useCount == 0) {
+      activeMonitors.remove(activeMonitors.lastIndexOf(monitor));
+      spareMonitor = monitor;
+    }
+  }
+
+  public boolean isHeld(Object object) {
+    Monitor monitor = findMonitor(object);
+    return monitor != null && monitor.owner == scheduler.getCurrentThread();
+  }
+
+  /** Implements {@link Object#wait}. */
+  public void awaitNotification(Object object, long timeoutNanos) throws InterruptedException {
+    Monitor monitor = getHeldMonitor(object);
+    ScheduledThread thread = scheduler.getCurrentThread();
+    if (thread.clearInterrupt()) {
+      throw new InterruptedException();
+    }
+    int holdCount = monitor.holdCount;
+    monitor.waiters.add(thread);
+    release(monitor);
+    scheduler.block(WaitKind.INTERRUPTIBLE, timeoutNanos);
+    boolean notified = !monitor.waiters.remove(thread);
+    acquire(monitor, holdCount);
+    if (!notified && thread.clearInterrupt()) {
+      throw new InterruptedException();
+    }
+  }
+
+  /** Wakes the {@code maxCount} threads that have waited longest for a notification. */
+  public void notifyWaiters(Object object, int maxCount) {
+    List<ScheduledThread> waiters = getHeldMonitor(object).waiters;
+    for (int count = 0; count < maxCount && !waiters.isEmpty(); count++) {
+      ScheduledThread waiter = waiters.remove(0);
+      if (waiter.waitKind == WaitKind.INTERRUPTIBLE) {
+        scheduler.wake(waiter);
+      }
+    }
+  }
+
+  private void acquire(Monitor monitor, int holdCount) {
+    ScheduledThread thread = scheduler.getCurrentThread();
+    while (monitor.owner != null && monitor.owner != thread) {
+      monitor.entrants.add(thread);
+      thread.blocker = monitor;
+      scheduler.block(WaitKind.MONITOR, ThreadScheduler.NO_TIMEOUT);
+      thread.blocker = null;
+    }
+    monitor.owner = thread;
+    monitor.holdCount += holdCount;
+  }
+
+  private void release(Monitor monitor) {
+    monitor.owner = null;
+    monitor.holdCount = 0;
+    if (!monitor.entrants.isEmpty()) {
+      monitor.entrants.forEach(scheduler::wake);
+      monitor.entrants.clear();
+    }
+  }
+
+  private Monitor getHeldMonitor(Object object) {
+    Monitor monitor = findMonitor(Objects.requireNonNull(object));
+    if (monitor == null || monitor.owner != scheduler.getCurrentThread()) {
+      throw new IllegalMonitorStateException("current thread is not owner");
+    }
+    return monitor;
+  }
+
+  private @Nullable Monitor findMonitor(Object object) {
+    for (int index = activeMonitors.size() - 1; index >= 0; index--) {
+      if (activeMonitors.get(index).object == object) {
+        return activeMonitors.get(index);
+      }
+    }
+    return null;
+  }
+}

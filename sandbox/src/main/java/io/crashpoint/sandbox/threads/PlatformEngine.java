@@ -1,0 +1,120 @@
+package io.crashpoint.sandbox.threads;
+
+import io.crashpoint.sandbox.runtime.Sandbox;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs each thread on a pooled platform thread. Only one has the turn at any time, and it passes
+ * the turn directly to its successor.
+ */
+final class PlatformEngine implements Engine {
+  private static final ExecutorService POOL =
+      Executors.newCachedThreadPool(
+          task -> {
+            Thread thread = new Thread(null, task, "crashpoint-simulated-thread", 0, false);
+            thread.setContextClassLoader(null);
+            thread.setDaemon(true);
+            return thread;
+          });
+
+  private final ThreadScheduler scheduler;
+  private final Sandbox sandbox = Sandbox.getCurrent();
+  private final Turn simulationTurn = new Turn(Thread.currentThread());
+
+  /** What the checker itself threw on a pooled thread. */
+  private @Nullable Throwable failure;
+
+  /** The right of one platform thread to run. */
+  private static final class Turn {
+    private final Thread owner;
+    private volatile boolean granted;
+
+    Turn(Thread owner) {
+      this.owner = owner;
+    }
+
+    void grant() {
+      granted = true;
+      LockSupport.unpark(owner);
+    }
+
+    void await() {
+      boolean interrupted = false;
+      while (!granted) {
+        LockSupport.park(this);
+        interrupted |= Thread.interrupted();
+      }
+      granted = false;
+      if (interrupted) {
+        owner.interrupt();
+      }
+    }
+  }
+
+  PlatformEngine(ThreadScheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  @Override
+  public void runThreads() {
+    ScheduledThread first = scheduler.selectNextThread();
+    if (first != null) {
+      passTurn(first);
+      simulationTurn.await();
+    }
+    if (failure instanceof Error error) {
+      throw error;
+    } else if (failure != null) {
+      throw new IllegalStateException(failure);
+    }
+  }
+
+  @Override
+  public void suspend(ScheduledThread thread) {
+    Turn turn = (Turn) Objects.requireNonNull(thread.stack);
+    ScheduledThread next = scheduler.selectNextThread();
+    if (next != thread) {
+      passTurn(next);
+      turn.await();
+    }
+  }
+
+  @Override
+  public void discardStack(ScheduledThread thread) {
+    passTurn(thread);
+    simulationTurn.await();
+  }
+
+  private void passTurn(@Nullable ScheduledThread next) {
+    if (next == null) {
+      simulationTurn.grant();
+    } else if (next.stack instanceof Turn turn) {
+      turn.grant();
+    } else {
+      POOL.execute(() -> runBodies(next));
+    }
+  }
+
+  /** Runs {@code first}, and then each successor that has no stack yet. */
+  private void runBodies(ScheduledThread first) {
+    Sandbox.setCurrent(sandbox);
+    Turn turn = new Turn(Thread.currentThread());
+    ScheduledThread thread = first;
+    try {
+      while (thread != null && thread.stack == null) {
+        thread.stack = turn;
+        scheduler.runCurrentBody();
+        thread = scheduler.selectNextThread();
+      }
+    } catch (Throwable exception) {
+      failure = exception;
+      thread = null;
+    }
+    Sandbox.clearCurrent();
+    passTurn(thread);
+  }
+}

@@ -1,0 +1,126 @@
+package io.crashpoint.sandbox.threads;
+
+import io.crashpoint.sandbox.runtime.Escapes;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The scheduler's state of one thread, or of one executor whose tasks run on it in turn. */
+public final class ScheduledThread {
+  final ThreadScheduler scheduler;
+  private final int id;
+  private String name;
+
+  /** The object that the library sees as this thread. */
+  private @Nullable Object libraryThread;
+
+  /** The code to run; null before its start and after its end. */
+  @Nullable Runnable body;
+
+  /** The engine's stack of this thread; null until it first runs. */
+  @Nullable Object stack;
+
+  @Nullable WaitKind waitKind;
+  @Nullable Object blocker;
+  boolean hasTimeout;
+
+  /** Tells a timeout of the current wait from that of an earlier one. */
+  long waitCount;
+
+  long earliestMicros;
+  int initializerDepth;
+  int loopCost;
+  long spinMicros;
+  boolean stackRequested;
+  List<StackTraceElement> capturedFrames = List.of();
+  private boolean permit;
+  private boolean interrupted;
+
+  ScheduledThread(ThreadScheduler scheduler, int id, String name) {
+    this.scheduler = scheduler;
+    this.id = id;
+    this.name = name;
+  }
+
+  /** Returns the thread's number in its incarnation, counted from 1. */
+  public int getId() {
+    return id;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public void setName(String name) {
+    this.name = name;
+  }
+
+  public @Nullable Object getLibraryThread() {
+    return libraryThread;
+  }
+
+  public void setLibraryThread(Object libraryThread) {
+    this.libraryThread = libraryThread;
+  }
+
+  public @Nullable Object getBlocker() {
+    return blocker;
+  }
+
+  public void setBlocker(@Nullable Object blocker) {
+    this.blocker = blocker;
+  }
+
+  public Thread.State getState() {
+    if (waitKind == null || waitKind == WaitKind.DELAY) {
+      return Thread.State.RUNNABLE;
+    } else if (waitKind == WaitKind.MONITOR) {
+      return Thread.State.BLOCKED;
+    }
+    return hasTimeout ? Thread.State.TIMED_WAITING : Thread.State.WAITING;
+  }
+
+  /** Consumes the permit, or waits for it for {@code timeoutNanos}. This thread must be running. */
+  public void park(long timeoutNanos) {
+    if (permit || interrupted) {
+      scheduler.chargePoll();
+    } else {
+      scheduler.block(WaitKind.PARK, timeoutNanos);
+    }
+    permit = false;
+  }
+
+  public void unpark() {
+    permit = true;
+    if (waitKind == WaitKind.PARK) {
+      wake();
+    }
+  }
+
+  public void interrupt() {
+    interrupted = true;
+    if (waitKind == WaitKind.PARK || waitKind == WaitKind.INTERRUPTIBLE) {
+      wake();
+    }
+  }
+
+  public boolean isInterrupted() {
+    return interrupted;
+  }
+
+  /** Clears the interrupt flag, and returns its previous value. */
+  public boolean clearInterrupt() {
+    boolean previous = interrupted;
+    interrupted = false;
+    return previous;
+  }
+
+  /** Makes this thread runnable if it is waiting. */
+  void wake() {
+    if (ThreadScheduler.findCurrent() != scheduler) {
+      throw Escapes.blockEscape(
+          "a thread of another node is woken through a shared object; list the class whose static"
+              + " field holds that object in isolatedClasses");
+    }
+    scheduler.wake(this);
+  }
+}

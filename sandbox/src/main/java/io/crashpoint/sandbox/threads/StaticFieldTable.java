@@ -1,0 +1,57 @@
+package io.crashpoint.sandbox.threads;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Holds the static fields of one incarnation, and initializes each class on its first use. */
+final class StaticFieldTable {
+  private final ThreadScheduler scheduler;
+  private final Map<Class<?>, Initialization> initializations = new HashMap<>();
+  private @Nullable StaticFields[] initializedFields = new StaticFields[0];
+
+  private record Initialization(
+      StaticFields fields, ScheduledThread thread, List<ScheduledThread> waiters) {}
+
+  StaticFieldTable(ThreadScheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  StaticFields getFields(int index, Class<?> type) {
+    StaticFields fields = index < initializedFields.length ? initializedFields[index] : null;
+    return fields == null ? initializeFields(index, type) : fields;
+  }
+
+  private StaticFields initializeFields(int index, Class<?> type) {
+    ScheduledThread thread = scheduler.getCurrentThread();
+    Initialization running = initializations.get(type);
+    if (running != null && running.thread.equals(thread)) {
+      return running.fields;
+    } else if (running != null) {
+      running.waiters.add(thread);
+      scheduler.block(WaitKind.MONITOR, ThreadScheduler.NO_TIMEOUT);
+      return getFields(index, type);
+    }
+    Initialization started =
+        new Initialization(StaticFields.create(type), thread, new ArrayList<>());
+    initializations.put(type, started);
+    thread.initializerDepth++;
+    try {
+      started.fields.initialize();
+    } catch (RuntimeException exception) {
+      throw new ExceptionInInitializerError(exception);
+    } finally {
+      thread.initializerDepth--;
+      initializations.remove(type);
+      started.waiters.forEach(scheduler::wake);
+    }
+    if (index >= initializedFields.length) {
+      initializedFields = Arrays.copyOf(initializedFields, 2 * index + 1);
+    }
+    initializedFields[index] = started.fields;
+    return started.fields;
+  }
+}

@@ -1,0 +1,337 @@
+package io.crashpoint.sandbox.threads;
+
+import io.crashpoint.sandbox.runtime.Escapes;
+import io.crashpoint.sandbox.runtime.NodeProcess;
+import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.runtime.ThreadMode;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the threads of one incarnation in the order in which they became runnable. A thread runs at
+ * one virtual instant until it blocks, is preempted or spins.
+ */
+public final class ThreadScheduler implements NodeProcess {
+  /** The timeout of a wait that has none. Longer timeouts than a year count as none too. */
+  public static final long NO_TIMEOUT = TimeUnit.DAYS.toNanos(365);
+
+  private static final boolean HAS_CONTINUATIONS = ContinuationEngine.isAvailable();
+
+  /** Linux's default timer slack. */
+  private static final long MIN_TIMEOUT_MICROS = 50;
+
+  private static final int MAX_SLICES_PER_INSTANT = 1024;
+  private static final int LOOP_COST_PER_SLICE = 20_000;
+  private static final int POLL_COST = 200;
+  private static final long MAX_SPIN_DELAY_MICROS = 200_000;
+
+  private final ThreadHost host;
+  private final ThreadMode mode;
+  private final Sandbox sandbox = Sandbox.getCurrent();
+  private final Engine engine;
+  private final ArrayDeque<ScheduledThread> runnableThreads = new ArrayDeque<>();
+  private final Set<ScheduledThread> liveThreads = new LinkedHashSet<>();
+  private final Monitors monitors = new Monitors(this);
+  private final StaticFieldTable staticFields = new StaticFieldTable(this);
+  private final Deadlocks deadlocks;
+  private final Runnable dispatchAction = this::dispatchOnSchedule;
+  private @Nullable ScheduledThread current;
+  private int threadCount;
+  private int sliceCount;
+  private long busyMicros;
+  private long pauseEndMicros;
+  private boolean dispatchScheduled;
+  private boolean dispatching;
+
+  public ThreadScheduler(ThreadHost host, ThreadMode mode) {
+    this.host = host;
+    this.mode = mode;
+    engine = HAS_CONTINUATIONS ? new ContinuationEngine(this) : new PlatformEngine(this);
+    deadlocks = new Deadlocks(this, host);
+  }
+
+  /** Returns the running node's scheduler; null between tasks and in a shared initializer. */
+  public static @Nullable ThreadScheduler findCurrent() {
+    return (ThreadScheduler) Sandbox.getCurrent().getProcess();
+  }
+
+  /** Like {@link #findCurrent}, but without a running node {@code action} is an escape. */
+  public static ThreadScheduler requireCurrent(String action) {
+    ThreadScheduler scheduler = findCurrent();
+    if (scheduler == null) {
+      throw Escapes.blockEscape(
+          action
+              + " outside a node; if a static initializer does this, list its class in"
+              + " isolatedClasses");
+    }
+    return scheduler;
+  }
+
+  public ScheduledThread createThread(String name) {
+    return new ScheduledThread(this, ++threadCount, name);
+  }
+
+  public ScheduledThread getCurrentThread() {
+    return Objects.requireNonNull(current, "no thread is running");
+  }
+
+  public ThreadHost getHost() {
+    return host;
+  }
+
+  public Monitors getMonitors() {
+    return monitors;
+  }
+
+  StaticFieldTable getStaticFields() {
+    return staticFields;
+  }
+
+  /** Returns whether a thread has started and not ended. */
+  public boolean hasLiveThreads() {
+    return !liveThreads.isEmpty();
+  }
+
+  /** Starts a thread of the library. */
+  public void startThread(ScheduledThread thread, Runnable body) {
+    if (mode != ThreadMode.SIMULATED) {
+      throw Escapes.blockEscape("call of java.lang.Thread.start" + Escapes.THREAD_ADVICE);
+    }
+    enqueueBody(thread, body);
+    requestDispatch();
+  }
+
+  /**
+   * Starts {@code body} now, on the idle {@code thread} of an executor. No thread may be running.
+   */
+  public void startTask(ScheduledThread thread, Runnable body) {
+    enqueueBody(thread, body);
+    dispatch();
+  }
+
+  /** Sets the thread of a task that runs on the caller's stack and cannot block; null ends it. */
+  public void setInlineThread(@Nullable ScheduledThread thread) {
+    current = thread;
+  }
+
+  private void enqueueBody(ScheduledThread thread, Runnable body) {
+    thread.body = body;
+    liveThreads.add(thread);
+    runnableThreads.add(thread);
+  }
+
+  /** Runs no thread before {@code timeMicros}. */
+  public void pauseUntil(long timeMicros) {
+    pauseEndMicros = Math.max(pauseEndMicros, timeMicros);
+  }
+
+  /** Suspends the running thread until it is woken, or for {@code timeoutNanos} of its clock. */
+  public void block(WaitKind kind, long timeoutNanos) {
+    ScheduledThread thread = getCurrentThread();
+    if (thread.stack == null) {
+      throw Escapes.blockEscape("a task blocks" + Escapes.THREAD_ADVICE);
+    }
+    thread.loopCost = 0;
+    thread.spinMicros = 0;
+    if (timeoutNanos < NO_TIMEOUT) {
+      startWait(thread, kind, Math.max(MIN_TIMEOUT_MICROS, host.convertNanos(timeoutNanos)));
+    } else {
+      startWait(thread, kind, -1);
+      deadlocks.checkWait(thread);
+    }
+    suspend(thread);
+  }
+
+  /** Suspends the running thread for {@code delayMicros}; 0 lets the runnable threads go first. */
+  public void delay(long delayMicros) {
+    ScheduledThread thread = getCurrentThread();
+    if (delayMicros == 0) {
+      runnableThreads.add(thread);
+    } else {
+      startWait(thread, WaitKind.DELAY, delayMicros);
+    }
+    suspend(thread);
+  }
+
+  private void startWait(ScheduledThread thread, WaitKind kind, long timeoutMicros) {
+    thread.waitKind = kind;
+    thread.hasTimeout = timeoutMicros >= 0;
+    long waitCount = ++thread.waitCount;
+    if (thread.hasTimeout) {
+      host.scheduleAt(
+          host.getNowMicros() + timeoutMicros,
+          () -> {
+            if (thread.waitCount == waitCount && thread.waitKind != null) {
+              thread.waitKind = null;
+              runnableThreads.add(thread);
+              dispatch();
+            }
+          });
+    }
+  }
+
+  private void suspend(ScheduledThread thread) {
+    SharedLocks.releaseAll(sandbox);
+    while (host.isAlive()) {
+      engine.suspend(thread);
+      if (!thread.stackRequested) {
+        break;
+      }
+      thread.stackRequested = false;
+      thread.capturedFrames = Deadlocks.captureFrames();
+    }
+    if (!host.isAlive()) {
+      throw new KillSignal();
+    }
+  }
+
+  void wake(ScheduledThread thread) {
+    if (thread.waitKind != null) {
+      thread.waitKind = null;
+      runnableThreads.add(thread);
+      requestDispatch();
+    }
+  }
+
+  /** Lets each of the blocked {@code threads} store its stack, without ending its wait. */
+  void captureStacks(List<ScheduledThread> threads) {
+    for (ScheduledThread thread : threads) {
+      thread.stackRequested = true;
+      runnableThreads.addFirst(thread);
+    }
+    dispatch();
+  }
+
+  private void requestDispatch() {
+    if (!dispatching) {
+      scheduleDispatch(host.getNowMicros() + 1);
+    }
+  }
+
+  private void scheduleDispatch(long timeMicros) {
+    if (!dispatchScheduled) {
+      dispatchScheduled = true;
+      host.scheduleAt(timeMicros, dispatchAction);
+    }
+  }
+
+  private void dispatchOnSchedule() {
+    dispatchScheduled = false;
+    dispatch();
+  }
+
+  private void dispatch() {
+    if (!host.isAlive()) {
+      return;
+    } else if (host.getNowMicros() < pauseEndMicros) {
+      scheduleDispatch(pauseEndMicros);
+      return;
+    }
+    sliceCount = 0;
+    dispatching = true;
+    host.runInNode(engine::runThreads);
+    dispatching = false;
+    if (runnableThreads.isEmpty()) {
+      busyMicros = 0;
+    } else {
+      // Threads that keep waking each other are a busy loop too.
+      long delayMicros = computeSpinDelay(busyMicros);
+      busyMicros += delayMicros;
+      scheduleDispatch(host.getNowMicros() + delayMicros);
+    }
+  }
+
+  /** Ends the running slice and begins the next; returns its thread, or null. */
+  @Nullable ScheduledThread selectNextThread() {
+    if (current != null) {
+      current.earliestMicros = host.endSlice();
+      current = null;
+    }
+    while (host.isAlive() && sliceCount++ < MAX_SLICES_PER_INSTANT && !runnableThreads.isEmpty()) {
+      ScheduledThread next = runnableThreads.remove();
+      long delayMicros = next.earliestMicros - host.getNowMicros();
+      if (delayMicros > 0 && !next.stackRequested) {
+        startWait(next, WaitKind.DELAY, delayMicros);
+      } else {
+        current = next;
+        host.beginSlice(next);
+        return next;
+      }
+    }
+    return null;
+  }
+
+  /** Runs the body of the selected thread on the stack that the engine has given it. */
+  void runCurrentBody() {
+    ScheduledThread thread = getCurrentThread();
+    try {
+      Objects.requireNonNull(thread.body).run();
+    } catch (Throwable exception) {
+      host.reportUncaughtException(thread.getName(), exception);
+    }
+    SharedLocks.releaseAll(sandbox);
+    thread.body = null;
+    thread.stack = null;
+    liveThreads.remove(thread);
+  }
+
+  /** Frees the stacks of an ended node's threads. The sandbox must be set to that node. */
+  public void discardThreads() {
+    for (ScheduledThread thread : List.copyOf(liveThreads)) {
+      if (thread.stack != null) {
+        current = thread;
+        engine.discardStack(thread);
+      }
+    }
+    current = null;
+    liveThreads.clear();
+    runnableThreads.clear();
+  }
+
+  @Override
+  public boolean chargeLoop(int cost) {
+    if (mode != ThreadMode.SIMULATED || current == null || current.stack == null) {
+      return false;
+    }
+    current.loopCost += cost;
+    if (current.loopCost > LOOP_COST_PER_SLICE) {
+      yieldProcessor();
+    }
+    return true;
+  }
+
+  /** Charges a call that a busy loop repeats, such as a read of the clock. */
+  public void chargePoll() {
+    chargeLoop(POLL_COST);
+  }
+
+  /** Lets other threads and time advance. The delay grows until the thread blocks or does work. */
+  public void yieldProcessor() {
+    ScheduledThread thread = getCurrentThread();
+    if (mode == ThreadMode.SIMULATED && thread.stack != null) {
+      long delayMicros = computeSpinDelay(thread.spinMicros);
+      thread.spinMicros += delayMicros;
+      thread.loopCost = 0;
+      delay(delayMicros);
+    }
+  }
+
+  /** A busy loop ends at most an eighth of its duration late, and costs few slices. */
+  private static long computeSpinDelay(long spinMicros) {
+    return Math.min(MAX_SPIN_DELAY_MICROS, 1 + spinMicros / 8);
+  }
+
+  @Override
+  public void noteProgress() {
+    busyMicros = 0;
+    if (current != null) {
+      current.loopCost = 0;
+      current.spinMicros = 0;
+    }
+  }
+}

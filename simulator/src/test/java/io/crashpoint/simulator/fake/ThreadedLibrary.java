@@ -1,0 +1,207 @@
+package io.crashpoint.simulator.fake;
+
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Timer;
+import java.util.TimerTask;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/** Programs that use threads. Each runs when a node starts, and writes its results to a log. */
+public final class ThreadedLibrary {
+  private static final ThreadLocal<String> LOCAL = new InheritableThreadLocal<>();
+  private static final CRC32C CHECKSUM = new CRC32C();
+  private static long startCount;
+  private static volatile boolean flag;
+
+  private ThreadedLibrary() {}
+
+  /** A body that may throw. */
+  interface Body {
+    void run() throws Exception;
+  }
+
+  static final class Tick extends TimerTask {
+    final CountDownLatch latch = new CountDownLatch(3);
+
+    @Override
+    public void run() {
+      latch.countDown();
+    }
+  }
+
+  private static Thread startThread(String name, Body body) {
+    Thread thread =
+        new Thread(
+            () -> {
+              try {
+                body.run();
+              } catch (Exception exception) {
+                throw new IllegalStateException(exception);
+              }
+            },
+            name);
+    thread.start();
+    return thread;
+  }
+
+  public static void useTimers(Path directory, Consumer<Object> log) throws Exception {
+    long start = System.nanoTime();
+    Runnable logTime = () -> log.accept((System.nanoTime() - start) / 1_000_000);
+    Thread.sleep(100);
+    logTime.run();
+    Executors.newScheduledThreadPool(2).schedule(logTime, 200, TimeUnit.MILLISECONDS).get();
+    new CompletableFuture<>().completeOnTimeout(1, 300, TimeUnit.MILLISECONDS).join();
+    logTime.run();
+    Tick tick = new Tick();
+    new Timer().scheduleAtFixedRate(tick, 100, 100);
+    tick.latch.await();
+    log.accept(Math.round((System.nanoTime() - start) / 1e8));
+  }
+
+  public static void useCollections(Path directory, Consumer<Object> log) throws Exception {
+    BlockingQueue<Integer> queue = new PriorityBlockingQueue<>(1);
+    Map<Integer, Integer> counts = new ConcurrentHashMap<>();
+    Map<Integer, Integer> sorted = new ConcurrentSkipListMap<>();
+    List<Integer> list = Collections.synchronizedList(new ArrayList<>());
+    ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
+    StampedLock stampedLock = new StampedLock();
+    List<CompletableFuture<?>> futures = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      int value = index;
+      futures.add(
+          CompletableFuture.runAsync(
+              () -> {
+                lock.readLock().lock();
+                long stamp = stampedLock.writeLock();
+                LockSupport.parkNanos(1000);
+                stampedLock.unlock(stamp);
+                counts.merge(value % 50, 1, Integer::sum);
+                sorted.put(value, value);
+                list.add(value);
+                queue.add(value);
+                lock.readLock().unlock();
+              }));
+    }
+    CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0])).get();
+    log.accept(List.of(queue.take(), counts.size(), sorted.size(), list.size()));
+    log.accept(Executors.newCachedThreadPool().submit(() -> "pool").get());
+  }
+
+  public static void useMonitors(Path directory, Consumer<Object> log) throws Exception {
+    Object monitor = new Object();
+    LOCAL.set("inherited");
+    Thread waiter =
+        startThread(
+            "waiter",
+            () -> {
+              synchronized (monitor) {
+                monitor.wait();
+                log.accept(LOCAL.get());
+                LOCAL.set("own");
+                try {
+                  monitor.wait();
+                } catch (InterruptedException exception) {
+                  log.accept("interrupted, holds " + Thread.holdsLock(monitor));
+                }
+              }
+            });
+    TimeUnit.MILLISECONDS.sleep(1);
+    log.accept(waiter.getState());
+    Runnable notifier = monitor::notifyAll;
+    synchronized (monitor) {
+      notifier.run();
+      Thread.sleep(1);
+      log.accept(waiter.getState());
+    }
+    waiter.join(5);
+    waiter.interrupt();
+    waiter.join();
+    log.accept(LOCAL.get());
+  }
+
+  public static void spin(Path directory, Consumer<Object> log) throws Exception {
+    long start = System.nanoTime();
+    startThread(
+        "setter",
+        () -> {
+          Thread.sleep(2000);
+          flag = true;
+        });
+    while (!flag) {
+      // A busy loop.
+    }
+    log.accept((System.nanoTime() - start) / 1_000_000_000);
+  }
+
+  public static synchronized void countStarts(Path directory, Consumer<Object> log) {
+    log.accept(++startCount);
+  }
+
+  public static void tickForever(Path directory, Consumer<Object> log) {
+    startThread(
+        "ticker",
+        () -> {
+          try {
+            while (true) {
+              Thread.sleep(1000);
+              log.accept("tick");
+            }
+          } catch (Throwable exception) {
+            log.accept("catch");
+          } finally {
+            log.accept("finally");
+          }
+        });
+  }
+
+  public static void syncFile(Path directory, Consumer<Object> log) throws Exception {
+    Thread.sleep(500);
+    startThread("other", () -> log.accept("other thread"));
+    try (FileChannel channel =
+        FileChannel.open(
+            directory.resolve("file"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      long start = System.nanoTime();
+      channel.force(true);
+      log.accept((System.nanoTime() - start) / 1_000_000_000);
+    }
+  }
+
+  public static void lockInCycle(Path directory, Consumer<Object> log) {
+    Object monitor = new Object();
+    ReentrantLock lock = new ReentrantLock();
+    startThread("first", () -> lockMonitorFirst(monitor, lock));
+    startThread("second", () -> lockMonitorLast(monitor, lock));
+  }
+
+  private static void lockMonitorFirst(Object monitor, ReentrantLock lock) throws Exception {
+    synchronized (monitor) {
+      Thread.sleep(1);
+      lock.lock();
+    }
+  }
+
+  private static void lockMonitorLast(Object monitor, ReentrantLock lock) {
+    lock.lock();
+    synchronized (monitor) {
+      lock.unlock();
+    }
+  }
+}

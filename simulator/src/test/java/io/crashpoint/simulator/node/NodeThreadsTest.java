@@ -1,0 +1,131 @@
+package io.crashpoint.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crashpoint.model.Verdict;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.fake.FakeRuns;
+import io.crashpoint.simulator.fake.FakeTarget;
+import io.crashpoint.simulator.fake.ThreadedLibrary;
+import io.crashpoint.simulator.recording.RunListener;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class NodeThreadsTest {
+  private static final LoadedTarget SIMULATED = loadTarget("threads=simulated");
+  private static final String WAIT = "steps: [{wait: 20s}]";
+
+  private final List<Object> log = new ArrayList<>();
+
+  @Test
+  void timersFollowVirtualTime() {
+    runProgram(SIMULATED, "useTimers", WAIT);
+
+    assertThat(log).containsExactly(100L, 300L, 600L, 9L);
+  }
+
+  @Test
+  void poolsLocksAndConcurrentCollectionsWork() {
+    runProgram(SIMULATED, "useCollections", WAIT);
+
+    assertThat(log).containsExactly(List.of(0, 50, 100, 100), "pool");
+  }
+
+  @Test
+  void monitorsInterruptsAndThreadLocalsWork() {
+    runProgram(SIMULATED, "useMonitors", WAIT);
+
+    assertThat(log)
+        .containsExactly(
+            Thread.State.WAITING,
+            Thread.State.BLOCKED,
+            "inherited",
+            "interrupted, holds true",
+            "inherited");
+  }
+
+  @Test
+  void busyLoopLetsTimePass() {
+    assertThat(runProgram(SIMULATED, "spin", WAIT).verdict()).isEqualTo(Verdict.PASS);
+    assertThat(log).containsExactly(2L);
+  }
+
+  @Test
+  void eachIncarnationHasItsOwnStaticFields() {
+    runProgram(SIMULATED, "countStarts", "steps: [{wait: 1s}, {crash: {nodes: A}}, {wait: 5s}]");
+
+    assertThat(log).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void killRunsNoHandler() {
+    runProgram(SIMULATED, "tickForever", "steps: [{wait: 2500ms}, {crash: {nodes: A}}]");
+
+    assertThat(log).containsExactly("tick", "tick");
+  }
+
+  @Test
+  void pauseStopsEveryThread() {
+    runProgram(
+        SIMULATED, "tickForever", "steps: [{pause: {nodes: A, duration: 5s}}, {wait: 6500ms}]");
+
+    assertThat(log).containsExactly("tick");
+  }
+
+  @Test
+  void stalledDiskSuspendsOnlyTheThreadThatSyncs() {
+    runProgram(
+        SIMULATED,
+        "syncFile",
+        "steps: [{wait: 100ms}, {stall_disk: {nodes: A, duration: 4s}}, {wait: 5s}]");
+
+    assertThat(log).containsExactly("other thread", 3L);
+  }
+
+  @Test
+  void deadlockIsAViolationWithBothStacks() {
+    RunOutcome outcome = runProgram(SIMULATED, "lockInCycle", WAIT);
+
+    assertThat(outcome.violation().toString())
+        .contains("thread 'first' at ThreadedLibrary.lockMonitorFirst(ThreadedLibrary.java:")
+        .contains("thread 'second' at ThreadedLibrary.lockMonitorLast(ThreadedLibrary.java:");
+  }
+
+  @Test
+  void threadOfALibraryThatDeclaresOnlyExecutorsIsAnEscape() {
+    assertThatThrownBy(() -> runProgram(loadTarget("threads=executors"), "tickForever", WAIT))
+        .hasMessageContaining("ThreadedLibrary.startThread")
+        .hasMessageContaining("set threads=simulated");
+  }
+
+  private static LoadedTarget loadTarget(String policy) {
+    return FakeRuns.loadTarget(policy, List.of(ThreadedLibrary.class.getNestMembers()));
+  }
+
+  private RunOutcome runProgram(LoadedTarget target, String program, String yaml) {
+    Consumer<Object> logger = log::add;
+    FakeTarget adapter =
+        new FakeTarget(
+            environment -> {
+              try {
+                target
+                    .getTarget()
+                    .getClass()
+                    .getClassLoader()
+                    .loadClass(ThreadedLibrary.class.getName())
+                    .getMethod(program, Path.class, Consumer.class)
+                    .invoke(null, environment.getDataDirectory(), logger);
+              } catch (ReflectiveOperationException exception) {
+                log.add(exception.getCause());
+              }
+            });
+    return Simulation.runScenario(
+        target.withTarget(adapter), FakeRuns.createScenario(yaml), RunListener.NONE);
+  }
+}
