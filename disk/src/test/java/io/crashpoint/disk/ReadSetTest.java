@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.device.ReadSet;
+import io.crashpoint.disk.device.SimulatedDisk;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -36,6 +37,25 @@ class ReadSetTest {
         List.of("unlink tmp", "write d/log 2 X", "truncate d/log 2", "mkdir e", "rename d f")) {
       assertThat(createImage(change).matches(readSet)).as(change).isFalse();
     }
+  }
+
+  @Test
+  void dependsOnAModificationTimeOnlyIfItWasRead() throws IOException {
+    TestDisk writer = TestDisk.createDurable(FILES);
+    writer.disk.setClock(() -> 5_000);
+    DiskImage later =
+        writer.runScript("append tmp more; mkdir d/new").createImage(DiskModel.LINUX, Loss.NONE);
+    TestDisk recovery = TestDisk.createDurable(FILES);
+
+    assertThat(Files.isRegularFile(recovery.getPath("tmp"))).isTrue();
+    assertThat(later.matches(recovery.disk.getReadSet())).isTrue();
+    assertThat(Files.getLastModifiedTime(recovery.getPath("tmp")).toMillis()).isZero();
+    assertThat(later.matches(recovery.disk.getReadSet())).isFalse();
+
+    var root = new SimulatedDisk(later, CallInterceptor.NONE).getRoot();
+    assertThat(Files.getLastModifiedTime(root.resolve("tmp")).toMillis()).isEqualTo(5_000);
+    assertThat(Files.getLastModifiedTime(root.resolve("d")).toMillis()).isEqualTo(5_000);
+    assertThat(Files.getLastModifiedTime(root.resolve("d/log")).toMillis()).isZero();
   }
 
   @Test

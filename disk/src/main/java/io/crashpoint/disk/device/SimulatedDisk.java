@@ -9,6 +9,7 @@ import io.crashpoint.disk.internal.nio.Unsupported;
 import java.nio.file.FileSystem;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,13 @@ public final class SimulatedDisk {
    */
   public static void setUnsupportedCallListener(Consumer<String> listener) {
     Unsupported.setListener(listener);
+  }
+
+  /**
+   * Sets the wall clock, in milliseconds, of modification times. Without one they are the epoch.
+   */
+  public void setClock(LongSupplier millis) {
+    volume.setClock(millis);
   }
 
   public Path getRoot() {

@@ -121,6 +121,8 @@ public final class DirectoryCalls {
     StorageCall call = gate.admitCall(kind, location.getPath());
     Inode inode = volume.createInode(kind == CallKind.CREATE_DIRECTORY, permissions);
     location.directory().addChild(location.name(), inode);
+    volume.updateModificationTime(inode);
+    volume.updateModificationTime(location.directory());
     long transaction = volume.getNextTransaction();
     volume.addOperation(
         Operation.createNameChange(
@@ -133,6 +135,7 @@ public final class DirectoryCalls {
     checkRemovable(location, inode);
     StorageCall call = gate.admitCall(CallKind.DELETE, inode.path);
     location.directory().children.remove(location.name());
+    volume.updateModificationTime(location.directory());
     volume.removeName(inode);
     long transaction = volume.getNextTransaction();
     volume.addOperation(
@@ -171,6 +174,8 @@ public final class DirectoryCalls {
         gate.admitCall(new StorageCall(CallKind.RENAME, inode.path, target.getPath(), 0, 0));
     source.directory().children.remove(source.name());
     target.directory().addChild(target.name(), inode);
+    volume.updateModificationTime(source.directory());
+    volume.updateModificationTime(target.directory());
     if (replaced != null) {
       volume.removeName(replaced);
     }

@@ -55,6 +55,13 @@ public final class Inode {
     return state.visible().getSize();
   }
 
+  /** Makes the read set depend on the modification time. */
+  public void recordTimeRead() {
+    if (recorder != null) {
+      recorder.recordModificationTime();
+    }
+  }
+
   public Attributes getAttributes() {
     return state.attributes();
   }

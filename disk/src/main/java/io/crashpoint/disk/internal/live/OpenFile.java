@@ -126,6 +126,7 @@ public final class OpenFile {
       position += count;
     }
     long transaction = volume.getJournal().getLastTransaction();
+    volume.updateModificationTime(inode);
     volume.updateInode(inode, inode.state.addWrite(content, start, end, transaction));
     updateMappings(start, end);
   }
@@ -164,6 +165,7 @@ public final class OpenFile {
           gate.admitCall(new StorageCall(CallKind.TRUNCATE, inode.path, null, size, 0));
       flushMappings();
       long transaction = volume.getNextTransaction();
+      volume.updateModificationTime(inode);
       volume.updateInode(inode, inode.state.addTruncation(size, transaction));
       volume.addOperation(Operation.createTruncation(call, transaction, inode.id));
       updateMappings(size, MAXIMUM_FILE_SIZE);

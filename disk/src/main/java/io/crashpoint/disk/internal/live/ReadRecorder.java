@@ -26,6 +26,7 @@ final class ReadRecorder {
   private final Content content;
   private boolean isFound;
   private boolean isSizeObserved;
+  private boolean isTimeObserved;
   private boolean isListed;
 
   ReadRecorder(String path, InodeState state, long listingHash) {
@@ -55,6 +56,10 @@ final class ReadRecorder {
     isSizeObserved = true;
   }
 
+  void recordModificationTime() {
+    isTimeObserved = true;
+  }
+
   void recordRead(long start, long end) {
     if (end > content.getSize()) {
       recordSize();
@@ -66,7 +71,10 @@ final class ReadRecorder {
 
   void addObservations(List<Observation> observations, Namespace initialNames) {
     if (isFound) {
-      observations.add(new Observation.Presence(path, isDirectory, attributes));
+      observations.add(new Observation.Presence(path, isDirectory, attributes.permissions()));
+    }
+    if (isTimeObserved) {
+      observations.add(new Observation.ModificationTime(path, attributes.modifiedMillis()));
     }
     if (isListed) {
       observations.add(new Observation.Listing(path, listingHash));

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The inode table and the journal of a running disk. */
@@ -39,6 +40,7 @@ public final class Volume {
   private Journal journal;
   private int nextInodeId;
   private long version;
+  private LongSupplier clock = () -> 0;
 
   public Volume(VolumeState image, CallInterceptor interceptor, PageAllocator allocator) {
     this.allocator = allocator;
@@ -115,6 +117,19 @@ public final class Volume {
     }
     inode.state = state;
     version++;
+  }
+
+  public void setClock(LongSupplier millis) {
+    clock = millis;
+  }
+
+  /** Sets the modification time of {@code inode}, whose content or entries the caller changes. */
+  void updateModificationTime(Inode inode) {
+    long nowMillis = clock.getAsLong();
+    Attributes old = inode.getAttributes();
+    if (old.modifiedMillis() != nowMillis) {
+      inode.state = inode.state.replaceAttributes(new Attributes(old.permissions(), nowMillis));
+    }
   }
 
   void removeName(Inode inode) {

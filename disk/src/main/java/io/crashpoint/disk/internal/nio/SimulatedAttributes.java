@@ -13,15 +13,13 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Basic and POSIX attributes. The disk has no clock, so all times are the epoch, except a
- * modification time that was set explicitly.
+ * Basic and POSIX attributes. The creation and access times are the modification time.
  *
- * <p>The size enters the read set only when it is asked for, so a test such as {@code
- * Files.isRegularFile} does not make a recovery depend on it.
+ * <p>The size and the time enter the read set only when they are asked for, so a test such as
+ * {@code Files.isRegularFile} does not make a recovery depend on them.
  */
 final class SimulatedAttributes implements PosixFileAttributes {
   private static final GroupPrincipal OWNER = new Principal("root");
-  private static final FileTime EPOCH = FileTime.fromMillis(0);
 
   private final Inode inode;
   private final long size;
@@ -56,8 +54,8 @@ final class SimulatedAttributes implements PosixFileAttributes {
                         + "isDirectory,isRegularFile,isSymbolicLink,isOther"
                         + (selection.startsWith("posix:") ? ",permissions,owner,group" : "")));
         case "size" -> values.put(name, size());
-        case "creationTime", "lastAccessTime" -> values.put(name, EPOCH);
-        case "lastModifiedTime" -> values.put(name, modifiedTime);
+        case "creationTime", "lastAccessTime", "lastModifiedTime" ->
+            values.put(name, lastModifiedTime());
         case "isDirectory" -> values.put(name, isDirectory());
         case "isRegularFile" -> values.put(name, isRegularFile());
         case "isSymbolicLink", "isOther" -> values.put(name, false);
@@ -98,17 +96,18 @@ final class SimulatedAttributes implements PosixFileAttributes {
 
   @Override
   public FileTime lastModifiedTime() {
+    inode.recordTimeRead();
     return modifiedTime;
   }
 
   @Override
   public FileTime lastAccessTime() {
-    return EPOCH;
+    return lastModifiedTime();
   }
 
   @Override
   public FileTime creationTime() {
-    return EPOCH;
+    return lastModifiedTime();
   }
 
   @Override

@@ -8,7 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The attributes that a library sets explicitly. A change is durable at once, which is one of the
+ * The permissions and the modification time. A change is durable at once, which is one of the
  * outcomes that a real file system allows.
  */
 public record Attributes(Set<PosixFilePermission> permissions, long modifiedMillis) {
@@ -40,12 +40,13 @@ public record Attributes(Set<PosixFilePermission> permissions, long modifiedMill
     return Long.hashCode(getHash());
   }
 
-  /** Returns 0 for the default attributes. */
+  /**
+   * Returns 0 for the default permissions. It omits the time, which would make all disks differ.
+   */
   long getHash() {
-    if (equals(OF_FILE) || equals(OF_DIRECTORY)) {
+    if (permissions.equals(OF_FILE.permissions) || permissions.equals(OF_DIRECTORY.permissions)) {
       return 0;
     }
-    return Hashes.combineHashes(
-        Hashes.hashText(PosixFilePermissions.toString(permissions)), modifiedMillis);
+    return Hashes.hashText(PosixFilePermissions.toString(permissions));
   }
 }

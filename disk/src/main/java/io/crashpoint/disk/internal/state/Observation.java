@@ -1,6 +1,8 @@
 package io.crashpoint.disk.internal.state;
 
 import io.crashpoint.disk.internal.content.Range;
+import java.nio.file.attribute.PosixFilePermission;
+import java.util.Set;
 
 /** One fact that a disk's user learned about the disk's initial image. */
 public sealed interface Observation {
@@ -16,13 +18,14 @@ public sealed interface Observation {
   }
 
   /** A file or directory exists at {@code path}. */
-  record Presence(String path, boolean isDirectory, Attributes attributes) implements Observation {
+  record Presence(String path, boolean isDirectory, Set<PosixFilePermission> permissions)
+      implements Observation {
     @Override
     public boolean matches(VolumeState state) {
       InodeState inode = state.findInode(path);
       return inode != null
           && inode.isDirectory() == isDirectory
-          && inode.attributes().equals(attributes);
+          && inode.attributes().permissions().equals(permissions);
     }
   }
 
@@ -32,6 +35,15 @@ public sealed interface Observation {
     public boolean matches(VolumeState state) {
       Namespace namespace = state.getJournal().getCurrentNamespace();
       return namespace.hashListing(namespace.findInode(path)) == hash;
+    }
+  }
+
+  /** The file or directory at {@code path} has the given modification time. */
+  record ModificationTime(String path, long millis) implements Observation {
+    @Override
+    public boolean matches(VolumeState state) {
+      InodeState inode = state.findInode(path);
+      return inode != null && inode.attributes().modifiedMillis() == millis;
     }
   }
 
