@@ -6,6 +6,7 @@ import io.crashpoint.sandbox.rewriting.InterceptionPolicy;
 import io.crashpoint.sandbox.rewriting.Relocation;
 import io.crashpoint.sandbox.runtime.TargetLoader;
 import io.crashpoint.sandbox.runtime.ThreadMode;
+import io.crashpoint.target.LibraryConstants;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -24,7 +25,7 @@ import org.objectweb.asm.ClassReader;
  * Defines a target's classes after rewriting them. It ignores the versioned classes of
  * multi-release jars and the JVM's assertion flags, so every JVM runs the same code.
  */
-final class TargetClassLoader extends URLClassLoader implements TargetLoader {
+final class TargetClassLoader extends URLClassLoader implements TargetLoader, LibraryConstants {
   static {
     registerAsParallelCapable();
   }
@@ -35,6 +36,7 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader {
 
   private final InterceptionPolicy policy;
   private final ClassRewriter rewriter;
+  private @Nullable List<Long> constants;
 
   TargetClassLoader(TargetBundle bundle) throws IOException {
     super(new URL[0], new ApiClassLoader());
@@ -70,6 +72,21 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader {
 
   boolean isLibraryClass(String className) {
     return libraryClassFiles.contains(getEntryName(className));
+  }
+
+  @Override
+  public synchronized List<Long> listConstants() {
+    if (constants == null) {
+      ConstantScanner scanner = new ConstantScanner();
+      for (String entryName : libraryClassFiles) {
+        ClassReader reader = readClass(entryName.substring(0, entryName.lastIndexOf('.')));
+        if (reader != null && !entryName.startsWith("META-INF/")) {
+          scanner.scanClass(reader);
+        }
+      }
+      constants = scanner.listConstants();
+    }
+    return constants;
   }
 
   @Override

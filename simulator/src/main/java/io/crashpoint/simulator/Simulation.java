@@ -78,7 +78,7 @@ public final class Simulation {
             true);
     Recorder recorder = new Recorder(context, validator, listener, faultPolicy, keepGoing);
     Cluster cluster = new Cluster(context, recorder);
-    Clients clients = new Clients(context, cluster);
+    Clients clients = new Clients(context, cluster, recorder);
     cluster.setRestartListener(
         new RestartTraffic(context, cluster.getNetwork(), clients)::handleRestart);
     StepRunner runner = new StepRunner(context, cluster, clients, recorder);

@@ -6,6 +6,11 @@ public enum Capability {
   LINEARIZABLE_READS,
   /** {@link TargetNode#transferLeadership} works. */
   LEADERSHIP_TRANSFER,
+  /**
+   * A lagging node catches up, and a voter change commits, while the leader keeps writing and
+   * taking snapshots, even if a transfer outlasts many election timeouts.
+   */
+  PROGRESS_UNDER_LOAD,
   /** A node that was removed may be added again under the same id. */
   REJOIN_AFTER_REMOVAL,
   /** A node that returns with an empty disk rejoins without breaking a promise. */

@@ -25,13 +25,18 @@ public record Command(
     COMPARE_AND_SET
   }
 
+  private static final int FIXED_BYTES = Long.BYTES + 1 + 3 * Integer.BYTES;
   private static final List<Operation> OPERATIONS = List.of(Operation.values());
+
+  /** Returns the size of a command for {@code key} without its values. */
+  public static int getHeaderBytes(String key) {
+    return FIXED_BYTES + key.getBytes(StandardCharsets.UTF_8).length;
+  }
 
   /** Returns the bytes that a client proposes. */
   public byte[] encode() {
     byte[] keyBytes = key.getBytes(StandardCharsets.UTF_8);
-    int size =
-        Long.BYTES + 1 + 3 * Integer.BYTES + keyBytes.length + expectedValue.length + value.length;
+    int size = FIXED_BYTES + keyBytes.length + expectedValue.length + value.length;
     ByteBuffer buffer = ByteBuffer.allocate(size).putLong(id).put((byte) operation.ordinal());
     Fields.putBytes(buffer, keyBytes);
     Fields.putBytes(buffer, expectedValue);

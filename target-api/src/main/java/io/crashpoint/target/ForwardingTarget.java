@@ -59,6 +59,21 @@ public abstract class ForwardingTarget implements Target {
   }
 
   @Override
+  public SizeLimits getSizeLimits() {
+    return delegate.getSizeLimits();
+  }
+
+  @Override
+  public List<Long> listSizeBoundaries() {
+    return delegate.listSizeBoundaries();
+  }
+
+  @Override
+  public Map<String, String> getLoadSettings() {
+    return delegate.getLoadSettings();
+  }
+
+  @Override
   public String getFileRole(String path) {
     return delegate.getFileRole(path);
   }

@@ -51,6 +51,29 @@ public interface Target {
     return Map.of();
   }
 
+  /** Returns the sizes up to which generated scenarios test the library. */
+  default SizeLimits getSizeLimits() {
+    return SizeLimits.UNDECLARED;
+  }
+
+  /**
+   * Returns the sizes and counts at which the library may change its behaviour, besides its
+   * settings. The default is the constants in the library's bytecode.
+   */
+  default List<Long> listSizeBoundaries() {
+    return getClass().getClassLoader() instanceof LibraryConstants constants
+        ? constants.listConstants()
+        : List.of();
+  }
+
+  /**
+   * Returns the values that library settings need for {@link Capability#PROGRESS_UNDER_LOAD}, such
+   * as a catch-up timeout that outlasts a slow transfer. Generated runs under load use them.
+   */
+  default Map<String, String> getLoadSettings() {
+    return Map.of();
+  }
+
   /**
    * Returns the settings that may differ between nodes and change between starts: names of library
    * settings, {@code snapshot.chunk_bytes} and {@code snapshot.interval}.

@@ -65,8 +65,7 @@ final class RecoveredStateStrategy implements SearchStrategy {
     lastStepIndex = scenario.steps().size() - 1;
     features = new KnownFeatures(knownBefore);
     errorTracker = new ErrorTracker(features);
-    budget =
-        SearchBudget.createBudget(target.getTarget(), config, task.schedule(), scenario.settings());
+    budget = SearchBudget.createBudget(target.getTarget(), config, task.schedule(), scenario);
     evaluator =
         new ProbeEvaluator(
             new Prober(

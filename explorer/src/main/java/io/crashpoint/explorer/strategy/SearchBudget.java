@@ -6,6 +6,7 @@ import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Profile;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.target.Capability;
@@ -40,9 +41,10 @@ record SearchBudget(
   private static final int FIXED_SCENARIO_PROBE_FACTOR = 64;
 
   static SearchBudget createBudget(
-      Target target, CampaignConfig config, Schedule schedule, Settings settings) {
+      Target target, CampaignConfig config, Schedule schedule, Scenario scenario) {
+    Settings settings = scenario.settings();
     Profile profile = config.profiles().get(schedule.profileIndex());
-    long snapshotBytes = settings.getLong(Setting.SNAPSHOT_BYTES);
+    long snapshotBytes = settings.getLong(Setting.SNAPSHOT_BYTES) + scenario.countSizedBytes();
     boolean small = snapshotBytes <= SMALL_SNAPSHOT_BYTES;
     // A fixed scenario has one run without faults, and what follows a crash depends on its node and
     // step.

@@ -67,6 +67,11 @@ public final class LibrarySettings {
     return unchecked;
   }
 
+  /** Returns whether {@code profile} gives the library setting {@code name}, in any spelling. */
+  static boolean isGiven(Profile profile, String name) {
+    return findSpelling(profile.libraryChoices().keySet(), name).isPresent();
+  }
+
   private String findName(Profile profile, String key) {
     return findSpelling(declaredChoices.keySet(), key)
         .orElseThrow(

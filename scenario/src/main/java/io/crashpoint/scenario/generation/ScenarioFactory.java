@@ -97,12 +97,17 @@ public final class ScenarioFactory {
         .libraryChoices()
         .forEach((name, values) -> library.put(name, random.drawElement(values)));
     List<Step> script = ScriptResolver.expandScript(resolved, settings, seed);
+    SizePlan plan =
+        script == null
+            ? new SizePlanner(profile, resolved.target(), settings, library, seed).drawPlan()
+            : new SizePlan(settings, library, 0, 0, false);
+    settings = plan.settings();
     List<Branch> redraws =
         schedule.branches().stream().filter(branch -> branch.kind() == Branch.Kind.REDRAW).toList();
     List<Step> steps =
         new ArrayList<>(
             script == null
-                ? new StepGenerator(settings, seed, redraws).generateSteps(resolved)
+                ? new StepGenerator(plan, seed, redraws).generateSteps(resolved)
                 : script);
     finishSteps(steps, profile);
     int scriptedCount = profile.script().stepCount();
@@ -139,7 +144,8 @@ public final class ScenarioFactory {
             && schedule.faults().isEmpty()
             && !ScriptResolver.hasRandomFaults(profile);
     Scenario scenario =
-        new Scenario(seed, settings, library, steps, new Script(scriptedCount, strict), faults);
+        new Scenario(
+            seed, settings, plan.library(), steps, new Script(scriptedCount, strict), faults);
     return schedule.reduction() == null ? scenario : reduceScenario(scenario, schedule.reduction());
   }
 

@@ -19,19 +19,23 @@ import java.util.List;
  */
 final class StepGenerator {
 
+  private final SizePlan plan;
+  private final LoadGenerator loads;
   private final Settings settings;
   private final RandomStream random;
   private final StepList steps;
   private final boolean fullSize;
   private final VoterChangeGenerator voterChanges;
 
-  StepGenerator(Settings settings, long seed, List<Branch> redraws) {
-    this.settings = settings;
+  StepGenerator(SizePlan plan, long seed, List<Branch> redraws) {
+    this.plan = plan;
+    settings = plan.settings();
     random = new RandomStream(seed, "steps", 0);
     steps = new StepList(settings, random);
     steps.addRedraws(redraws);
     fullSize = settings.getValue(Setting.FULL_SIZE);
     voterChanges = new VoterChangeGenerator(settings, random, steps);
+    loads = new LoadGenerator(plan, random, steps, voterChanges);
   }
 
   List<Step> generateSteps(ResolvedProfile profile) {
@@ -64,6 +68,9 @@ final class StepGenerator {
     templates.addAll(lifecycle.listTemplates());
     templates.addAll(
         new ResourceGenerator(settings, random, steps, voterChanges, lifecycle).listTemplates());
+    if (plan.entryCount() > 0) {
+      templates.add(loads::addLargeWrites);
+    }
     long operationsPerGap = 2 * settings.getLong(Setting.WRITES) / (templates.size() + 1);
     steps.addStep(new Step.Elect(ALL));
 
@@ -75,6 +82,9 @@ final class StepGenerator {
       faults.addFaults(index, voterChanges.getVoters());
       templates.remove(random.nextInt(templates.size())).run();
       steps.addWrites(operationsPerGap, fullSize || random.drawPercent(70));
+    }
+    if (plan.underLoad()) {
+      loads.addCatchUpUnderLoad();
     }
     return steps.getSteps();
   }
@@ -101,7 +111,9 @@ final class StepGenerator {
 
   private void addPause() {
     Nodes node = random.nextBoolean() ? LEADER : voterChanges.drawVoter();
-    if (random.nextBoolean()) {
+    if (random.drawPercent(15)) {
+      loads.addSlowNode(node);
+    } else if (random.nextBoolean()) {
       steps.addStep(new Step.Pause(node, steps.drawDuration()));
     } else {
       steps.addStep(new Step.StallDisk(node, steps.drawDuration(), steps.drawExecutor()));

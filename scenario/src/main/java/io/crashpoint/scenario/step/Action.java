@@ -30,6 +30,22 @@ public enum Action {
       COUNT,
       Parameter.WAIT,
       Parameter.OPTIONAL),
+  WRITE_SIZED(
+      Step.WriteSized.class,
+      "Sends `count` commands of exactly `bytes` each to the leader at once, and waits for them.",
+      Parameter.BYTES,
+      COUNT,
+      Parameter.OPTIONAL),
+  SLOW_DOWN(
+      Step.SlowDown.class,
+      "Adds `delay` to each message and each background task of `nodes`, for `duration`.",
+      NODES,
+      Parameter.DELAY,
+      DURATION),
+  SETTLE_UNDER_LOAD(
+      Step.SettleUnderLoad.class,
+      "Ends all faults while writes and snapshots continue. Every member must catch up in a bounded number of installs, and a change to `voters`, if given, must commit.",
+      Parameter.VOTERS),
   BURST(
       Step.Burst.class,
       "Sends `count` writes to each of `nodes` at once, and does not wait.",

@@ -12,6 +12,12 @@ public record Parameter<T>(String key, ValueType<T> type, T defaultValue) {
       new Parameter<>("peers", ValueType.NODES, Nodes.NONE);
   public static final Parameter<Long> COUNT =
       new Parameter<>("count", ValueType.createInteger(0, 10_000_000), 1L);
+  public static final Parameter<Long> BYTES =
+      new Parameter<>("bytes", ValueType.createSize(64, 1 << 28), 1L << 20);
+  public static final Parameter<Nodes> VOTERS =
+      new Parameter<>("voters", ValueType.NODES, Nodes.NONE);
+  public static final Parameter<Duration> DELAY =
+      new Parameter<>("delay", ValueType.DURATION, Duration.ofMillis(20));
   public static final Parameter<Duration> DURATION =
       new Parameter<>("duration", ValueType.DURATION, Duration.ofMillis(100));
   public static final Parameter<Boolean> WAIT = new Parameter<>("wait", ValueType.BOOLEAN, true);

@@ -39,6 +39,14 @@ public record Scenario(
     return total;
   }
 
+  /** Returns the bytes of the commands whose size a step gives. */
+  public long countSizedBytes() {
+    return steps.stream()
+        .mapToLong(
+            step -> step instanceof Step.WriteSized write ? write.bytes() * write.count() : 0)
+        .sum();
+  }
+
   public Scenario withLibrarySetting(String name, String value) {
     SortedMap<String, String> changed = new TreeMap<>(library);
     changed.put(name, value);

@@ -79,9 +79,27 @@ public final class Setting<T> {
   public static final Setting<Long> VALUE_BYTES =
       new Setting<>(
           "traffic.value_bytes",
-          createSize(1, 1 << 20),
+          createSize(1, 1 << 28),
           "8 | 8 8 100 700 2500 | 16 100 1000",
           "Largest value; sizes are uniform up to it.");
+  public static final Setting<Long> BOUNDARY_PERCENT =
+      new Setting<>(
+          "traffic.boundary_percent",
+          PERCENT,
+          "0 | 0 30 80 | 0",
+          "Share of values, within `value_bytes`, whose record repeats an earlier length or ends at or next to a sector, a block or a size in the library's settings.");
+  public static final Setting<Long> LARGE_SIZE_PERCENT =
+      new Setting<>(
+          "traffic.large_size_percent",
+          PERCENT,
+          "0 | 8 | 0",
+          "Share of runs with one heavy-tailed size or count, up to the target's declared limits: see [sizes](sizes.md).");
+  public static final Setting<Long> LOAD_PERCENT =
+      new Setting<>(
+          "traffic.load_percent",
+          PERCENT,
+          "0 | 4 | 0",
+          "Share of the other runs that end with `settle_under_load`, if the target supports it.");
   public static final Setting<Long> SNAPSHOT_BYTES =
       new Setting<>(
           "snapshot.bytes",
@@ -130,6 +148,12 @@ public final class Setting<T> {
           createDuration(Durations.fromMicros(1), Duration.ofSeconds(1)),
           "1ms | 200us 1ms 8ms | 200us 1ms",
           "Typical one-way delay.");
+  public static final Setting<Long> BANDWIDTH =
+      new Setting<>(
+          "network.bandwidth",
+          createSize(0, 1L << 40),
+          "0",
+          "Bytes a second in each direction of each link; 0 for no limit.");
   public static final Setting<Long> LOSS_PERCENT =
       new Setting<>(
           "network.loss_percent",
@@ -372,7 +396,11 @@ public final class Setting<T> {
 
   /** Returns whether only the generator of steps reads this setting. */
   public boolean isGeneratorInput() {
-    return this == FULL_SIZE || this == WRITES || key.startsWith("faults.");
+    return this == FULL_SIZE
+        || this == WRITES
+        || this == LARGE_SIZE_PERCENT
+        || this == LOAD_PERCENT
+        || key.startsWith("faults.");
   }
 
   /** Returns the index of this setting in {@link #listSettings}. */

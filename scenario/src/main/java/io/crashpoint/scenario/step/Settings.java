@@ -69,11 +69,14 @@ public final class Settings {
   }
 
   /**
-   * Returns these settings with snapshots of {@code snapshotBytes} in the same number of chunks.
+   * Returns these settings with snapshots of {@code snapshotBytes} in the same number of chunks,
+   * none of which takes longer to transmit.
    */
   public Settings withSnapshotBytes(long snapshotBytes) {
     long chunkBytes = Math.min(1 << 28, Math.max(64, snapshotBytes / getSnapshotChunkCount() + 1));
+    long growth = (chunkBytes - 1) / getLong(Setting.SNAPSHOT_CHUNK_BYTES) + 1;
     return withValue(Setting.SNAPSHOT_BYTES, snapshotBytes)
-        .withValue(Setting.SNAPSHOT_CHUNK_BYTES, chunkBytes);
+        .withValue(Setting.SNAPSHOT_CHUNK_BYTES, chunkBytes)
+        .withValue(Setting.BANDWIDTH, Math.min(1L << 40, getLong(Setting.BANDWIDTH) * growth));
   }
 }

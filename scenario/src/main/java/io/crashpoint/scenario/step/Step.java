@@ -76,6 +76,20 @@ public sealed interface Step {
     }
   }
 
+  /** See {@link Action#WRITE_SIZED}. */
+  record WriteSized(long bytes, long count, boolean optional) implements Counted {
+    @Override
+    public WriteSized withCount(long otherCount) {
+      return new WriteSized(bytes, otherCount, optional);
+    }
+  }
+
+  /** See {@link Action#SLOW_DOWN}. */
+  record SlowDown(Nodes nodes, Duration delay, Duration duration) implements Targeted {}
+
+  /** See {@link Action#SETTLE_UNDER_LOAD}. */
+  record SettleUnderLoad(Nodes voters) implements Step {}
+
   /** See {@link Action#BURST}. */
   record Burst(long count, Nodes nodes) implements Counted, Targeted {
     @Override

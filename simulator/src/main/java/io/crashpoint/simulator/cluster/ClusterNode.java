@@ -294,10 +294,11 @@ public final class ClusterNode implements IncarnationHost {
 
   @Override
   public long drawStall() {
+    long slowdownMicros = cluster.getNetwork().getSlowdowns().getDelayMicros(id);
     return !cluster.isSettling()
             && stalls.drawPercent(context.getSetting(Setting.DISK_STALL_PERCENT))
-        ? stalls.nextLong(context.getMicros(Setting.DISK_STALL))
-        : 0;
+        ? slowdownMicros + stalls.nextLong(context.getMicros(Setting.DISK_STALL))
+        : slowdownMicros;
   }
 
   /** Releases the native resources of the last incarnation. No task may be running. */

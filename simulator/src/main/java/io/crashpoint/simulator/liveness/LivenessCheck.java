@@ -57,26 +57,11 @@ public final class LivenessCheck {
   }
 
   public void checkLiveness() {
-    cluster.setSettling(true);
-    cluster.disarmSteps();
-    clients.dropBacklog();
-    cluster.getNetwork().healNodes(cluster.resolveNodes(Nodes.ALL));
-    long blockedMicros =
-        context.scenario().steps().stream()
-            .mapToLong(
-                step ->
-                    step instanceof Step.Suspending suspending
-                        ? Durations.toMicros(suspending.duration())
-                        : 0)
-            .max()
-            .orElse(0);
+    endFaults();
     // Damaged data may legally keep a node down, and with it a quorum, so progress is then awaited
     // briefly but not required.
     boolean corrupted = cluster.isAnyNodeCorrupted();
-    long bound =
-        corrupted
-            ? context.getElectionTimeouts(10)
-            : context.getLivenessBoundMicros() + blockedMicros + getBacklogMicros();
+    long bound = corrupted ? context.getElectionTimeouts(10) : getBoundMicros();
     if (!waitUntil(() -> isWriteSaved() && findLaggingMember() == null, this::addWrite, bound)) {
       reportStall(
           isWriteSaved() || cluster.getLeader() == null ? findLaggingMember() : cluster.getLeader(),
@@ -92,6 +77,34 @@ public final class LivenessCheck {
     if (restartRequired) {
       new LivenessCheck(context, cluster, clients, validator).checkLiveness();
     }
+  }
+
+  void endFaults() {
+    cluster.setSettling(true);
+    cluster.disarmSteps();
+    clients.dropBacklog();
+    cluster.getNetwork().healNodes(cluster.resolveNodes(Nodes.ALL));
+    cluster.getNetwork().getSlowdowns().endAll();
+  }
+
+  /** Returns the virtual time within which the cluster must have made progress. */
+  long getBoundMicros() {
+    long blockedMicros =
+        context.scenario().steps().stream()
+            .mapToLong(LivenessCheck::getBlockedMicros)
+            .max()
+            .orElse(0);
+    return context.getLivenessBoundMicros() + blockedMicros + getBacklogMicros();
+  }
+
+  /** Returns how long {@code step} may still hold up tasks or messages when faults end. */
+  private static long getBlockedMicros(Step step) {
+    if (step instanceof Step.SlowDown slow) {
+      return 2 * Durations.toMicros(slow.delay());
+    }
+    return step instanceof Step.Suspending suspending
+        ? Durations.toMicros(suspending.duration())
+        : 0;
   }
 
   /**
@@ -219,12 +232,17 @@ public final class LivenessCheck {
       restartRequired = true; // The bound counts only time without faults.
       return;
     }
+    failNode(stalledNode, problem, formatTimeout(timeoutMicros));
+  }
+
+  static String formatTimeout(long timeoutMicros) {
+    return " within " + timeoutMicros / ValueType.SECOND + " s of virtual time without faults";
+  }
+
+  /** Ends the incarnation of {@code stalledNode}, or else of the first node, as stalled. */
+  void failNode(@Nullable ClusterNode stalledNode, String problem, String detail) {
     ClusterNode node = Objects.requireNonNullElse(stalledNode, cluster.getNode(0));
-    String reason =
-        problem
-            + " within "
-            + timeoutMicros / ValueType.SECOND
-            + " s of virtual time without faults";
+    String reason = problem + detail;
     node.start();
     // An I/O error excuses this incarnation's stall, but not the next incarnation's.
     restartRequired |= node.wasIoErrorInjected();

@@ -31,6 +31,8 @@ public final class Network {
   private final List<RandomStream> senderRandoms;
   private final long[] lastArrivalMicros;
   private final long[] blockedReceivers;
+  private final LinkCapacity capacity;
+  private final Slowdowns slowdowns;
   private final List<PacketHistory> histories;
   private Predicate<Packet> dropFilter = packet -> false;
   private long isolatedNodes;
@@ -47,8 +49,14 @@ public final class Network {
             .toList();
     lastArrivalMicros = new long[nodeCount * nodeCount];
     blockedReceivers = new long[nodeCount];
+    capacity = new LinkCapacity(context, nodeCount * nodeCount);
+    slowdowns = new Slowdowns(context.queue(), nodeCount);
     histories =
         Stream.generate(() -> new PacketHistory(context.scenario())).limit(nodeCount).toList();
+  }
+
+  public Slowdowns getSlowdowns() {
+    return slowdowns;
   }
 
   public long createMessageId() {
@@ -64,12 +72,18 @@ public final class Network {
       return;
     }
     long delay = context.getMicros(Setting.NETWORK_DELAY);
-    long arrival = departureMicros + delay / 2 + random.nextLong(delay) + 1;
+    int link = packet.sender() * nodeCount + packet.receiver();
+    long arrival =
+        capacity.transmitPacket(link, packet, departureMicros)
+            + slowdowns.getDelayMicros(packet.sender())
+            + slowdowns.getDelayMicros(packet.receiver())
+            + delay / 2
+            + random.nextLong(delay)
+            + 1;
     Runnable deliver = () -> deliverPacket(packet);
     if (drawFault(random, Setting.REORDER_PERCENT)) {
       arrival += drawLateness(random);
     } else {
-      int link = packet.sender() * nodeCount + packet.receiver();
       arrival = Math.max(arrival, lastArrivalMicros[link]);
       lastArrivalMicros[link] = arrival;
     }

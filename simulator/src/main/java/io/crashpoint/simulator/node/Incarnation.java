@@ -77,6 +77,7 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
     extraIterations =
         2
             * (context.getSetting(Setting.SNAPSHOT_BYTES)
+                + 2 * context.scenario().countSizedBytes()
                 + context.scenario().countOperations()
                     * (ENTRY_OVERHEAD_BYTES + context.getSetting(Setting.VALUE_BYTES)));
     clock = NodeClock.drawClock(context, nodeId);

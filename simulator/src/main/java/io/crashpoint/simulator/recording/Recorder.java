@@ -8,6 +8,8 @@ import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.TraceDigest;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,12 @@ import org.jspecify.annotations.Nullable;
  * halts the run at its first violation.
  */
 public final class Recorder {
+  /** A part of the simulator that reacts to events. */
+  public interface EventObserver {
+    void observeEvent(int node, Event event);
+  }
+
+  private final List<EventObserver> observers = new ArrayList<>();
   private final EventQueue queue;
   private final TraceValidator validator;
   private final RunListener listener;
@@ -45,6 +53,14 @@ public final class Recorder {
             + 1_000 * (operationCount + context.scenario().settings().getSnapshotChunkCount());
   }
 
+  public void addObserver(EventObserver observer) {
+    observers.add(observer);
+  }
+
+  public void removeObserver(EventObserver observer) {
+    observers.remove(observer);
+  }
+
   public void recordEvent(int node, int incarnation, long sequence, Event event) {
     if (stopped) {
       return;
@@ -59,6 +75,9 @@ public final class Recorder {
       statistics.countEvent(node, incarnation, event);
       digest.accept(node, incarnation, sequence, event);
       validator.accept(node, incarnation, sequence, event);
+      for (int index = 0; index < observers.size(); index++) {
+        observers.get(index).observeEvent(node, event);
+      }
       listener.onEvent(queue.getNowMicros(), node, incarnation, sequence, event);
     } catch (RuntimeException exception) {
       checkerError = exception;

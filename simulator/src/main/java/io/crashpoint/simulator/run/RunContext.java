@@ -77,7 +77,8 @@ public record RunContext(
   public long getSnapshotTimeMicros() {
     long blockCount =
         scenario.settings().getSnapshotChunkCount() + getSetting(Setting.SNAPSHOT_BYTES) / 65_536;
-    return 10 * blockCount * (getMicros(Setting.NETWORK_DELAY) + getMicros(Setting.DISK_LATENCY));
+    return 10 * blockCount * (getMicros(Setting.NETWORK_DELAY) + getMicros(Setting.DISK_LATENCY))
+        + getTransmissionMicros(getSetting(Setting.SNAPSHOT_BYTES));
   }
 
   /** Returns the virtual time within which a cluster without faults must recover and catch up. */
@@ -89,9 +90,23 @@ public record RunContext(
 
   /** Bounds the transfer of the keys and values, which can far exceed {@code snapshot.bytes}. */
   private long getValueTransferMicros() {
+    long chunkCount = getValueBytes() / getSetting(Setting.SNAPSHOT_CHUNK_BYTES);
+    return 10 * chunkCount * (getMicros(Setting.NETWORK_DELAY) + getMicros(Setting.DISK_LATENCY))
+        + getTransmissionMicros(
+            getValueBytes() + scenario.countOperations() * getSetting(Setting.VALUE_BYTES));
+  }
+
+  /** Returns a bound on the bytes of the values in one state. */
+  public long getValueBytes() {
     long keyCount = Math.min(getSetting(Setting.KEYS), scenario.countOperations());
-    long chunkCount =
-        keyCount * getSetting(Setting.VALUE_BYTES) / getSetting(Setting.SNAPSHOT_CHUNK_BYTES);
-    return 10 * chunkCount * (getMicros(Setting.NETWORK_DELAY) + getMicros(Setting.DISK_LATENCY));
+    return keyCount * getSetting(Setting.VALUE_BYTES) + scenario.countSizedBytes();
+  }
+
+  /**
+   * Bounds the time in which a link transmits {@code byteCount} bytes, with headers and repeats.
+   */
+  private long getTransmissionMicros(long byteCount) {
+    long bytesPerSecond = getSetting(Setting.BANDWIDTH);
+    return bytesPerSecond == 0 ? 0 : (long) (4e6 * byteCount / bytesPerSecond);
   }
 }

@@ -7,6 +7,7 @@ import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.liveness.LivenessCheck;
+import io.crashpoint.simulator.liveness.LoadCheck;
 import io.crashpoint.simulator.network.Network;
 import io.crashpoint.simulator.node.Scheduler;
 import io.crashpoint.simulator.recording.Recorder;
@@ -83,6 +84,11 @@ public final class StepRunner {
       }
       overlappingWrites.add(new OverlappingWrite(step, stepIndex, clients.getSentCount()));
       clients.addOperations(write.count());
+    } else if (step instanceof Step.WriteSized write) {
+      return monitor.runAttempts(new SizedWrites(context, cluster, clients, write)::attemptWrites);
+    } else if (step instanceof Step.SettleUnderLoad settle) {
+      new LoadCheck(context, cluster, clients, recorder)
+          .checkProgress(voterChangeSteps.selectVoters(settle.voters()));
     } else if (step instanceof Step.Wait wait) {
       context.queue().runUntil(() -> false, Durations.toMicros(wait.duration()));
     } else if (step instanceof Step.ChangeVoters change) {
@@ -127,6 +133,14 @@ public final class StepRunner {
         return progressSteps.takeSnapshots(step.nodes());
       }
       selected.forEach(node -> node.submitCall(TargetNode::requestSnapshot));
+    } else if (step instanceof Step.SlowDown slow) {
+      for (int node : NodeSet.toArray(nodes)) {
+        cluster
+            .getNetwork()
+            .getSlowdowns()
+            .slowDownNode(
+                node, Durations.toMicros(slow.delay()), Durations.toMicros(slow.duration()));
+      }
     } else if (step instanceof Step.Isolate) {
       cluster.getNetwork().isolateNodes(nodes);
     } else if (step instanceof Step.Heal) {

@@ -2,6 +2,7 @@ package io.crashpoint.simulator.step;
 
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.ChangeStage;
+import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
@@ -53,6 +54,11 @@ final class VoterChangeSteps {
         : "the voters were changed to "
             + NodeSet.formatNodes(voters)
             + " instead, because the target does not declare REJOIN_AFTER_REMOVAL";
+  }
+
+  /** Returns the voters that a change to {@code voters} may name; 0 if it names no node. */
+  long selectVoters(Nodes voters) {
+    return voters.isEmpty() ? 0 : excludeRemovedNodes(cluster.resolveNodes(voters));
   }
 
   private @Nullable String attemptChange(long voters, ChangeStage stage, long previousVoters) {

@@ -5,6 +5,7 @@ import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.node.Incarnation;
+import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
@@ -13,18 +14,21 @@ import io.crashpoint.target.OperationCallback;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Closed-loop clients with skewed keys. They call the leader, and sometimes any other node, and
  * retry a failed operation with a new command.
  */
 public final class Clients {
+  private static final String SIZED_KEY = "sized";
   private static final int OTHER_NODE_PERCENT = 5;
   private static final int PROGRESS_ELECTION_TIMEOUTS = 8;
 
   private final RunContext context;
   private final Cluster cluster;
   private final RandomStream random;
+  private final CommandSizes sizes;
   private final boolean readsSupported;
   private final LeaderDiscovery leaderDiscovery;
   private long callCount;
@@ -36,10 +40,14 @@ public final class Clients {
   private long highestAcknowledgedIndex;
   private long answeredReadCount;
 
-  public Clients(RunContext context, Cluster cluster) {
+  public Clients(RunContext context, Cluster cluster, Recorder recorder) {
     this.context = context;
     this.cluster = cluster;
     random = context.createRandom("clients", 0);
+    sizes = new CommandSizes(context, random);
+    if (context.getSetting(Setting.BOUNDARY_PERCENT) > 0) {
+      recorder.addObserver(sizes::observeEvent);
+    }
     readsSupported =
         context.target().getTarget().getCapabilities().contains(Capability.LINEARIZABLE_READS);
     leaderDiscovery = new LeaderDiscovery(context, cluster, this);
@@ -101,6 +109,18 @@ public final class Clients {
     startCall(node, read, success -> {});
   }
 
+  /**
+   * Makes one write that is not retried. {@code completion} is not called if the node crashes.
+   *
+   * @param commandBytes the size of the command, or 0 to draw one
+   */
+  public void writeOnce(ClusterNode node, int commandBytes, Consumer<Boolean> completion) {
+    long callId = ++callCount;
+    byte[] command =
+        commandBytes == 0 ? createCommand(node, callId) : createSizedCommand(callId, commandBytes);
+    submitCall(node, callId, command, completion);
+  }
+
   private void runClient() {
     EventQueue queue = context.queue();
     if (queue.getNowMicros() - lastProgressMicros
@@ -151,8 +171,16 @@ public final class Clients {
   }
 
   private void startCall(ClusterNode node, boolean read, Consumer<Boolean> completion) {
-    long callId = ++callCount;
-    byte[] command = read && readsSupported ? null : createCommand(callId);
+    if (read && readsSupported) {
+      submitCall(node, ++callCount, null, completion);
+    } else {
+      writeOnce(node, 0, completion);
+    }
+  }
+
+  /** Submits {@code command}, or a read if it is null. */
+  private void submitCall(
+      ClusterNode node, long callId, byte @Nullable [] command, Consumer<Boolean> completion) {
     long commandHash = command == null ? 0 : Digests.hashCommand(command);
     node.withIncarnation(
         incarnation ->
@@ -208,7 +236,14 @@ public final class Clients {
     }
   }
 
-  private byte[] createCommand(long callId) {
+  /** All such commands have one key, so that the state holds only the last of them. */
+  private byte[] createSizedCommand(long callId, int commandBytes) {
+    byte[] value = new byte[commandBytes - Command.getHeaderBytes(SIZED_KEY)];
+    random.nextBytes(value);
+    return new Command(callId, Command.Operation.PUT, SIZED_KEY, new byte[0], value).encode();
+  }
+
+  private byte[] createCommand(ClusterNode node, long callId) {
     long keyCount = context.getSetting(Setting.KEYS);
     String key =
         "key"
@@ -226,7 +261,7 @@ public final class Clients {
         new byte
             [operation == Command.Operation.DELETE
                 ? 0
-                : (int) random.drawBetween(1, context.getSetting(Setting.VALUE_BYTES))];
+                : sizes.drawValueBytes(node, Command.getHeaderBytes(key))];
     random.nextBytes(value);
     return new Command(callId, operation, key, new byte[0], value).encode();
   }

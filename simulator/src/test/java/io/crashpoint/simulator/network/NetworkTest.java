@@ -68,6 +68,28 @@ class NetworkTest {
     assertThat(takeDeliveredIds()).isEqualTo(listIds(11, 100));
   }
 
+  @Test
+  void linkTransmitsOneChunkAtATime() {
+    createNetwork("network: {bandwidth: 10KB}\nsteps: [settle]");
+    sendPackets(10, Message.Kind.SNAPSHOT_CHUNK, 7);
+
+    // Each chunk of 1,000 bytes and its header take 103 ms.
+    context.queue().runUntil(() -> false, 550_000);
+    assertThat(deliveredIds).isEqualTo(listIds(1, 5));
+  }
+
+  @Test
+  void slowNodeDelaysItsPacketsForTheDuration() {
+    createNetwork("steps: [settle]");
+    network.getSlowdowns().slowDownNode(1, 50_000, 100_000);
+    sendPackets(1, Message.Kind.APPEND_REQUEST, 0);
+
+    assertThat(context.queue().runUntil(() -> !deliveredIds.isEmpty(), 50_000)).isFalse();
+    context.queue().runUntil(() -> false, 50_000);
+    assertThat(deliveredIds).containsExactly(1L);
+    assertThat(network.getSlowdowns().getDelayMicros(1)).isZero();
+  }
+
   private void createNetwork(String yaml) {
     context = FakeRuns.createContext(yaml);
     network = new Network(context, packet -> deliveredIds.add(packet.id()));

@@ -27,7 +27,8 @@ class FullSizeFillerTest {
             true);
     Recorder recorder = new Recorder(context, validator, RunListener.NONE, FaultPolicy.NONE, false);
     Cluster cluster = new Cluster(context, recorder);
-    StepRunner runner = new StepRunner(context, cluster, new Clients(context, cluster), recorder);
+    StepRunner runner =
+        new StepRunner(context, cluster, new Clients(context, cluster, recorder), recorder);
     List<Step> steps = new ArrayList<>();
     new FullSizeFiller(context, cluster, recorder.getStatistics(), steps::add).fillRun();
     List<Step> crashes = steps.stream().filter(Step.Crash.class::isInstance).toList();

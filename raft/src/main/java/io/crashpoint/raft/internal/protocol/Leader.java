@@ -80,7 +80,7 @@ final class Leader {
   long getCompactionLimit() {
     long limit = Long.MAX_VALUE;
     for (PeerReplicator peer : peers) {
-      limit = Math.min(limit, peer.getCompactionLimit());
+      limit = Math.min(limit, Math.min(peer.getCompactionLimit(), peer.getCatchUpLimit()));
     }
     return limit;
   }

@@ -43,6 +43,9 @@ final class PeerReplicator {
   private boolean confirmationSent;
   private boolean confirmed;
 
+  /** The lag in entries up to which the log is kept after a transfer; 0 once that has ended. */
+  private long maxCatchUpLag;
+
   /** The entry at {@code nextIndex} must be one that the leader appends in the current task. */
   PeerReplicator(Replica replica, int peerId, long nextIndex, LongSupplier readRound) {
     this.replica = replica;
@@ -212,9 +215,25 @@ final class PeerReplicator {
 
   void closeSnapshotSender() {
     if (snapshotSender != null) {
+      maxCatchUpLag = 2 * (log.getLastIndex() - snapshotSender.getSnapshotIndex() + 1);
       snapshotSender.closeSender();
       snapshotSender = null;
     }
+  }
+
+  /**
+   * Keeps the entries that were appended during a transfer until the peer has them; else it would
+   * need one snapshot after another. A peer that is silent or falls further behind loses them,
+   * which bounds the log.
+   */
+  long getCatchUpLimit() {
+    if (matchIndex < log.getBaseIndex()
+        || matchIndex == log.getLastIndex()
+        || log.getLastIndex() - matchIndex > maxCatchUpLag
+        || !isResponsive()) {
+      maxCatchUpLag = 0;
+    }
+    return maxCatchUpLag == 0 ? Long.MAX_VALUE : matchIndex;
   }
 
   private StorageStamp getPeerStamp() {

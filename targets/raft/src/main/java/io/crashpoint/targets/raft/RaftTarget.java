@@ -1,5 +1,6 @@
 package io.crashpoint.targets.raft;
 
+import io.crashpoint.raft.LogEntry;
 import io.crashpoint.raft.ProtocolExecutor;
 import io.crashpoint.raft.RaftEnvironment;
 import io.crashpoint.raft.RaftNode;
@@ -11,6 +12,7 @@ import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.NodeSettings;
 import io.crashpoint.target.PayloadCodec;
 import io.crashpoint.target.SettingType;
+import io.crashpoint.target.SizeLimits;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.target.TaskExecutor;
@@ -108,6 +110,20 @@ public final class RaftTarget implements Target {
   public LogRetention getLogRetention(NodeSettings settings) {
     return new LogRetention(
         getInteger(settings, "retained_entries"), getInteger(settings, "segment_bytes"));
+  }
+
+  @Override
+  public SizeLimits getSizeLimits() {
+    return new SizeLimits(
+        LogEntry.MAX_COMMAND_BYTES,
+        Long.MAX_VALUE,
+        RaftSettings.MAX_CHUNK_BYTES,
+        Integer.MAX_VALUE);
+  }
+
+  @Override
+  public Map<String, String> getLoadSettings() {
+    return Map.of("catch_up_election_timeouts", "10000");
   }
 
   @Override

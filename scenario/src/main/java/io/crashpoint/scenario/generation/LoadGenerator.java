@@ -1,0 +1,85 @@
+package io.crashpoint.scenario.generation;
+
+import static io.crashpoint.scenario.step.Nodes.ALL;
+import static io.crashpoint.scenario.step.Nodes.LEADER;
+
+import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Step;
+
+/** Generates the step templates for a {@link SizePlan}, and for slow nodes. */
+final class LoadGenerator {
+  private final SizePlan plan;
+  private final RandomStream random;
+  private final StepList steps;
+  private final VoterChangeGenerator voterChanges;
+
+  LoadGenerator(
+      SizePlan plan, RandomStream random, StepList steps, VoterChangeGenerator voterChanges) {
+    this.plan = plan;
+    this.random = random;
+    this.steps = steps;
+    this.voterChanges = voterChanges;
+  }
+
+  /**
+   * Sends the large commands or the long series through each path of the library: replication, a
+   * lagging node's catch-up or truncation, recovery from the log, and a snapshot.
+   */
+  void addLargeWrites() {
+    Nodes node = voterChanges.drawVoter();
+    boolean lagging = random.nextBoolean();
+    steps.addStep(new Step.Heal(ALL));
+    if (lagging) {
+      boolean diverged = random.drawPercent(25);
+      steps.addStepSometimes(diverged ? 100 : 0, new Step.Elect(node));
+      steps.addStep(new Step.Isolate(node));
+      steps.addStepSometimes(diverged ? 100 : 0, new Step.Burst(plan.entryCount(), node));
+    }
+    if (plan.commandBytes() > 0) {
+      steps.addStep(new Step.WriteSized(plan.commandBytes(), plan.entryCount(), false));
+    } else if (random.nextBoolean()) {
+      steps.addStep(new Step.Write(plan.entryCount()));
+    } else {
+      steps.addStep(new Step.Write(1));
+      steps.addStep(new Step.Burst(plan.entryCount(), LEADER));
+    }
+    steps.addStepSometimes(70, new Step.Write(random.drawBetween(1, 4)));
+    boolean snapshotFirst = random.drawPercent(20);
+    steps.addStepSometimes(snapshotFirst ? 100 : 0, new Step.Snapshot(ALL));
+    if (lagging) {
+      steps.addStep(new Step.Heal(node));
+      steps.addStep(new Step.CatchUp(node));
+    }
+    if (plan.settings().getLong(Setting.CRASHES) > 0) {
+      steps.addCrash(random.nextBoolean() ? ALL : node.plus(LEADER), steps.drawDuration());
+    }
+    steps.addWrites(4, true);
+    steps.addStepSometimes(snapshotFirst ? 0 : 50, new Step.Snapshot(ALL));
+  }
+
+  /** A node and its links are slow, but work, for some election timeouts. */
+  void addSlowNode(Nodes node) {
+    steps.addStep(
+        new Step.SlowDown(
+            node,
+            random.drawMicros(plan.settings().getValue(Setting.ELECTION_TIMEOUT).dividedBy(2)),
+            steps.drawElectionSpan()));
+  }
+
+  /** A node, or a new voter, needs the snapshot of a leader that keeps writing and compacting. */
+  void addCatchUpUnderLoad() {
+    if (random.drawPercent(70)) {
+      steps.addStep(new Step.Isolate(voterChanges.drawVoter()));
+      steps.addStep(new Step.Write(random.drawBetween(4, 24)));
+      steps.addStep(new Step.Snapshot(ALL));
+    }
+    Nodes voters = Nodes.NONE;
+    if (plan.settings().getLong(Setting.VOTER_CHANGES) > 0) {
+      voters =
+          random.nextBoolean() ? voterChanges.getVoters() : voterChanges.drawNewVoters(Nodes.NONE);
+    }
+    steps.addStep(new Step.SettleUnderLoad(voters));
+  }
+}

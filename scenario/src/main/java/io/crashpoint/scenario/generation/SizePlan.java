@@ -1,0 +1,21 @@
+package io.crashpoint.scenario.generation;
+
+import io.crashpoint.scenario.step.Settings;
+import java.util.SortedMap;
+
+/**
+ * What is larger or longer than usual in one generated run.
+ *
+ * @param settings the run's settings, adjusted to the sizes
+ * @param library the run's library settings, adjusted to the load
+ * @param commandBytes the size of the large commands, or 0 for none
+ * @param entryCount the number of commands of {@code commandBytes}, or else of small ones in a long
+ *     series; 0 for none
+ * @param underLoad whether the run ends with a catch-up under load
+ */
+record SizePlan(
+    Settings settings,
+    SortedMap<String, String> library,
+    long commandBytes,
+    long entryCount,
+    boolean underLoad) {}

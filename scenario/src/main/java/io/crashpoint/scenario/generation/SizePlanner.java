@@ -1,0 +1,204 @@
+package io.crashpoint.scenario.generation;
+
+import io.crashpoint.scenario.config.Profile;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Settings;
+import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.target.Capability;
+import io.crashpoint.target.SizeLimits;
+import io.crashpoint.target.Target;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Draws the {@link SizePlan} of one generated run. It changes no setting that the profile gives,
+ * and enlarges one quantity at a time, because their costs multiply.
+ */
+final class SizePlanner {
+  private static final long MIN_COMMAND_BYTES = 256;
+  private static final long MAX_COMMAND_BYTES = 64 << 20;
+  private static final long MIN_COUNT = 32;
+  private static final long MAX_ENTRY_COUNT = 70_000;
+  private static final long MAX_CHUNK_COUNT = 70_000;
+  private static final long MIN_CHUNK_BYTES = 64;
+
+  /** Larger snapshots take seconds of CPU time, so they need a profile of their own. */
+  private static final long MAX_SNAPSHOT_BYTES = 64 << 20;
+
+  /** The chunk count that a large state needs at most, where the chunk size is free. */
+  private static final long FEW_CHUNK_COUNT = 32;
+
+  // The value of each quantity that doubles the CPU time of a small run: journal/sizes.md.
+  private static final long DOUBLING_COMMAND_BYTES = 1_000_000;
+  private static final long DOUBLING_SNAPSHOT_BYTES = 400_000;
+  private static final long DOUBLING_ENTRY_COUNT = 200;
+  private static final long DOUBLING_CHUNK_COUNT = 100;
+
+  private static final int SLOW_TRANSFER_PERCENT = 35;
+
+  private final Profile profile;
+  private final Target target;
+  private final SizeLimits limits;
+  private final RandomStream random;
+  private final SortedMap<String, String> library;
+  private Settings settings;
+  private long commandBytes;
+  private long entryCount;
+
+  SizePlanner(
+      Profile profile,
+      Target target,
+      Settings settings,
+      SortedMap<String, String> library,
+      long seed) {
+    this.profile = profile;
+    this.target = target;
+    this.settings = settings;
+    this.library = new TreeMap<>(library);
+    limits = target.getSizeLimits();
+    random = new RandomStream(seed, "sizes", 0);
+  }
+
+  SizePlan drawPlan() {
+    boolean underLoad = false;
+    if (random.drawPercent(settings.getLong(Setting.LARGE_SIZE_PERCENT))) {
+      enlargeQuantity();
+    } else if (random.drawPercent(settings.getLong(Setting.LOAD_PERCENT)) && isLoadSupported()) {
+      underLoad = true;
+      prepareLoad();
+    }
+    return new SizePlan(settings, library, commandBytes, entryCount, underLoad);
+  }
+
+  /** A reconfiguration could undo the load settings, and an earlier build makes no claim. */
+  private boolean isLoadSupported() {
+    return !(isGiven(Setting.RECONFIGURATIONS) && settings.getLong(Setting.RECONFIGURATIONS) > 0)
+        && (isGiven(Setting.LOAD_PERCENT)
+            || (target.getCapabilities().contains(Capability.PROGRESS_UNDER_LOAD)
+                && settings.getLong(Setting.UPGRADE_FROM) == 0));
+  }
+
+  private void enlargeQuantity() {
+    List<Runnable> choices = new ArrayList<>();
+    if (limits.maxCommandBytes() > 0 && !isGiven(Setting.VALUE_BYTES)) {
+      choices.add(this::enlargeCommands);
+      choices.add(this::enlargeCommands);
+    }
+    if (limits.maxEntryCount() > 0) {
+      choices.add(() -> entryCount = drawEntryCount());
+    }
+    if (limits.maxSnapshotBytes() > 0
+        && !isGiven(Setting.SNAPSHOT_BYTES)
+        && !isGiven(Setting.SNAPSHOT_CHUNK_BYTES)
+        && !settings.getValue(Setting.FULL_SIZE)) {
+      choices.add(this::enlargeSnapshots);
+      choices.add(this::multiplyChunks);
+    }
+    if (!choices.isEmpty()) {
+      random.drawElement(choices).run();
+    }
+  }
+
+  /** One byte over the limit is included: the library must refuse that command, or handle it. */
+  private void enlargeCommands() {
+    long maximum = Math.min(MAX_COMMAND_BYTES, limits.maxCommandBytes() + 1L);
+    long batchBytes =
+        createDistribution().drawValue(MIN_COMMAND_BYTES, maximum, DOUBLING_COMMAND_BYTES);
+    // Several commands reach the boundary of a batch or a segment that one alone would skip.
+    entryCount = random.drawPercent(70) ? 1 : random.drawBetween(2, 8);
+    commandBytes = Math.max(MIN_CHUNK_BYTES, batchBytes / entryCount);
+    if (entryCount > 1 && random.nextBoolean()) {
+      entryCount++;
+    }
+    if (!isGiven(Setting.SNAPSHOT_CHUNK_BYTES)) {
+      long chunkBytes = Math.min(limits.maxChunkBytes(), commandBytes / FEW_CHUNK_COUNT);
+      if (chunkBytes > settings.getLong(Setting.SNAPSHOT_CHUNK_BYTES)) {
+        settings = settings.withValue(Setting.SNAPSHOT_CHUNK_BYTES, chunkBytes);
+      }
+    }
+  }
+
+  private long drawEntryCount() {
+    long maximum = Math.min(MAX_ENTRY_COUNT, limits.maxEntryCount());
+    return createDistribution().drawValue(MIN_COUNT, maximum, DOUBLING_ENTRY_COUNT);
+  }
+
+  /** The snapshot, or its chunk, gets the drawn size. A third end at or next to a chunk's end. */
+  private void enlargeSnapshots() {
+    long maximum = Math.min(MAX_SNAPSHOT_BYTES, limits.maxSnapshotBytes());
+    long bytes = createDistribution().drawValue(4096, maximum, DOUBLING_SNAPSHOT_BYTES);
+    long chunkCount = random.nextBoolean() ? 1 : random.drawBetween(2, FEW_CHUNK_COUNT);
+    long chunkBytes =
+        Math.max(MIN_CHUNK_BYTES, Math.min(limits.maxChunkBytes(), bytes / chunkCount));
+    long snapshotBytes =
+        switch (random.nextInt(3)) {
+          case 0 -> bytes;
+          case 1 -> bytes + random.nextLong(2 * chunkBytes);
+          default -> chunkBytes * Math.max(2, bytes / chunkBytes) + random.drawBetween(-1, 1);
+        };
+    setSnapshotSize(Math.min(maximum, snapshotBytes), chunkBytes);
+  }
+
+  private void multiplyChunks() {
+    long chunkBytes = random.drawBetween(MIN_CHUNK_BYTES, 4 * MIN_CHUNK_BYTES);
+    long maximum = Math.min(MAX_CHUNK_COUNT, limits.maxSnapshotBytes() / chunkBytes);
+    long chunkCount = createDistribution().drawValue(MIN_COUNT, maximum, DOUBLING_CHUNK_COUNT);
+    setSnapshotSize(chunkCount * chunkBytes, chunkBytes);
+    settings = settings.withValue(Setting.SNAPSHOT_INTERVAL, getGivenSnapshotInterval());
+  }
+
+  private long getGivenSnapshotInterval() {
+    return isGiven(Setting.SNAPSHOT_INTERVAL) ? settings.getLong(Setting.SNAPSHOT_INTERVAL) : 0;
+  }
+
+  private void setSnapshotSize(long snapshotBytes, long chunkBytes) {
+    settings =
+        settings
+            .withValue(Setting.SNAPSHOT_BYTES, snapshotBytes)
+            .withValue(Setting.SNAPSHOT_CHUNK_BYTES, chunkBytes);
+  }
+
+  /** A slow transfer takes up to 64 election timeouts, and each chunk a part of a heartbeat. */
+  private void prepareLoad() {
+    settings = settings.withValue(Setting.RECONFIGURATIONS, 0L);
+    target
+        .getLoadSettings()
+        .forEach(
+            (name, value) -> {
+              if (!LibrarySettings.isGiven(profile, name)) {
+                library.put(name, value);
+              }
+            });
+    if (isGiven(Setting.BANDWIDTH) || !random.drawPercent(SLOW_TRANSFER_PERCENT)) {
+      return;
+    }
+    long chunkMicros =
+        settings.getMicros(Setting.HEARTBEAT_INTERVAL) * random.drawBetween(2, 8) / 8;
+    if (!isGiven(Setting.SNAPSHOT_BYTES)
+        && !isGiven(Setting.SNAPSHOT_CHUNK_BYTES)
+        && !settings.getValue(Setting.FULL_SIZE)) {
+      long timeoutCount = createDistribution().drawValue(2, 64, 4);
+      long chunkCount = timeoutCount * settings.getMicros(Setting.ELECTION_TIMEOUT) / chunkMicros;
+      setSnapshotSize(Math.min(MAX_CHUNK_COUNT, chunkCount) * 1024, 1024);
+    }
+    long messageBytes =
+        Math.max(
+            settings.getLong(Setting.SNAPSHOT_CHUNK_BYTES), settings.getLong(Setting.VALUE_BYTES));
+    settings = settings.withValue(Setting.BANDWIDTH, messageBytes * ValueType.SECOND / chunkMicros);
+  }
+
+  private SizeDistribution createDistribution() {
+    Stream<Long> settingValues =
+        library.values().stream().filter(value -> value.matches("[0-9]{1,18}")).map(Long::valueOf);
+    return new SizeDistribution(
+        random, Stream.concat(target.listSizeBoundaries().stream(), settingValues).toList());
+  }
+
+  private boolean isGiven(Setting<?> setting) {
+    return profile.choices().containsKey(setting);
+  }
+}

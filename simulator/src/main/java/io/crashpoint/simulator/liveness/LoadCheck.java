@@ -1,0 +1,183 @@
+package io.crashpoint.simulator.liveness;
+
+import io.crashpoint.model.validation.TraceValidator;
+import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.simulator.cluster.Cluster;
+import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.recording.Recorder;
+import io.crashpoint.simulator.run.EventQueue;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.simulator.workload.Clients;
+import io.crashpoint.simulator.workload.PacedWriter;
+import io.crashpoint.target.TargetNode;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.NodeSet;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Progress under load. Faults end, but writes continue at a rate that the cluster sustains, and the
+ * leader is asked for a snapshot in each election timeout. Every member must come within one
+ * election timeout of the acknowledged writes, in at most {@link #MAX_INSTALL_COUNT} installs under
+ * one leader, and a requested voter change must commit.
+ */
+public final class LoadCheck {
+  /** One suffices; the rest allow for pauses that earlier steps began, and for late chunks. */
+  public static final int MAX_INSTALL_COUNT = 8;
+
+  private record Acknowledgement(long timeMicros, long index) {}
+
+  private final RunContext context;
+  private final Cluster cluster;
+  private final Clients clients;
+  private final Recorder recorder;
+  private final TraceValidator validator;
+  private final EventQueue queue;
+  private final int[] installCounts;
+  private final ArrayDeque<Acknowledgement> acknowledgements = new ArrayDeque<>();
+  private final long startIndex;
+
+  /** The highest index that was acknowledged an election timeout ago. */
+  private long requiredIndex;
+
+  private long caughtUpNodes;
+  private long lastFaultMicros;
+  private long nextSnapshotMicros;
+
+  public LoadCheck(RunContext context, Cluster cluster, Clients clients, Recorder recorder) {
+    this.context = context;
+    this.cluster = cluster;
+    this.clients = clients;
+    this.recorder = recorder;
+    validator = recorder.getValidator();
+    queue = context.queue();
+    installCounts = new int[cluster.getNodes().size()];
+    startIndex = validator.getSavedIndex();
+    lastFaultMicros = queue.getNowMicros();
+  }
+
+  /** Requires the progress; {@code voters} is the {@link NodeSet} to change to, or 0 for none. */
+  public void checkProgress(long voters) {
+    if (cluster.isAnyNodeCorrupted()) {
+      return; // Damaged data may legally keep a node down, and with it a quorum.
+    }
+    LivenessCheck liveness = new LivenessCheck(context, cluster, clients, validator);
+    liveness.endFaults();
+    cluster.startNewNodes(voters);
+    long timeoutMicros = liveness.getBoundMicros();
+    Recorder.EventObserver observer = this::observeEvent;
+    recorder.addObserver(observer);
+    PacedWriter writer = new PacedWriter(context, clients);
+    while (!queue.isHalted()
+        && validator.getFirstViolation() == null
+        && !cluster.isAnyNodeCorrupted()
+        && !isComplete(voters)) {
+      if (cluster.getSlowCallEndMicros() > queue.getNowMicros()) {
+        restartBounds();
+      }
+      ClusterNode reinstalling = findReinstallingNode();
+      if (reinstalling != null) {
+        liveness.failNode(
+            reinstalling,
+            "the node did not catch up while writes continued",
+            ", in " + MAX_INSTALL_COUNT + " snapshot installs without faults");
+        restartBounds();
+      } else if (queue.getNowMicros() - lastFaultMicros > timeoutMicros) {
+        reportTimeout(liveness, timeoutMicros);
+        restartBounds();
+      }
+      sendRequests(voters, writer);
+      queue.runUntil(() -> false, context.getMicros(Setting.HEARTBEAT_INTERVAL));
+      updateProgress();
+    }
+    recorder.removeObserver(observer);
+    cluster.setSettling(false);
+  }
+
+  private void sendRequests(long voters, PacedWriter writer) {
+    cluster.selectNodes(Nodes.ALL).forEach(ClusterNode::start);
+    ClusterNode leader = cluster.getLeader();
+    if (leader == null) {
+      return;
+    }
+    writer.writeIfDue(leader);
+    if (!areVotersCommitted(voters)) {
+      leader.submitCall(library -> library.changeVoters(voters));
+    }
+    if (queue.getNowMicros() >= nextSnapshotMicros) {
+      nextSnapshotMicros = queue.getNowMicros() + context.getElectionTimeouts(1);
+      leader.submitCall(TargetNode::requestSnapshot);
+    }
+  }
+
+  private void updateProgress() {
+    long nowMicros = queue.getNowMicros();
+    acknowledgements.add(new Acknowledgement(nowMicros, clients.getHighestAcknowledgedIndex()));
+    while (acknowledgements.element().timeMicros() <= nowMicros - context.getElectionTimeouts(1)) {
+      requiredIndex = acknowledgements.remove().index();
+    }
+    for (ClusterNode node : cluster.getNodes()) {
+      if (requiredIndex > startIndex && node.getAppliedCommandIndex() >= requiredIndex) {
+        caughtUpNodes |= NodeSet.createSingleton(node.getId());
+      }
+    }
+  }
+
+  private void observeEvent(int node, Event event) {
+    if (event instanceof Event.InstallFinished) {
+      installCounts[node]++;
+    } else if (event instanceof Event.BecameLeader) {
+      Arrays.fill(installCounts, 0);
+    } else if (event instanceof Event.Crashed
+        || event instanceof Event.Failed
+        || (event instanceof Event.StorageCalled call && call.failed())) {
+      restartBounds();
+    }
+  }
+
+  /** Addressed faults may still be due; the bounds count only what follows the last one. */
+  private void restartBounds() {
+    lastFaultMicros = queue.getNowMicros();
+    Arrays.fill(installCounts, 0);
+  }
+
+  private boolean isComplete(long voters) {
+    return getLaggingMembers() == 0 && areVotersCommitted(voters);
+  }
+
+  private long getLaggingMembers() {
+    return LivenessCheck.getMembers(validator) & ~caughtUpNodes;
+  }
+
+  private boolean areVotersCommitted(long voters) {
+    Configuration saved = validator.getSavedConfiguration();
+    return voters == 0 || (saved.voters() == voters && saved.outgoingVoters() == 0);
+  }
+
+  private @Nullable ClusterNode findReinstallingNode() {
+    for (int node : NodeSet.toArray(getLaggingMembers())) {
+      if (installCounts[node] > MAX_INSTALL_COUNT) {
+        return cluster.getNode(node);
+      }
+    }
+    return null;
+  }
+
+  private void reportTimeout(LivenessCheck liveness, long timeoutMicros) {
+    String detail = LivenessCheck.formatTimeout(timeoutMicros);
+    long lagging = getLaggingMembers();
+    if (requiredIndex <= startIndex) {
+      liveness.failNode(cluster.getLeader(), "the cluster saved no write", detail);
+    } else if (lagging != 0) {
+      liveness.failNode(
+          cluster.getNode(Long.numberOfTrailingZeros(lagging)),
+          "the node did not catch up while writes continued",
+          detail);
+    } else {
+      liveness.failNode(cluster.getLeader(), "the requested voter change did not commit", detail);
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.crashpoint.simulator.network;
+
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.simulator.run.RunContext;
+
+/**
+ * The time that links need to transmit messages. Each direction of each link transmits one message
+ * at a time. Payloads are opaque, so a message's size follows from its kind and the settings.
+ */
+final class LinkCapacity {
+  private static final long HEADER_BYTES = 32;
+
+  private final long bytesPerSecond;
+  private final long chunkBytes;
+  private final long appendBytes;
+  private final long[] busyUntilMicros;
+
+  LinkCapacity(RunContext context, int linkCount) {
+    bytesPerSecond = context.getSetting(Setting.BANDWIDTH);
+    appendBytes = context.getSetting(Setting.VALUE_BYTES) / 2;
+    chunkBytes =
+        Math.min(
+            context.getSetting(Setting.SNAPSHOT_CHUNK_BYTES),
+            Math.max(context.getSetting(Setting.SNAPSHOT_BYTES), context.getValueBytes()));
+    busyUntilMicros = new long[linkCount];
+  }
+
+  /** Queues {@code packet} on {@code link}; returns the time at which its last byte leaves. */
+  long transmitPacket(int link, Packet packet, long departureMicros) {
+    if (bytesPerSecond == 0) {
+      return departureMicros;
+    }
+    long bodyBytes =
+        switch (packet.message().kind()) {
+          case SNAPSHOT_CHUNK -> chunkBytes;
+          case APPEND_REQUEST -> appendBytes;
+          default -> 0;
+        };
+    busyUntilMicros[link] =
+        Math.max(busyUntilMicros[link], departureMicros)
+            + (HEADER_BYTES + bodyBytes) * ValueType.SECOND / bytesPerSecond;
+    return busyUntilMicros[link];
+  }
+}
