@@ -1,11 +1,11 @@
-# The case of retained-voter.yaml with snapshots of real size, at a sample of its crash
-# points. The default heap of a machine with 16 GiB of memory is enough.
+# The case of retained-voter.yaml with five voters and snapshots above 2^31 bytes, at a
+# sample of its crash points. A machine with one core and 4 GiB of memory is enough.
 version: 1
 sweep: {nodes: B, phase: install, sample_percent: 10}
 runs: 200000
 
-cluster: {voters: 3, spares: 1}
-snapshot: {bytes: 2GB, chunk_bytes: 16MiB}
+cluster: {voters: 5, spares: 1}
+snapshot: {bytes: 2.3GB, chunk_bytes: 16MiB}
 disk: {model: portable}
 
 profiles:
@@ -19,7 +19,7 @@ profiles:
         - isolate: B
         - write: 20
       - snapshot: A
-      - change_voters: [A, B, D]
+      - change_voters: [A, B, C, D, F]
       - &install-on-b
         - heal: B
         - catch_up: B
@@ -28,17 +28,17 @@ profiles:
   - name: cut-inside-joint
     steps:
       - *isolate-b
-      - change_voters: {to: [A, B, D], until: first-committed}
+      - change_voters: {to: [A, B, C, D, F], until: first-committed}
       - isolate: A # The final configuration cannot commit, so the snapshot holds the joint one.
       - snapshot: A
       - heal: A
-      - change_voters: [A, B, D]
+      - change_voters: [A, B, C, D, F]
       - *install-on-b
 
   - name: cut-after-joint
     steps:
       - *isolate-b
-      - change_voters: [A, B, D]
+      - change_voters: [A, B, C, D, F]
       - write: 4
       - snapshot: A
       - *install-on-b

@@ -19,6 +19,7 @@ import io.crashpoint.simulator.recording.RunStatistics;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.step.StepRunner;
 import io.crashpoint.simulator.workload.Clients;
+import io.crashpoint.simulator.workload.PaddingIndex;
 import io.crashpoint.simulator.workload.RestartTraffic;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
@@ -77,6 +78,7 @@ public final class Simulation {
             getInitialConfiguration(scenario),
             true);
     Recorder recorder = new Recorder(context, validator, listener, faultPolicy, keepGoing);
+    PaddingIndex.attachToRun(context, recorder);
     Cluster cluster = new Cluster(context, recorder);
     Clients clients = new Clients(context, cluster, recorder);
     cluster.setRestartListener(

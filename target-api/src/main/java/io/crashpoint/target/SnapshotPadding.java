@@ -10,8 +10,10 @@ import java.util.SplittableRandom;
  * The incompressible bytes that stand for the bulk of a real state. Every 8 bytes depend on the
  * state digest and on their offset, so a snapshot that mixes two states, or holds a block at a
  * wrong offset, differs from the expected bytes.
+ *
+ * <p>The simulator uses this class to store large snapshots compactly. Adapters do not need it.
  */
-final class SnapshotPadding {
+public final class SnapshotPadding {
   /** Small enough that the tables and the block stay in the first-level cache. */
   private static final int BLOCK_BYTES = 4096;
 
@@ -24,13 +26,30 @@ final class SnapshotPadding {
   private final ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES).order(ByteOrder.LITTLE_ENDIAN);
   private final LongBuffer blockWords = block.asLongBuffer();
   private long offset;
+  private long blockOffset = -1;
 
-  SnapshotPadding(long stateDigest) {
+  /** Creates the padding of the state with {@code stateDigest}, at offset 0. */
+  public SnapshotPadding(long stateDigest) {
     this.stateDigest = stateDigest;
   }
 
+  /** Makes {@code newOffset} the offset of the next byte. */
+  public void setOffset(long newOffset) {
+    offset = newOffset;
+  }
+
+  /** Returns the 8 little-endian bytes at {@code alignedOffset}, a multiple of 4,096. */
+  public long computeFirstWord(long alignedOffset) {
+    long firstKey = Digests.combine(stateDigest, alignedOffset);
+    return computeWord(0, firstKey, Digests.combine(firstKey, alignedOffset));
+  }
+
+  private static long computeWord(int index, long firstKey, long secondKey) {
+    return (FIRST_TABLE[index] + firstKey) ^ (SECOND_TABLE[index] + secondKey);
+  }
+
   /** Puts the next {@code byteCount} bytes of padding into {@code destination}. */
-  void copyTo(ByteBuffer destination, int byteCount) {
+  public void copyTo(ByteBuffer destination, int byteCount) {
     for (int remaining = byteCount; remaining > 0; ) {
       int start = prepareBlock();
       int length = Math.min(remaining, BLOCK_BYTES - start);
@@ -54,18 +73,19 @@ final class SnapshotPadding {
   }
 
   /**
-   * Generates the block that starts at the current offset, if one does, and returns the offset
-   * within the block.
+   * Generates the block that holds the current offset, unless it is the last one generated, and
+   * returns the offset within the block.
    */
   private int prepareBlock() {
     int start = (int) (offset % BLOCK_BYTES);
-    if (start == 0) {
-      long firstKey = Digests.combine(stateDigest, offset);
-      long secondKey = Digests.combine(firstKey, offset);
+    if (offset - start != blockOffset) {
+      blockOffset = offset - start;
+      long firstKey = Digests.combine(stateDigest, blockOffset);
+      long secondKey = Digests.combine(firstKey, blockOffset);
       long[] output = words;
       // Additions and exclusive-or on equal indexes: the JIT compiler vectorizes this loop.
       for (int index = 0; index < BLOCK_WORDS; index++) {
-        output[index] = (FIRST_TABLE[index] + firstKey) ^ (SECOND_TABLE[index] + secondKey);
+        output[index] = computeWord(index, firstKey, secondKey);
       }
       blockWords.put(0, output);
     }

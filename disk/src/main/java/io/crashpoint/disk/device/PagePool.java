@@ -1,5 +1,6 @@
 package io.crashpoint.disk.device;
 
+import io.crashpoint.disk.GeneratedBytes;
 import io.crashpoint.disk.internal.content.PageAllocator;
 
 /**
@@ -12,6 +13,13 @@ public final class PagePool {
   /** Retains at most {@code capacityBytes}; further pages are left to the garbage collector. */
   public PagePool(long capacityBytes) {
     allocator = new PageAllocator(capacityBytes);
+  }
+
+  /**
+   * Until {@link #releaseAll}, written bytes that equal those of {@code generator} take no memory.
+   */
+  public void setGeneratedBytes(GeneratedBytes generator) {
+    allocator.setGeneratedBytes(generator);
   }
 
   /** Invalidates every disk, state and image that holds pages of this pool. */

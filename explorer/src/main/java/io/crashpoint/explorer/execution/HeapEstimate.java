@@ -2,6 +2,7 @@ package io.crashpoint.explorer.execution;
 
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.simulator.workload.PaddingIndex;
 
 /** The heap that one run of a campaign may need, which limits how many execute at once. */
 public record HeapEstimate(long runBytes) {
@@ -13,7 +14,9 @@ public record HeapEstimate(long runBytes) {
         config.profiles().stream()
             .flatMap(profile -> profile.getChoices(Setting.SNAPSHOT_BYTES).stream())
             .reduce(0L, Math::max);
-    return new HeapEstimate(BASE_BYTES + BYTES_PER_SNAPSHOT_BYTE * snapshotBytes);
+    // The disks pack the padding of larger snapshots.
+    long storedBytes = Math.min(snapshotBytes, 2 * PaddingIndex.MIN_SNAPSHOT_BYTES);
+    return new HeapEstimate(BASE_BYTES + BYTES_PER_SNAPSHOT_BYTE * storedBytes);
   }
 
   /** Returns how many runs fit in {@code heapBytes}, from 1 to {@code maxThreadCount}. */

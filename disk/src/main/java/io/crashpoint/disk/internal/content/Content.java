@@ -77,7 +77,7 @@ public final class Content {
         offset + length,
         (extent, start, end) -> {
           fillZeros(target, (int) (positionOfOffsetZero + start));
-          target.put(extent.page.getBytes(), extent.getPagePosition(start), (int) (end - start));
+          extent.page.copyBytes(extent.getPagePosition(start), (int) (end - start), target);
         });
     fillZeros(target, (int) (positionOfOffsetZero + offset + length));
   }

@@ -16,6 +16,7 @@ public final class Page {
   private static final int SAMPLE_SIZE = 32;
 
   private byte @Nullable [] bytes;
+  private @Nullable PackedBytes packed;
   private final long identity;
   private int fillPosition;
   private long[] checkpoints = {0};
@@ -33,7 +34,7 @@ public final class Page {
   }
 
   int getCapacity() {
-    return getBytes().length;
+    return packed == null ? getBytes().length : BULK_SIZE;
   }
 
   void appendBytes(ByteBuffer source, int length) {
@@ -41,6 +42,15 @@ public final class Page {
     fillPosition += length;
   }
 
+  void copyBytes(int position, int length, ByteBuffer target) {
+    if (packed == null) {
+      target.put(getBytes(), position, length);
+    } else {
+      packed.copyBytes(position, length, target);
+    }
+  }
+
+  /** Returns the array of this page, which must not be packed. */
   byte[] getBytes() {
     if (bytes == null) {
       throw new IllegalStateException("A disk, state or image was used after its PagePool release");
@@ -53,23 +63,26 @@ public final class Page {
    * page, and the page's identity with a sample of both ends in a bulk page.
    */
   long hashPrefix(int position) {
-    byte[] data = getBytes();
-    if (data.length == BULK_SIZE) {
+    if (getCapacity() == BULK_SIZE) {
       int sampleSize = Math.min(position, SAMPLE_SIZE);
       return Hashes.combineHashes(
-          identity,
-          Hashes.hashBytes(data, 0, sampleSize),
-          Hashes.hashBytes(data, position - sampleSize, position));
+          identity, hashSample(0, sampleSize), hashSample(position - sampleSize, sampleSize));
     }
     int index = position / CHECKPOINT_INTERVAL;
     if (index >= checkpoints.length) {
-      checkpoints = Arrays.copyOf(checkpoints, data.length / CHECKPOINT_INTERVAL + 1);
+      checkpoints = Arrays.copyOf(checkpoints, getCapacity() / CHECKPOINT_INTERVAL + 1);
     }
     for (; checkpointCount <= index; checkpointCount++) {
       checkpoints[checkpointCount] =
           hashFromCheckpoint(checkpointCount - 1, checkpointCount * CHECKPOINT_INTERVAL);
     }
     return hashFromCheckpoint(index, position);
+  }
+
+  private long hashSample(int start, int length) {
+    ByteBuffer sample = ByteBuffer.allocate(length);
+    copyBytes(start, length, sample);
+    return Hashes.hashBytes(sample.array(), 0, length);
   }
 
   private long hashFromCheckpoint(int index, int end) {
@@ -88,6 +101,12 @@ public final class Page {
   /** Replaces the array of this full page with {@code equalBytes}, which never changes again. */
   void shareBytes(byte[] equalBytes) {
     bytes = equalBytes;
+  }
+
+  /** Replaces the array of this full page with {@code equalBytes}, and returns it for reuse. */
+  byte[] replaceBytes(PackedBytes equalBytes) {
+    packed = equalBytes;
+    return releaseBytes();
   }
 
   /** Invalidates this page and returns its array for reuse. */

@@ -1,5 +1,6 @@
 package io.crashpoint.disk.internal.content;
 
+import io.crashpoint.disk.GeneratedBytes;
 import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Allocates bulk pages, and recycles a bounded number of them. Beyond that number, full pages with
@@ -21,6 +23,7 @@ public final class PageAllocator {
   private final Deque<byte[]> freeArrays = new ArrayDeque<>();
 
   private final Map<Long, WeakReference<byte[]>> arraysBySample = new HashMap<>();
+  private @Nullable GeneratedBytes generatedBytes;
 
   public PageAllocator(long capacityBytes) {
     maximumPageCount = capacityBytes / Page.BULK_SIZE;
@@ -29,15 +32,35 @@ public final class PageAllocator {
   Page allocateBulkPage(long identity) {
     byte[] recycled = freeArrays.pollLast();
     Page page = new Page(recycled == null ? new byte[Page.BULK_SIZE] : recycled, identity);
-    if (usedPages.size() < maximumPageCount) {
+    if (generatedBytes == null && usedPages.size() < maximumPageCount) {
       page.setPooled();
       usedPages.add(page);
     }
     return page;
   }
 
+  /** Packs the pages of files that are created from now until {@link #releasePages}. */
+  public void setGeneratedBytes(GeneratedBytes generator) {
+    generatedBytes = generator;
+  }
+
+  @Nullable PagePacker createPacker() {
+    return generatedBytes == null ? null : new PagePacker(generatedBytes);
+  }
+
+  /** Frees the array of a full bulk page, if {@code packer} or an equal page can stand for it. */
+  void compactPage(Page page, @Nullable PagePacker packer) {
+    PackedBytes packed =
+        packer == null || page.isPooled() ? null : packer.packBytes(page.getBytes());
+    if (packed == null) {
+      deduplicatePage(page);
+    } else {
+      freeArrays.addLast(page.replaceBytes(packed));
+    }
+  }
+
   /** Lets a full bulk page share the array of an equal one. Recycled pages share nothing. */
-  void deduplicatePage(Page page) {
+  private void deduplicatePage(Page page) {
     if (page.isPooled()) {
       return;
     }
@@ -55,6 +78,7 @@ public final class PageAllocator {
 
   /** Invalidates the pooled pages and recycles their arrays. */
   public void releasePages() {
+    generatedBytes = null;
     arraysBySample.clear();
     usedPages.forEach(page -> freeArrays.addLast(page.releaseBytes()));
     usedPages.clear();

@@ -9,6 +9,7 @@ public final class PageWriter {
   private static final int BULK_THRESHOLD = 64 * 1024;
 
   private final PageAllocator allocator;
+  private final @Nullable PagePacker packer;
   private long identity;
   private @Nullable Page page;
 
@@ -16,6 +17,7 @@ public final class PageWriter {
   public PageWriter(PageAllocator allocator, long identity) {
     this.allocator = allocator;
     this.identity = identity;
+    packer = allocator.createPacker();
   }
 
   /** Returns {@code content} with the next {@code length} bytes of {@code source} at an offset. */
@@ -30,7 +32,7 @@ public final class PageWriter {
       int count = Math.min(length - writtenCount, page.getCapacity() - pageOffset);
       page.appendBytes(source, count);
       if (page.getFillPosition() == Page.BULK_SIZE) {
-        allocator.deduplicatePage(page);
+        allocator.compactPage(page, packer);
       }
       result = result.addExtent(offset + writtenCount, count, page, pageOffset);
       writtenCount += count;

@@ -1,0 +1,71 @@
+package io.crashpoint.simulator.workload;
+
+import io.crashpoint.disk.GeneratedBytes;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.simulator.recording.Recorder;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.SnapshotPadding;
+import io.crashpoint.trace.Event;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The padding of every snapshot that a run has captured. The disks store positions in it instead of
+ * bytes that equal it, so the memory of a run does not depend on the size of its snapshots.
+ */
+public final class PaddingIndex implements GeneratedBytes {
+  /** Smaller snapshots fit in memory, and are faster to copy than to compare and compute again. */
+  public static final long MIN_SNAPSHOT_BYTES = 32 << 20;
+
+  /** A file that does not continue a known position is stored literally for up to this many. */
+  private static final int SAMPLE_INTERVAL_BYTES = 64 << 10;
+
+  /** A position is the index of a padding, followed by this many bits of offset. */
+  private static final int OFFSET_BITS = 40;
+
+  private final long snapshotBytes;
+  private final List<SnapshotPadding> paddings = new ArrayList<>();
+  private final Map<Long, Long> positionsByWord = new HashMap<>();
+
+  private PaddingIndex(long snapshotBytes) {
+    this.snapshotBytes = snapshotBytes;
+  }
+
+  /** Lets the disks of {@code context} pack the padding, if its snapshots are large. */
+  public static void attachToRun(RunContext context, Recorder recorder) {
+    long snapshotBytes = context.getSetting(Setting.SNAPSHOT_BYTES);
+    if (snapshotBytes >= MIN_SNAPSHOT_BYTES) {
+      PaddingIndex index = new PaddingIndex(snapshotBytes);
+      recorder.addObserver(index::observeEvent);
+      context.pagePool().setGeneratedBytes(index);
+    }
+  }
+
+  private void observeEvent(int node, Event event) {
+    if (event instanceof Event.SnapshotCaptured captured) {
+      SnapshotPadding padding = new SnapshotPadding(captured.state().digest());
+      if (!positionsByWord.containsKey(padding.computeFirstWord(0))) {
+        long start = (long) paddings.size() << OFFSET_BITS;
+        paddings.add(padding);
+        for (long offset = 0; offset < snapshotBytes; offset += SAMPLE_INTERVAL_BYTES) {
+          positionsByWord.put(padding.computeFirstWord(offset), start + offset);
+        }
+      }
+    }
+  }
+
+  @Override
+  public long findPosition(long word) {
+    return positionsByWord.getOrDefault(word, NO_POSITION);
+  }
+
+  @Override
+  public void copyBytes(long position, int length, ByteBuffer target) {
+    SnapshotPadding padding = paddings.get((int) (position >>> OFFSET_BITS));
+    padding.setOffset(position & ((1L << OFFSET_BITS) - 1));
+    padding.copyTo(target, length);
+  }
+}
