@@ -123,7 +123,7 @@ public final class Setting<T> {
           "disk.model",
           createEnum(DiskModel.values()),
           "linux",
-          "What a power loss may do. Generated scenarios default to linux and, if the target claims it, portable.");
+          "What a power loss may do. Generated scenarios default to the models that the target claims; corrupt is drawn a quarter as often as each other.");
   public static final Setting<Duration> DISK_LATENCY =
       new Setting<>(
           "disk.latency",
@@ -291,49 +291,49 @@ public final class Setting<T> {
       new Setting<>(
           "faults.clean_stops",
           createInteger(0, 1_000),
-          "0",
+          "0 | 0 0 0 1 | 0",
           "Clean stops, some with a crash during or after them, if the target supports them.");
 
   public static final Setting<Long> RECONFIGURATIONS =
       new Setting<>(
           "faults.reconfigurations",
           createInteger(0, 1_000),
-          "0",
+          "0 | 0 0 0 0 0 1 | 0",
           "Restarts with other values of the settings that the target declares as changeable.");
 
   public static final Setting<Long> REJOIN_PERCENT =
       new Setting<>(
           "faults.rejoin_percent",
           PERCENT,
-          "0",
+          "0 | 3 | 0",
           "Share of runs in which a voter is removed, wiped and added again, if the target supports it.");
 
   public static final Setting<Long> CLOCK_JUMPS =
       new Setting<>(
           "faults.clock_jumps",
           createInteger(0, 1_000),
-          "0",
+          "0 | 0 0 0 0 0 0 0 1 | 0",
           "Jumps of a wall clock, if the target supports them.");
 
   public static final Setting<Long> IDLE_PERCENT =
       new Setting<>(
           "faults.idle_percent",
           PERCENT,
-          "0",
+          "0 | 2 | 0",
           "Share of runs with a period of 10 to 640 election timeouts without client operations.");
 
   public static final Setting<Long> RESOURCE_LIMITS =
       new Setting<>(
           "faults.resource_limits",
           createInteger(0, 1_000),
-          "0",
+          "0 | 0 0 0 0 0 1 | 0",
           "Periods in which a disk is full or no descriptor is free, if the target handles I/O errors.");
 
   public static final Setting<Long> CYCLE_PERCENT =
       new Setting<>(
           "faults.cycle_percent",
           PERCENT,
-          "0",
+          "0 | 4 | 0",
           "Share of runs that repeat a fault cycle, for a long history and to find resource leaks.");
 
   public static final Setting<Long> UPGRADE_FROM =

@@ -62,7 +62,7 @@ public final class RaftTarget implements Target {
 
   @Override
   public List<String> getDiskModels() {
-    return List.of("process", "linux", "portable", "torn");
+    return List.of("process", "linux", "portable", "torn", "corrupt");
   }
 
   @Override
