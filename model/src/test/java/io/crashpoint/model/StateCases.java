@@ -318,6 +318,11 @@ final class StateCases {
             Rule.NO_PROGRESS,
             "stalled",
             Script::createCluster,
-            script -> script.emit(B, new Event.Failed(Event.FailureKind.STALLED, "", false))));
+            script -> script.emit(B, new Event.Failed(Event.FailureKind.STALLED, "", false))),
+        addStep(
+            Rule.RESOURCE_LEAK,
+            "leaked",
+            Script::createCluster,
+            script -> script.emit(B, new Event.Failed(Event.FailureKind.LEAKED, "", false))));
   }
 }

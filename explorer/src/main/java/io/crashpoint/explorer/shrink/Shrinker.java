@@ -6,6 +6,7 @@ import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.finding.Finding;
 import io.crashpoint.explorer.finding.FindingGroup;
+import io.crashpoint.model.Rule;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Reduction;
 import io.crashpoint.scenario.seed.Schedule;
@@ -81,6 +82,9 @@ public final class Shrinker {
   }
 
   private Reproducer.Trial shrinkTrial() {
+    if (Objects.requireNonNull(best.outcome().violation()).rule() == Rule.RESOURCE_LEAK) {
+      return new LeakShrinker(reproducer, best).shrinkTrial();
+    }
     pinFaults();
     advanceLastFault();
     trySettings(List.of(Setting.SNAPSHOT_BYTES, Setting.SNAPSHOT_CHUNK_BYTES), List.of());

@@ -76,6 +76,7 @@ final class PolicyReader {
       Policy.Minimum minimum = entry.isMapping() ? readMinimum(value) : new Policy.Minimum(1, 0);
       if (name.equals("all")) {
         Arrays.stream(Situation.values())
+            .filter(situation -> !situation.isOptional())
             .forEach(situation -> situations.putIfAbsent(situation, minimum));
         continue;
       }

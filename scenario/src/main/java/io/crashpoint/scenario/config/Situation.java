@@ -42,6 +42,11 @@ public enum Situation {
   DESCRIPTOR_LIMIT,
   FAULT_CYCLE;
 
+  /** Returns whether only a target's capability or an earlier build makes it reachable. */
+  public boolean isOptional() {
+    return compareTo(CLEAN_STOP) >= 0 && compareTo(FAULT_CYCLE) <= 0;
+  }
+
   /** Returns this situation's bit in a set of situations. */
   public long getBit() {
     return 1L << ordinal();

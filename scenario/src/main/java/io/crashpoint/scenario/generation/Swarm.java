@@ -41,7 +41,11 @@ public final class Swarm {
           Map.entry(Setting.LEADER_CHANGES, "3 6"),
           Map.entry(Setting.INSTALLS, "3 5"),
           Map.entry(Setting.VOTER_CHANGES, "3 6"),
-          Map.entry(Setting.SLOW_CALLS, "8 20"));
+          Map.entry(Setting.SLOW_CALLS, "8 20"),
+          Map.entry(Setting.CLEAN_STOPS, "2 5"),
+          Map.entry(Setting.RECONFIGURATIONS, "2 4"),
+          Map.entry(Setting.RESOURCE_LIMITS, "2 4"),
+          Map.entry(Setting.CYCLE_PERCENT, "50"));
 
   private Swarm() {}
 
