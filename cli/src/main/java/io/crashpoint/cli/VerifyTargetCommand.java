@@ -4,6 +4,7 @@ import io.crashpoint.explorer.verification.CheckResult;
 import io.crashpoint.explorer.verification.TargetVerifier;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.step.ValueType;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -29,12 +30,22 @@ final class VerifyTargetCommand implements Callable<Integer> {
           "Generated scenarios that are run twice and compared (default: ${DEFAULT-VALUE}).")
   private String runs;
 
+  @Option(
+      names = "--output",
+      paramLabel = "DIR",
+      defaultValue = "crashpoint-output",
+      description = "Where the scenario of a failed check is written (default: ${DEFAULT-VALUE}).")
+  private Path outputDirectory;
+
   @Override
   public Integer call() {
     int runCount = Main.parseOption("--runs", runs, ValueType.createInteger(2, 1_000)).intValue();
     List<CheckResult> results =
         TargetVerifier.verifyBundle(
-            targetOptions.locateBundle(ConfigReader.createDefault()), runCount);
+            targetOptions.locateBundle(ConfigReader.createDefault()),
+            runCount,
+            outputDirectory,
+            targetOptions.createReplayCommands(null)::formatFileCommand);
     results.forEach(specification.commandLine().getOut()::println);
     return results.stream().anyMatch(CheckResult::isFailed)
         ? ExitStatus.VIOLATION

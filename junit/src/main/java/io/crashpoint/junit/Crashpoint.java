@@ -42,7 +42,11 @@ public final class Crashpoint implements AutoCloseable {
   /** Runs the checks of {@code crashpoint verify-target}, and fails if one of them does. */
   public List<CheckResult> verifyTarget() {
     List<CheckResult> results =
-        TargetVerifier.verifyBundle(build.bundle(), TargetVerifier.DEFAULT_RUN_COUNT);
+        TargetVerifier.verifyBundle(
+            build.bundle(),
+            TargetVerifier.DEFAULT_RUN_COUNT,
+            outputDirectory,
+            file -> "crashpoint.replayFinding(Path.of(\"" + file + "\"))");
     if (results.stream().anyMatch(CheckResult::isFailed)) {
       throw new AssertionError(
           results.stream().map(CheckResult::toString).collect(Collectors.joining("\n")));

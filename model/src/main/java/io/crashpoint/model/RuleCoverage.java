@@ -24,7 +24,8 @@ public final class RuleCoverage {
           CANNOT_RESTART,
           NODE_FAILED,
           NODE_HUNG,
-          NO_PROGRESS ->
+          NO_PROGRESS,
+          RESOURCE_LEAK ->
           ClaimLevel.STATE_MACHINE;
       case TWO_LEADERS -> ClaimLevel.LEADERS;
       case WRONG_RECOVERED_VOTERS, WRONG_VOTERS -> ClaimLevel.VOTERS;

@@ -15,6 +15,8 @@ public record CheckResult(String name, Status status, String detail) {
     PASSED,
     /** An optional feature never appeared, so no campaign tests it. */
     UNCOVERED,
+    /** The target's profile turns some rules off. */
+    OFF,
     FAILED
   }
 

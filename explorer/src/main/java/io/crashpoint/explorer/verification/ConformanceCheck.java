@@ -5,6 +5,7 @@ import static io.crashpoint.explorer.verification.Evidence.expectMessage;
 import static io.crashpoint.explorer.verification.Evidence.expectRecovery;
 
 import io.crashpoint.target.Capability;
+import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message.Kind;
 import io.crashpoint.trace.NodeSet;
@@ -30,7 +31,8 @@ record ConformanceCheck(String name, boolean optional, String script, List<Evide
           expectEvent(Event.VoteDurable.class, "report it when the term and vote are durable"),
           expectMessage(Kind.VOTE_REQUEST),
           expectMessage(Kind.VOTE_RESPONSE),
-          expectEvent(Event.BecameLeader.class, "report it before the leader's first message"),
+          expectEvent(Event.BecameLeader.class, "report it before the leader's first message")
+              .withLevel(ClaimLevel.LEADERS),
           expectEvent(Event.EntryAppended.class, "report each entry that the log gains"),
           expectEvent(Event.LogDurable.class, "report it when a sync of the log returns"),
           expectMessage(Kind.APPEND_REQUEST),
@@ -45,8 +47,8 @@ record ConformanceCheck(String name, boolean optional, String script, List<Evide
               Event.StorageCalled.class,
               "there is no crash point: keep files in NodeEnvironment.getDataDirectory, or use DeclaredStore"));
 
-  /** Returns the further checks for a target with {@code capabilities}. */
-  static List<ConformanceCheck> listFeatureChecks(Set<Capability> capabilities) {
+  /** Returns the further checks for a target with {@code capabilities} at {@code level}. */
+  static List<ConformanceCheck> listFeatureChecks(Set<Capability> capabilities, ClaimLevel level) {
     List<ConformanceCheck> checks = new ArrayList<>();
     checks.add(
         create(
@@ -60,14 +62,15 @@ record ConformanceCheck(String name, boolean optional, String script, List<Evide
             "log truncation",
             false,
             "steps: [{elect: A}, {write: 3}, {isolate: A}, {burst: {count: 3, nodes: A}}, {wait: 100ms}, {elect: [B, C]}, {write: 3}, {heal: all}]",
-            expectEvent(Event.SteppedDown.class, "report it when a leader stops leading"),
+            expectEvent(Event.SteppedDown.class, "report it when a leader stops leading")
+                .withLevel(ClaimLevel.LEADERS),
             expectEvent(
                 Event.LogTruncated.class, "report it before conflicting entries are replaced")));
     checks.add(
         create(
             "snapshot",
             true,
-            "steps: [{write: 5}, {catch_up: all}, {snapshot: {nodes: all, optional: true}}, {crash: {nodes: all, kind: process-kill}}, {restart: all}]",
+            "steps: [{write: 5}, {catch_up: all}, {snapshot: {nodes: all, optional: true}}, {wait: 1s}, {crash: {nodes: all, kind: process-kill}}, {restart: all}]",
             expectEvent(
                 Event.SnapshotCaptured.class,
                 "TargetNode.requestSnapshot never led to KeyValueStateMachine.captureSnapshot"),
@@ -80,27 +83,32 @@ record ConformanceCheck(String name, boolean optional, String script, List<Evide
         create(
             "snapshot install",
             true,
-            "steps: [{elect: A}, {isolate: B}, {write: 200}, {snapshot: {nodes: all, optional: true}}, {write: 2}, {heal: all}]",
+            "steps: [{elect: A}, {isolate: B}, {write: 200}, {snapshot: {nodes: all, optional: true}}, {wait: 1s}, {write: 2}, {heal: all}]",
             expectMessage(Kind.SNAPSHOT_CHUNK),
+            expectEvent(
+                Event.SnapshotRestored.class,
+                "load a peer's snapshot with KeyValueStateMachine.beginRestore"),
             expectEvent(
                 Event.InstallStarted.class,
                 "report it before a recovery could return the peer's snapshot"),
             expectEvent(
                 Event.InstallFinished.class, "report it when the peer's snapshot is durable")));
-    checks.add(
-        create(
-            "voter change",
-            true,
-            "steps: [{elect: A}, {write: 3}, {change_voters: {to: [A, B, D], optional: true}}]",
-            new Evidence(
-                event ->
-                    event instanceof Event.EntryAppended appended
-                        && appended.entry().configuration() != null
-                        && NodeSet.contains(appended.entry().configuration().voters(), 3),
-                "TargetNode.changeVoters never led to an entry whose configuration holds the new voter"),
-            expectEvent(
-                Event.ConfigurationChanged.class,
-                "report it when the membership in force changes")));
+    if (level.includes(ClaimLevel.VOTERS)) {
+      checks.add(
+          create(
+              "voter change",
+              true,
+              "steps: [{elect: A}, {write: 3}, {change_voters: {to: [A, B, D], optional: true}}]",
+              new Evidence(
+                  event -> NodeSet.contains(getVoters(event), 3),
+                  "TargetNode.changeVoters never led to "
+                      + (level == ClaimLevel.LOG ? "an entry" : "a ConfigurationApplied claim")
+                      + " whose configuration holds the new voter",
+                  level),
+              expectEvent(
+                  Event.ConfigurationChanged.class,
+                  "report it when the membership in force changes")));
+    }
     if (capabilities.contains(Capability.LINEARIZABLE_READS)) {
       checks.add(
           create(
@@ -118,10 +126,21 @@ record ConformanceCheck(String name, boolean optional, String script, List<Evide
               false,
               "steps: [{elect: A}, {write: 3}, {catch_up: all}, {transfer: B}, {wait: 1s}]",
               expectEvent(
-                  Event.SteppedDown.class,
-                  "implement TargetNode.transferLeadership, or do not declare LEADERSHIP_TRANSFER")));
+                      Event.SteppedDown.class,
+                      "implement TargetNode.transferLeadership, or do not declare LEADERSHIP_TRANSFER")
+                  .withLevel(ClaimLevel.LEADERS)));
     }
     return checks;
+  }
+
+  /** Returns the voters of the configuration entry that {@code event} reports, if any. */
+  private static long getVoters(Event event) {
+    if (event instanceof Event.EntryAppended appended && appended.entry().configuration() != null) {
+      return appended.entry().configuration().voters();
+    }
+    return event instanceof Event.ConfigurationApplied applied
+        ? applied.configuration().voters()
+        : 0;
   }
 
   private static ConformanceCheck create(
@@ -130,11 +149,13 @@ record ConformanceCheck(String name, boolean optional, String script, List<Evide
   }
 
   /** Judges a run of this check. A missing claim usually causes a violation, so it comes first. */
-  CheckResult judgeRun(RecordedRun run) {
+  CheckResult judgeRun(RecordedRun run, ClaimLevel level) {
     String problem = run.getProblem();
-    for (Evidence expected : evidence) {
+    List<Evidence> required =
+        evidence.stream().filter(item -> level.includes(item.level())).toList();
+    for (Evidence expected : required) {
       if (run.events().stream().map(RecordedRun.NodeEvent::event).noneMatch(expected.matcher())) {
-        return optional && problem == null && expected.equals(evidence.get(0))
+        return optional && problem == null && expected.equals(required.get(0))
             ? new CheckResult(name, CheckResult.Status.UNCOVERED, expected.remedy())
             : CheckResult.create(
                 name,

@@ -1,5 +1,6 @@
 package io.crashpoint.explorer.verification;
 
+import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message.Kind;
 import io.crashpoint.trace.RecoveredState;
@@ -11,10 +12,18 @@ import java.util.stream.Collectors;
  * An event that a scenario must produce.
  *
  * @param remedy what the adapter must do to produce it
+ * @param level the lowest claim level at which it is expected
  */
-record Evidence(Predicate<Event> matcher, String remedy) {
+record Evidence(Predicate<Event> matcher, String remedy, ClaimLevel level) {
   static Evidence expectEvent(Class<? extends Event> type, String remedy) {
-    return new Evidence(type::isInstance, "no " + type.getSimpleName() + " event; " + remedy);
+    ClaimLevel level =
+        Event.Claim.class.isAssignableFrom(type) ? ClaimLevel.LOG : ClaimLevel.STATE_MACHINE;
+    return new Evidence(
+        type::isInstance, "no " + type.getSimpleName() + " event; " + remedy, level);
+  }
+
+  Evidence withLevel(ClaimLevel lowestLevel) {
+    return new Evidence(matcher, remedy, lowestLevel);
   }
 
   static Evidence expectMessage(Kind... kinds) {
@@ -24,12 +33,14 @@ record Evidence(Predicate<Event> matcher, String remedy) {
             event instanceof Event.MessageSent sent && accepted.contains(sent.message().kind()),
         "no message of kind "
             + accepted.stream().map(Kind::name).collect(Collectors.joining(" or "))
-            + "; decode it in the call of NodeEnvironment.sendMessage");
+            + "; decode it in the call of NodeEnvironment.sendMessage",
+        ClaimLevel.MESSAGES);
   }
 
   static Evidence expectRecovery(Predicate<RecoveredState> matcher, String part) {
     return new Evidence(
         event -> event instanceof Event.Recovered recovered && matcher.test(recovered.state()),
-        "no RecoveredState with " + part + "; read it back from the library after a restart");
+        "no RecoveredState with " + part + "; read it back from the library after a restart",
+        ClaimLevel.STATE_MACHINE);
   }
 }

@@ -1,10 +1,12 @@
 package io.crashpoint.explorer.verification;
 
 import io.crashpoint.explorer.WatchedTask;
+import io.crashpoint.model.RuleCoverage;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.config.ScenarioWriter;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.Scenario;
@@ -12,11 +14,18 @@ import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.fault.FileRoles;
 import io.crashpoint.simulator.node.IsolatedNode;
 import io.crashpoint.target.Target;
+import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.NodeSet;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +40,20 @@ public final class TargetVerifier {
   private final TargetBundle bundle;
   private final LoadedTarget target;
   private final String buildId;
+  private final Path outputDirectory;
+  private final Function<Path, String> replayCommand;
   private final List<CheckResult> results = new ArrayList<>();
 
-  private TargetVerifier(TargetBundle bundle, LoadedTarget target) {
+  /** The scenario file of the run that the current check started last; null before its first. */
+  private @Nullable String lastScenarioText;
+
+  private TargetVerifier(
+      TargetBundle bundle,
+      LoadedTarget target,
+      Path outputDirectory,
+      Function<Path, String> replayCommand) {
+    this.outputDirectory = outputDirectory;
+    this.replayCommand = replayCommand;
     this.bundle = bundle;
     this.target = target;
     buildId = bundle.computeBuildId();
@@ -43,10 +63,16 @@ public final class TargetVerifier {
    * Returns the results in order. They end early at a failure that every later check would repeat.
    *
    * @param runCount the number of generated scenarios that are run twice and compared
+   * @param outputDirectory receives the scenario file of each failed check, under verify-target/
+   * @param replayCommand formats the command that replays such a file
    */
-  public static List<CheckResult> verifyBundle(TargetBundle bundle, int runCount) {
+  public static List<CheckResult> verifyBundle(
+      TargetBundle bundle,
+      int runCount,
+      Path outputDirectory,
+      Function<Path, String> replayCommand) {
     try (LoadedTarget target = LoadedTarget.load(bundle)) {
-      TargetVerifier verifier = new TargetVerifier(bundle, target);
+      TargetVerifier verifier = new TargetVerifier(bundle, target, outputDirectory, replayCommand);
       verifier.runChecks(runCount);
       return List.copyOf(verifier.results);
     }
@@ -57,14 +83,21 @@ public final class TargetVerifier {
         || !runConformanceCheck(ConformanceCheck.REPLICATION)) {
       return;
     }
-    ConformanceCheck.listFeatureChecks(target.getTarget().getCapabilities())
+    ConformanceCheck.listFeatureChecks(target.getTarget().getCapabilities(), getClaimLevel())
         .forEach(this::runConformanceCheck);
     runCheck("recovery from the disk alone", this::findProbeProblem);
     runCheck("determinism", () -> findNondeterminism(runCount));
+    RuleCoverage.describeDisabledRules(target.getTarget().getProtocolProfile())
+        .forEach(reason -> results.add(new CheckResult("rules", CheckResult.Status.OFF, reason)));
+  }
+
+  private ClaimLevel getClaimLevel() {
+    return target.getTarget().getProtocolProfile().claimLevel();
   }
 
   private boolean runConformanceCheck(ConformanceCheck check) {
-    return addResult(check.name(), () -> check.judgeRun(recordScript(check.script())));
+    return addResult(
+        check.name(), () -> check.judgeRun(recordScript(check.script()), getClaimLevel()));
   }
 
   private boolean runCheck(String name, Supplier<@Nullable String> problemFinder) {
@@ -73,14 +106,33 @@ public final class TargetVerifier {
 
   /** An escape from the simulation, or an adapter that throws, fails the check that met it. */
   private boolean addResult(String name, Supplier<CheckResult> check) {
+    lastScenarioText = null;
     CheckResult result;
     try {
       result = check.get();
     } catch (RuntimeException | LinkageError exception) {
       result = CheckResult.create(name, exception.toString());
     }
+    if (result.isFailed() && lastScenarioText != null) {
+      result =
+          CheckResult.create(
+              name,
+              result.detail()
+                  + "\n          replay: "
+                  + replayCommand.apply(writeScenario(name, lastScenarioText)));
+    }
     results.add(result);
     return !result.isFailed();
+  }
+
+  private Path writeScenario(String checkName, String text) {
+    try {
+      Path directory = Files.createDirectories(outputDirectory.resolve("verify-target"));
+      return Files.writeString(directory.resolve(checkName.replace(' ', '-') + ".yaml"), text);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(
+          "cannot write a scenario file under " + outputDirectory, exception);
+    }
   }
 
   private @Nullable String findDeclarationProblem() {
@@ -165,24 +217,30 @@ public final class TargetVerifier {
   }
 
   private RecordedRun recordScript(String script) {
+    lastScenarioText = formatScript(script);
     return RecordedRun.recordScenario(
         target, parseScenario(script), "the run of scenario '" + script + "' with seed 1");
   }
 
-  private static RecordedRun recordSchedule(
+  private RecordedRun recordSchedule(
       LoadedTarget loaded, ScenarioFactory factory, Schedule schedule) {
+    Scenario scenario = factory.createScenario(schedule);
+    lastScenarioText = ScenarioWriter.formatScenario(bundle.name(), scenario, new TreeMap<>());
     return RecordedRun.recordScenario(
-        loaded,
-        factory.createScenario(schedule),
-        "the run of seed " + factory.formatSeed(schedule));
+        loaded, scenario, "the run of seed " + factory.formatSeed(schedule));
   }
 
   private static String formatEvent(Object[] events, int index) {
     return index < events.length ? events[index].toString() : "the end of the run";
   }
 
+  /** A file's default seed is that of {@link #parseScenario}. */
+  private static String formatScript(String script) {
+    return "version: 1\n" + script + "\n";
+  }
+
   private Scenario parseScenario(String script) {
-    CampaignConfig config = ConfigReader.parse("built-in scenario", "version: 1\n" + script);
+    CampaignConfig config = ConfigReader.parse("built-in scenario", formatScript(script));
     return new ScenarioFactory(config, target.getTarget(), buildId)
         .createScenario(Schedule.createFresh(0, 1));
   }

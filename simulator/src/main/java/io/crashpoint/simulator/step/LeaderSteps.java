@@ -3,10 +3,13 @@ package io.crashpoint.simulator.step;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.network.Packet;
 import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
+import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.NodeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the steps that choose the leader. Each step returns why it is incomplete, or null. */
@@ -99,6 +102,10 @@ final class LeaderSteps {
    */
   private void steerElection(long candidates) {
     long previousTerm = cluster.getHighestLeaderTerm();
+    Predicate<Packet> undecodedFilter =
+        context.getClaimLevel().includes(ClaimLevel.MESSAGES)
+            ? packet -> false
+            : new ReplyOnlyFilter(candidates);
     cluster
         .getNetwork()
         .setDropFilter(
@@ -107,7 +114,9 @@ final class LeaderSteps {
                   case PRE_VOTE_REQUEST, VOTE_REQUEST ->
                       !NodeSet.contains(candidates, packet.sender());
                   case PRE_VOTE_RESPONSE, VOTE_RESPONSE -> false;
-                  default -> cluster.getNode(packet.sender()).getLeaderTerm() != 0;
+                  default ->
+                      cluster.getNode(packet.sender()).getLeaderTerm() != 0
+                          || undecodedFilter.test(packet);
                 });
     queue.runUntil(
         () -> cluster.getHighestLeaderTerm() > previousTerm, context.getElectionTimeouts(8));

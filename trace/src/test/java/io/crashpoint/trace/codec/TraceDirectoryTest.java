@@ -112,7 +112,7 @@ class TraceDirectoryTest {
         "A.ndjson|\"sequence\":4,|\"sequence\":4,\"host\":1,|A.ndjson:5: unknown key 'host'",
         "A.ndjson|\"first_removed_index\":14|\"first_removed_index\":-1|A.ndjson:16: first_removed_index: expected an integer from 0",
         "A.ndjson|\"receiver\":\"C\"|\"receiver\":\"C1\"|A.ndjson:6: receiver: node name 'C1'",
-        "A.ndjson|\"power_loss\":true|\"power_loss\":1|A.ndjson:27: power_loss: expected one of",
+        "A.ndjson|\"power_loss\":true|\"power_loss\":1|A.ndjson:28: power_loss: expected one of",
         "manifest.json|\"version\" : 1|\"version\" : 2|manifest.json:2: unknown trace version 2",
         "manifest.json|\"profile\" :|\"profile\"|manifest.json:3: Unexpected character"
       })
@@ -198,7 +198,7 @@ class TraceDirectoryTest {
     writeIncarnation(directory, TraceEncoding.NDJSON);
     editFile("A.ndjson", text -> text + " ".repeat(TraceFileReader.MAX_LINE_BYTES + 1));
     assertThatThrownBy(() -> readEvents(directory))
-        .hasMessageContaining("A.ndjson:28: line is longer");
+        .hasMessageContaining("A.ndjson:29: line is longer");
   }
 
   @Test
@@ -217,7 +217,9 @@ class TraceDirectoryTest {
                 .readByStep((node, incarnation, sequence, event) -> events.add(event)))
         .isTrue();
     assertThat(events).isEqualTo(EVENTS);
-    editFile("C.ndjson", text -> text.substring(0, text.length() - 5));
+    // The loss of the very last step would leave no hole.
+    String file = "CBA".charAt((EVENTS.size() - 2) % 3) + ".ndjson";
+    editFile(file, text -> text.substring(0, text.length() - 5));
     assertThat(new TraceDirectoryReader(directory).readByStep(new TraceDigest())).isFalse();
   }
 
