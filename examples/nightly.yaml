@@ -1,21 +1,21 @@
-# A night on a fleet: 200,000 full-size runs over the settings of different teams.
+# A night on a fleet, over the settings of different teams. Small runs search, and a tenth of all
+# runs repeat one of them at full size, so 2,000,000 runs hold over 200,000 full-size schedules.
 #
 #   crashpoint check examples/nightly.yaml --seed "$(date +%Y%m%d)" --baseline last-night \
-#     --output tonight --coordinator URL
+#     --output tonight --time-limit 6h --coordinator URL
 version: 1
-runs: 200000
-full_size: true
+min_runs: 2000000 # The search goes on until the time limit.
 
 # Enough open runs to keep 1,000 workers busy from the first round.
-search: {min_round_size: 1000, max_round_size: 2000, round_lag: 32}
+search: {enlarged_percent: 10, min_round_size: 1000, max_round_size: 2000, round_lag: 32}
 
 # The night is incomplete, and exits with status 3, unless all of this holds.
 require:
   canary: ack-before-log-sync
-  full_size: 99%
+  full_size: 10%
   situations:
-    five-voters: 50%
-    retained-voter-crash-in-install: 10%
+    five-voters: 25%
+    retained-voter-crash-in-install: 2%
     crash-in-recovery: 0.5%
     crash-of-leader: 1%
     log-truncated: 1%
@@ -27,11 +27,13 @@ require:
 # muted:
 #   - {id: no-progress-1a2b3c, reason: The fix is in review, until: 2027-02-01}
 
-cluster: {voters: 5, spares: 2}
-
 profiles:
+  - name: default # Everything that the built-in campaign varies.
+    weight: 100
+
   - name: metadata-store # Small values, many reads, a few hot keys.
     weight: 25
+    cluster: {voters: 5}
     traffic: {read_percent: [30, 50], keys: 1000, hot_key_percent: 80, value_bytes: [16, 100]}
 
   - name: lock-service # Compare-and-set on few keys; leaders change often.
@@ -49,16 +51,20 @@ profiles:
 
   - name: multi-region # Slow, lossy links and skewed clocks.
     weight: 10
+    cluster: {voters: 5}
     network: {delay: [5ms, 15ms], loss_percent: [0, 2], reorder_percent: [0, 3]}
     clock: {election_timeout: 500ms, heartbeat_interval: 100ms, skew_percent: [5, 25]}
     faults: {partitions: [1, 2]}
 
   - name: host-replacement # Voters are replaced while others lag and crash.
     weight: 20
+    cluster: {voters: 5}
     faults: {installs: 1, voter_changes: [2, 3], install_crash_percent: 100, crashes: [0, 1]}
 
   - name: retained-voter # F replaces E while B is cut off; B then crashes in its install.
-    weight: 20
+    weight: 5
+    full_size: true
+    cluster: {voters: 5}
     # The chunk size decides which storage call of the install is the 15th.
     snapshot: {bytes: 20MB, chunk_bytes: [1MB, 1.6MB, 1.8MB, 2MB, 2.2MB, 2.5MB, 2.8MB, 3.3MB, 4MB, 5MB, 7MB]}
     traffic: {clients: [2, 8], keys: 1000, hot_key_percent: [0, 80], value_bytes: [16, 1000]}

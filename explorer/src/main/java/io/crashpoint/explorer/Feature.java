@@ -25,7 +25,9 @@ public record Feature(Kind kind, long hash) {
     /** The finding id of a probe's violation that its run repeated in the whole cluster. */
     REPEATED_VIOLATION,
     /** A level of a {@link FeatureHit}. */
-    HIT_LEVEL
+    HIT_LEVEL,
+    /** What was done at a branch, handler or storage call of the library. */
+    LIBRARY_SITE
   }
 
   private static final int KIND_SHIFT = 60;

@@ -1,5 +1,7 @@
 package io.crashpoint.sandbox;
 
+import io.crashpoint.sandbox.coverage.CoverageSite;
+import io.crashpoint.sandbox.coverage.LibraryCoverage;
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.target.Target;
 import java.io.Closeable;
@@ -76,6 +78,15 @@ public final class LoadedTarget implements Closeable {
 
   public ThreadMode getThreadMode() {
     return loader.getThreadMode();
+  }
+
+  public LibraryCoverage getCoverage() {
+    return loader.getCoverage();
+  }
+
+  /** Returns the sites of all classes of the library, loaded or not, by class name. */
+  public List<CoverageSite> listLibrarySites() {
+    return loader.listLibrarySites();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.crashpoint.sandbox;
 
+import io.crashpoint.sandbox.coverage.CoverageSite;
+import io.crashpoint.sandbox.coverage.LibraryCoverage;
 import io.crashpoint.sandbox.rewriting.ClassOrigin;
 import io.crashpoint.sandbox.rewriting.ClassRewriter;
 import io.crashpoint.sandbox.rewriting.InterceptionPolicy;
@@ -15,6 +17,7 @@ import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -37,6 +40,7 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader, Li
   private final InterceptionPolicy policy;
   private final ClassRewriter rewriter;
   private @Nullable List<Long> constants;
+  private final LibraryCoverage coverage = new LibraryCoverage();
 
   TargetClassLoader(TargetBundle bundle) throws IOException {
     super(new URL[0], new ApiClassLoader());
@@ -74,6 +78,21 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader, Li
     return libraryClassFiles.contains(getEntryName(className));
   }
 
+  LibraryCoverage getCoverage() {
+    return coverage;
+  }
+
+  List<CoverageSite> listLibrarySites() {
+    return libraryClassFiles.stream()
+        .filter(entryName -> !entryName.startsWith("META-INF/"))
+        .sorted()
+        .map(entryName -> entryName.replaceFirst("\\.class$", "").replace('/', '.'))
+        .filter(name -> !policy.isUnmodified(name))
+        .flatMap(
+            name -> LibraryCoverage.listSites(Objects.requireNonNull(readClassFile(name))).stream())
+        .toList();
+  }
+
   @Override
   public synchronized List<Long> listConstants() {
     if (constants == null) {
@@ -98,6 +117,8 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader, Li
         throw new ClassNotFoundException(name);
       }
     } else if (!policy.isUnmodified(name)) {
+
+      bytes = isLibraryClass(name) ? coverage.instrumentClass(bytes) : bytes;
       bytes = rewriter.rewriteClass(name, new ClassReader(bytes));
     } else if (ClassRewriter.canAccessFiles(bytes)) {
       bytes = rewriter.guardClass(new ClassReader(bytes));

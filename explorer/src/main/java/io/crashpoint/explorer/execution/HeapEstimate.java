@@ -1,7 +1,9 @@
 package io.crashpoint.explorer.execution;
 
 import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.simulator.workload.PaddingIndex;
 
 /** The heap that one run of a campaign may need, which limits how many execute at once. */
@@ -13,7 +15,11 @@ public record HeapEstimate(long runBytes) {
     long snapshotBytes =
         config.profiles().stream()
             .flatMap(profile -> profile.getChoices(Setting.SNAPSHOT_BYTES).stream())
-            .reduce(0L, Math::max);
+            .reduce(
+                config.isEnabled(Option.ENLARGED_PERCENT)
+                    ? 2 * Settings.FULL_SIZE_SNAPSHOT_BYTES
+                    : 0,
+                Math::max);
     // The disks pack the padding of larger snapshots.
     long storedBytes = Math.min(snapshotBytes, 2 * PaddingIndex.MIN_SNAPSHOT_BYTES);
     return new HeapEstimate(BASE_BYTES + BYTES_PER_SNAPSHOT_BYTE * storedBytes);

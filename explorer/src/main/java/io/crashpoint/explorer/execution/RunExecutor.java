@@ -5,10 +5,10 @@ import io.crashpoint.explorer.BlockedRunException;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.Feature;
-import io.crashpoint.explorer.RunFeedback;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.WatchedTask;
+import io.crashpoint.explorer.feedback.RunObserver;
 import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.explorer.probe.ConfirmationRun;
 import io.crashpoint.explorer.probe.UnconfirmedViolation;
@@ -17,6 +17,9 @@ import io.crashpoint.explorer.strategy.SearchStrategy;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.config.Profile;
+import io.crashpoint.scenario.config.Strategy;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.Fault;
@@ -82,7 +85,10 @@ public final class RunExecutor {
         Objects.requireNonNullElseGet(idlePagePools.poll(), () -> new PagePool(PAGE_POOL_BYTES));
     try {
       return executeWithStrategy(
-          task, feature -> coverage.isKnown(feature.toKey(), task.round()), pagePool);
+          task,
+          feature -> coverage.isKnown(feature.toKey(), task.round()),
+          pagePool,
+          THREADS.getCurrentThreadCpuTime());
     } catch (OutOfMemoryError error) {
       return RunResult.createError(
           task.runId(),
@@ -117,15 +123,44 @@ public final class RunExecutor {
   }
 
   private RunResult executeWithStrategy(
-      RunTask task, Predicate<Feature> isKnown, PagePool pagePool) {
-    long startNanos = THREADS.getCurrentThreadCpuTime();
+      RunTask task, Predicate<Feature> isKnown, PagePool pagePool, long startNanos) {
     Schedule schedule = task.schedule();
     Scenario scenario = factory.createScenario(schedule);
     SearchStrategy strategy = SearchStrategy.create(target, config, task, scenario, isKnown);
-    StrategyDriver driver = new StrategyDriver(strategy);
-    RunOutcome outcome =
-        Simulation.runScenario(target, scenario, driver, driver.getFaultPolicy(), pagePool);
-    SearchReport report = strategy.finishRun();
+    Profile profile = config.profiles().get(schedule.profileIndex());
+    boolean derivable =
+        profile.isGenerated() && !profile.isFullSize() && !schedule.enlarged() && !config.isSweep();
+    RunObserver observer =
+        new RunObserver(
+            target,
+            task,
+            scenario,
+            isKnown,
+            derivable
+                && config.getStrategy() == Strategy.RECOVERED_STATE
+                && config.isEnabled(Option.MUTATED_PERCENT));
+    StrategyDriver driver = new StrategyDriver(strategy, observer);
+    RunOutcome outcome;
+    SearchReport report;
+    try (observer) {
+      outcome = Simulation.runScenario(target, scenario, driver, driver.getFaultPolicy(), pagePool);
+      List<Fault> injected = observer.selectInjectedFaults(schedule.faults());
+      if (schedule.faultsOptional()
+          && outcome.violation() == null
+          && injected.size() < schedule.faults().size()) {
+        // The strategy sees only the points after the last fault, so it has seen none.
+        pagePool.releaseAll();
+        return executeWithStrategy(
+            new RunTask(
+                task.runId(), task.round(), schedule.withFaults(injected), task.originSignature()),
+            isKnown,
+            pagePool,
+            startNanos);
+      }
+      observer.startProbes();
+      report = strategy.finishRun();
+      report.probedSiteIndexes().forEach(observer::addCrashedSite);
+    }
     List<Fault> chosenFaults = driver.getFaultPolicy().getFaults();
     schedule = schedule.withAddedFaults(chosenFaults);
     Verdict verdict = outcome.verdict();
@@ -180,6 +215,8 @@ public final class RunExecutor {
         report.corpusCandidates(),
         report.recovery(),
         THREADS.getCurrentThreadCpuTime() - startNanos,
-        RunFeedback.NONE);
+        derivable && verdict == Verdict.PASS
+            ? observer.createFeedback(schedule.faults(), outcome.statistics())
+            : observer.createCoverageFeedback());
   }
 }

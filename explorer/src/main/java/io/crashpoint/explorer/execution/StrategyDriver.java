@@ -1,6 +1,7 @@
 package io.crashpoint.explorer.execution;
 
 import io.crashpoint.explorer.CrashPointCounts;
+import io.crashpoint.explorer.feedback.RunObserver;
 import io.crashpoint.explorer.probe.RecordingFaultPolicy;
 import io.crashpoint.explorer.strategy.SearchStrategy;
 import io.crashpoint.model.RecoveryCheck;
@@ -8,29 +9,42 @@ import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.trace.Event;
 import io.crashpoint.trace.RecoveredState;
 import org.jspecify.annotations.Nullable;
 
-/** Connects a {@link SearchStrategy} to one run, and counts the run's crash points. */
+/**
+ * Connects a {@link SearchStrategy} and a {@link RunObserver} to one run, and counts the run's
+ * crash points.
+ */
 final class StrategyDriver implements RunListener {
   private final SearchStrategy strategy;
+  private final RunObserver observer;
   private final RecordingFaultPolicy faultPolicy = new RecordingFaultPolicy(this::chooseFault);
   private int stepIndex;
   private long crashPointCount;
   private long injectedCrashCount;
 
-  StrategyDriver(SearchStrategy strategy) {
+  StrategyDriver(SearchStrategy strategy, RunObserver observer) {
+    this.observer = observer;
     this.strategy = strategy;
   }
 
   @Override
   public void onStep(int index, long timeMicros) {
     stepIndex = index;
+    observer.onStep(index, timeMicros);
+  }
+
+  @Override
+  public void onEvent(long timeMicros, int node, int incarnation, long sequence, Event event) {
+    observer.onEvent(timeMicros, node, incarnation, sequence, event);
   }
 
   @Override
   public void onCrashPoint(CrashPoint point) {
     crashPointCount++;
+    observer.onCrashPoint(point);
     if (point.allFaultsInjected()) {
       strategy.onCrashPoint(point, faultPolicy.getPosition(stepIndex));
     }
@@ -45,6 +59,7 @@ final class StrategyDriver implements RunListener {
   @Override
   public void onFault(InjectedFault fault) {
     injectedCrashCount += fault.address() != null && fault.effect().kind().isCrash() ? 1 : 0;
+    observer.onFault(fault);
     strategy.onFault(fault);
   }
 

@@ -1,6 +1,8 @@
 package io.crashpoint.explorer.plan;
 
+import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.CrashPointCounts;
+import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.finding.FindingGroup;
@@ -29,6 +31,7 @@ public final class CampaignTotals {
   public record GrowthPoint(long runCount, long recoveredStateCount, long productiveRunCount) {}
 
   private final CampaignConfig config;
+  private final CoverageMap coverage;
   private final long[] verdictCounts = new long[Verdict.values().length];
   private final long[] situationCounts = new long[Situation.values().length];
   private final long[] profileRunCounts;
@@ -51,7 +54,8 @@ public final class CampaignTotals {
   private long runCpuNanos;
   private boolean finished;
 
-  CampaignTotals(CampaignConfig config) {
+  CampaignTotals(CampaignConfig config, CoverageMap coverage) {
+    this.coverage = coverage;
     this.config = config;
     sweep = new SweepTotals(config);
     profileRunCounts = new long[config.profiles().size()];
@@ -116,15 +120,15 @@ public final class CampaignTotals {
   /** Returns the reasons why the campaign does not count as fully run; empty if it does. */
   public List<String> listGaps() {
     List<String> gaps = new ArrayList<>(addedGaps);
-    if (!finished && !(config.isOpenEnded() && completedCount > 0)) {
+    long neededCount =
+        config.isOpenEnded()
+            ? Math.max(1, config.getLong(Option.MIN_RUNS))
+            : config.getLong(Option.RUNS);
+    if (!finished && !(config.isOpenEnded() && completedCount >= neededCount)) {
       gaps.add(
           config.isSweep()
               ? "the sweep stopped after " + completedCount + " runs, with crash points left"
-              : "only "
-                  + completedCount
-                  + " of "
-                  + config.getLong(Option.RUNS)
-                  + " runs were completed");
+              : "only " + completedCount + " of " + neededCount + " runs were completed");
     }
     if (finished && config.isSweep()) {
       gaps.addAll(sweep.listGaps());
@@ -171,6 +175,11 @@ public final class CampaignTotals {
   /** Returns whether every planned run has a result, whether or not the campaign has gaps. */
   public boolean isFinished() {
     return finished;
+  }
+
+  /** Returns whether any run of the closed rounds has shown {@code feature}. */
+  public boolean hasFeature(Feature feature) {
+    return coverage.isKnown(feature.toKey(), Integer.MAX_VALUE - 1);
   }
 
   public long getCampaignDigest() {

@@ -3,6 +3,7 @@ package io.crashpoint.explorer.plan;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.CoverageMap;
+import io.crashpoint.explorer.FeatureHit;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.finding.FindingId;
@@ -31,17 +32,19 @@ public final class Planner {
   private final CampaignTotals totals;
   private final ArrayDeque<Round> openRounds = new ArrayDeque<>();
   private final List<ProfileQueue> queues;
+  private final EnlargementQueue enlargements;
   private final long[] profileCredits;
   private int roundCount;
   private long plannedCount;
 
   public Planner(Campaign campaign) {
     config = campaign.config();
-    totals = new CampaignTotals(config);
+    totals = new CampaignTotals(config, coverage);
     queues =
         IntStream.range(0, config.profiles().size())
             .mapToObj(index -> new ProfileQueue(campaign.config(), index))
             .toList();
+    enlargements = new EnlargementQueue(config.getLong(Option.ENLARGED_PERCENT));
     profileCredits = new long[queues.size()];
     for (int index = 0; index < config.getInt(Option.ROUND_LAG); index++) {
       planRound(new long[0]);
@@ -118,6 +121,16 @@ public final class Planner {
       for (CorpusCandidate candidate : result.corpusCandidates()) {
         newStateCount += addCorpusCandidate(task.schedule(), candidate, newKeys) ? 1 : 0;
       }
+      for (long key : result.feedback().siteKeys()) {
+        addKey(key, newKeys);
+      }
+      for (long encoded : result.feedback().hits()) {
+        FeatureHit hit = FeatureHit.decode(encoded);
+        if (addKey(hit.toLevelFeature().toKey(), newKeys)) {
+          queues.get(task.schedule().profileIndex()).getMutator().addHit(result, hit);
+        }
+      }
+      enlargements.addResult(result, newStateCount > 0 || task.originSignature() != 0);
       totals.addResult(task, result, newStateCount);
     }
     return newKeys.build().toArray();
@@ -168,6 +181,10 @@ public final class Planner {
   }
 
   private Frontier.@Nullable Entry chooseRun() {
+    Schedule enlarged = enlargements.pollSchedule(plannedCount);
+    if (enlarged != null) {
+      return new Frontier.Entry(enlarged, ProfileQueue.DERIVED_CLASS_HASH);
+    }
     int first = chooseProfile();
     for (int offset = 0; offset < queues.size(); offset++) {
       Frontier.Entry entry = queues.get((first + offset) % queues.size()).pollEntry();

@@ -3,6 +3,7 @@ package io.crashpoint.explorer.plan;
 import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.generation.Swarm;
 import io.crashpoint.scenario.seed.Branch;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.Fault;
@@ -15,8 +16,8 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the next run of one profile: a required run, a guided crash, a guided I/O error, or a
- * fresh seed.
+ * Chooses the next run of one profile: a required run, a guided crash, a guided I/O error, a
+ * mutation or a fresh seed.
  */
 final class ProfileQueue {
   /** Share of guided runs that inject an I/O error, while any is waiting. */
@@ -31,18 +32,27 @@ final class ProfileQueue {
   /** Any value but 0, which marks a fresh seed. */
   private static final long REQUIRED_CLASS_HASH = 1;
 
+  /** The class of a mutated or enlarged run. */
+  static final long DERIVED_CLASS_HASH = 2;
+
   private final CampaignConfig config;
   private final int profileIndex;
   private final RandomStream random;
   private final ArrayDeque<Frontier.Entry> required = new ArrayDeque<>();
   private final Frontier crashes = new Frontier();
   private final Frontier ioErrors = new Frontier();
+  private final Mutator mutator;
   private long freshCount;
 
   ProfileQueue(CampaignConfig config, int profileIndex) {
     this.config = config;
     this.profileIndex = profileIndex;
     random = new RandomStream(config.getLong(Option.SEED), "planner", profileIndex);
+    mutator = new Mutator(random);
+  }
+
+  Mutator getMutator() {
+    return mutator;
   }
 
   /** Queues a run that precedes all others. */
@@ -105,11 +115,27 @@ final class ProfileQueue {
     if (entry != null || !freshAllowed) {
       return entry;
     }
+    Schedule mutated =
+        random.drawPercent(config.getLong(Option.MUTATED_PERCENT))
+            ? mutator.createSchedule()
+            : null;
+    return mutated == null
+        ? new Frontier.Entry(Schedule.createFresh(profileIndex, createSeed()), 0)
+        : new Frontier.Entry(mutated, DERIVED_CLASS_HASH);
+  }
+
+  private long createSeed() {
+    // 49 bits are 7 bytes of a printed seed.
     long seed =
         RandomStream.deriveSeed(
-            Digests.combine(config.getLong(Option.SEED), profileIndex), "fresh", freshCount++);
-    // 49 bits are 7 bytes of a printed seed.
-    return new Frontier.Entry(Schedule.createFresh(profileIndex, seed >>> 15), 0);
+                Digests.combine(config.getLong(Option.SEED), profileIndex), "fresh", freshCount++)
+            >>> 15;
+    if (!config.profiles().get(profileIndex).isGenerated()) {
+      return seed;
+    }
+    return random.drawPercent(config.getLong(Option.SWARM_PERCENT))
+        ? seed | Swarm.SEED_BIT
+        : seed & ~Swarm.SEED_BIT;
   }
 
   private boolean hasOneScenario() {

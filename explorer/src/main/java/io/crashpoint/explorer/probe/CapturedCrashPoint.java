@@ -3,6 +3,7 @@ package io.crashpoint.explorer.probe;
 import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.model.validation.TraceValidator;
+import io.crashpoint.sandbox.runtime.CoverageRecorder;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.FileRoles;
@@ -12,6 +13,7 @@ import io.crashpoint.simulator.fault.FileRoles;
  *
  * @param chosenFaultCount the faults that the run's fault policy injected before it
  * @param peers see {@link CrashContext#describePeers}
+ * @param storageSiteIndex see {@link CoverageRecorder#getStorageSiteIndex}
  */
 public record CapturedCrashPoint(
     CallAddress address,
@@ -21,7 +23,8 @@ public record CapturedCrashPoint(
     FileRoles roles,
     TraceValidator validator,
     RecoveryObligation obligation,
-    long peers) {
+    long peers,
+    int storageSiteIndex) {
   public static CapturedCrashPoint capture(CrashPoint point, RunPosition position) {
     int node = point.address().node();
     return new CapturedCrashPoint(
@@ -32,6 +35,7 @@ public record CapturedCrashPoint(
         point.roles(),
         point.validator(),
         point.validator().captureObligation(node),
-        CrashContext.describePeers(point.validator(), node));
+        CrashContext.describePeers(point.validator(), node),
+        CoverageRecorder.getCurrent().getStorageSiteIndex());
   }
 }

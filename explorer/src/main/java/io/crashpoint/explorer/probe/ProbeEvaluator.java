@@ -14,6 +14,7 @@ import io.crashpoint.simulator.node.IsolatedNode;
 import io.crashpoint.trace.Digests;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -30,6 +31,7 @@ public final class ProbeEvaluator {
   private final boolean positional;
   private final long secondCrashBudget;
   private final Set<CallAddress> probedAddresses = new HashSet<>();
+  private final Set<Integer> probedSiteIndexes = new LinkedHashSet<>();
   private final List<CorpusCandidate> corpusCandidates = new ArrayList<>();
   private final List<UnconfirmedViolation> violations = new ArrayList<>();
   private long secondRecoveryCount;
@@ -57,6 +59,7 @@ public final class ProbeEvaluator {
   /** Returns whether the probe showed a new signature or violation. */
   public boolean probeCrash(CapturedCrashPoint crashPoint, FaultEffect effect) {
     probedAddresses.add(crashPoint.address());
+    probedSiteIndexes.add(crashPoint.storageSiteIndex());
     Prober.Probe probe = prober.probeCrash(crashPoint, effect);
     if (!probe.findingId().isEmpty()) {
       return addViolation(new UnconfirmedViolation(probe.findingId(), crashPoint, effect, null));
@@ -170,6 +173,10 @@ public final class ProbeEvaluator {
   public CrashPointCounts getCounts() {
     return new CrashPointCounts(
         0, probedAddresses.size(), prober.getRecoveryCount(), prober.getReuseCount(), 0, 0);
+  }
+
+  public List<Integer> listProbedSiteIndexes() {
+    return List.copyOf(probedSiteIndexes);
   }
 
   public List<CorpusCandidate> getCorpusCandidates() {

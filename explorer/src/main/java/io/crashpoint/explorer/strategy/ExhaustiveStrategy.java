@@ -124,6 +124,6 @@ final class ExhaustiveStrategy implements SearchStrategy {
   @Override
   public SearchReport finishRun() {
     return new SearchReport(
-        CrashPointCounts.ZERO, List.of(), corpusCandidates, List.of(), recovery);
+        CrashPointCounts.ZERO, List.of(), corpusCandidates, List.of(), recovery, List.of());
   }
 }

@@ -18,6 +18,7 @@ import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.FaultPolicy;
 import io.crashpoint.simulator.fault.InjectedFault;
@@ -53,6 +54,7 @@ final class RecoveredStateStrategy implements SearchStrategy {
   private long skippedCount;
   private int faultStepIndex;
   private int stepFaultCount;
+  private final int firstFaultStepIndex;
 
   RecoveredStateStrategy(
       LoadedTarget target,
@@ -62,7 +64,8 @@ final class RecoveredStateStrategy implements SearchStrategy {
       Predicate<Feature> knownBefore) {
     model = scenario.settings().getDiskModel();
     random = new RandomStream(scenario.seed(), "survey", task.runId());
-    lastStepIndex = scenario.steps().size() - 1;
+    // The last step has no faults, and a fill step before it must be able to finish.
+    lastStepIndex = scenario.steps().size() - (scenario.steps().contains(new Step.Fill()) ? 2 : 1);
     features = new KnownFeatures(knownBefore);
     errorTracker = new ErrorTracker(features);
     budget = SearchBudget.createBudget(target.getTarget(), config, task.schedule(), scenario);
@@ -89,6 +92,13 @@ final class RecoveredStateStrategy implements SearchStrategy {
             ? new IoErrorProposer(errorTracker, evaluator::addCorpusCandidate, random)
             : null;
     chooser = drawChooser(scenario.settings().getValue(Setting.ELECTION_TIMEOUT));
+    int repeatedCount =
+        task.schedule().faultsOptional() ? task.schedule().getLastBranchStepCount() : 0;
+    // A large run has few chosen faults, which would otherwise all come at its start.
+    firstFaultStepIndex =
+        budget.small()
+            ? repeatedCount
+            : repeatedCount + random.nextInt(Math.max(1, lastStepIndex - repeatedCount));
   }
 
   /** No chooser is as likely as each permitted one. */
@@ -127,9 +137,11 @@ final class RecoveredStateStrategy implements SearchStrategy {
   public @Nullable FaultEffect chooseFault(CrashPoint point, RunPosition position) {
     stepFaultCount = position.stepIndex() == faultStepIndex ? stepFaultCount : 0;
     faultStepIndex = position.stepIndex();
-    // An empty log shows little, and the last step is the one without faults.
+    // An empty log shows little.
     if (stepFaultCount == MAX_STEP_FAULT_COUNT
-        || faultStepIndex == lastStepIndex
+        || position.chosenFaultCount() >= budget.maxChosenFaultCount()
+        || faultStepIndex < firstFaultStepIndex
+        || faultStepIndex >= lastStepIndex
         || !point.address().isJdkIndependent()
         || point.validator().getSavedIndex() == 0) {
       return null;
@@ -187,7 +199,8 @@ final class RecoveredStateStrategy implements SearchStrategy {
         features.listAddedFeatures(),
         evaluator.getCorpusCandidates(),
         evaluator.getViolations(),
-        null);
+        null,
+        evaluator.listProbedSiteIndexes());
   }
 
   /** Probes {@code context} if it is new at {@code level}. */

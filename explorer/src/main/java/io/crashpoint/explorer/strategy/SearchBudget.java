@@ -18,8 +18,7 @@ import java.util.List;
 /**
  * What the {@link RecoveredStateStrategy} of one run may do, given its profile and snapshot size.
  *
- * @param small whether snapshots are small enough for an audit, or any fault beyond one guided
- *     crash
+ * @param small whether snapshots are small enough for an audit
  * @param positional whether contexts and signatures include the node and the step
  * @param probeCount the unit of the probe budgets
  * @param maxRecoveryCount the limit that the snapshot size puts on all probes
@@ -32,10 +31,14 @@ record SearchBudget(
     long probeCount,
     long maxRecoveryCount,
     long secondCrashBudget,
+    long maxChosenFaultCount,
     boolean proposeErrors,
     List<FaultKind> chosenKinds) {
   /** Snapshot bytes that the probes of one run may load. */
   private static final long PROBE_BYTE_BUDGET = 40_000_000;
+
+  /** A chosen fault may restart a node, which loads a snapshot as a probe does. */
+  private static final long RESTARTS_PER_PROBE = 4;
 
   private static final long SMALL_SNAPSHOT_BYTES = 1 << 20;
   private static final int FIXED_SCENARIO_PROBE_FACTOR = 64;
@@ -52,19 +55,18 @@ record SearchBudget(
     long probeCount =
         config.getLong(Option.PROBES) * (positional ? FIXED_SCENARIO_PROBE_FACTOR : 1);
     // Repeated damage to synced bytes can legally stop a whole cluster.
-    boolean manyCrashes = small && settings.getDiskModel() != DiskModel.CORRUPT;
+    boolean manyCrashes = settings.getDiskModel() != DiskModel.CORRUPT;
     boolean errors =
-        small
-            && (profile.choices().containsKey(Setting.IO_ERRORS)
-                ? isPermitted(profile, Setting.IO_ERRORS)
-                : target.getCapabilities().contains(Capability.IO_ERROR_HANDLING));
+        profile.choices().containsKey(Setting.IO_ERRORS)
+            ? isPermitted(profile, Setting.IO_ERRORS)
+            : target.getCapabilities().contains(Capability.IO_ERROR_HANDLING);
     boolean moreFaults = schedule.faults().size() < config.getInt(Option.MAX_FAULTS);
     // A script's own run has only the script's faults, so its guided runs take the chosen ones.
     boolean generated = profile.steps() == null && profile.scenarioSeed() == null;
     boolean choosing =
         config.isEnabled(Option.CHOSEN_FAULTS)
             && (generated
-                ? schedule.faults().isEmpty()
+                ? schedule.faults().isEmpty() || schedule.faultsOptional()
                 : !schedule.branches().isEmpty() && moreFaults);
     List<FaultKind> chosenKinds = new ArrayList<>();
     if (choosing && errors) {
@@ -73,15 +75,19 @@ record SearchBudget(
     if (choosing && manyCrashes && isPermitted(profile, Setting.CRASHES)) {
       chosenKinds.add(FaultKind.POWER_LOSS);
     }
-    if (choosing && small && isPermitted(profile, Setting.SLOW_CALLS)) {
+    if (choosing && isPermitted(profile, Setting.SLOW_CALLS)) {
       chosenKinds.add(FaultKind.SLOW_CALL);
     }
+    long maxRecoveryCount = Math.max(1, PROBE_BYTE_BUDGET / (snapshotBytes + 1));
     return new SearchBudget(
         small,
         positional,
         probeCount,
-        Math.max(1, PROBE_BYTE_BUDGET / (snapshotBytes + 1)),
-        manyCrashes && config.isEnabled(Option.SECOND_CRASHES) ? 2 * probeCount : 0,
+        maxRecoveryCount,
+        manyCrashes && config.isEnabled(Option.SECOND_CRASHES)
+            ? 2 * Math.min(probeCount, maxRecoveryCount)
+            : 0,
+        RESTARTS_PER_PROBE * maxRecoveryCount,
         errors && moreFaults,
         chosenKinds);
   }

@@ -14,13 +14,15 @@ import org.jspecify.annotations.Nullable;
  * @param features those that the campaign did not know
  * @param violations those that probes showed and the campaign does not know
  * @param recovery set only in a sweep
+ * @param probedSiteIndexes the {@link CapturedCrashPoint#storageSiteIndex} of each probe
  */
 public record SearchReport(
     CrashPointCounts counts,
     List<Feature> features,
     List<CorpusCandidate> corpusCandidates,
     List<UnconfirmedViolation> violations,
-    @Nullable RecoveryAnswer recovery) {
+    @Nullable RecoveryAnswer recovery,
+    List<Integer> probedSiteIndexes) {
   static final SearchReport EMPTY =
-      new SearchReport(CrashPointCounts.ZERO, List.of(), List.of(), List.of(), null);
+      new SearchReport(CrashPointCounts.ZERO, List.of(), List.of(), List.of(), null, List.of());
 }

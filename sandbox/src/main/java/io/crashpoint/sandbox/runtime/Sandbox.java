@@ -29,6 +29,7 @@ public final class Sandbox {
   private static final StackWalker STACK_WALKER =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
+  final CoverageRecorder coverageRecorder = new CoverageRecorder();
   private final List<Integer> heldLockStripes = new ArrayList<>();
   private @Nullable NodeEnvironment environment;
   private @Nullable NodeProcess process;
