@@ -1,5 +1,6 @@
-# Copy to .github/workflows/crashpoint.yaml. Pull requests run the merge gate; each night runs a new
-# seed against the previous night's findings. A status other than 0 fails the job.
+# For your library's repository: copy to .github/workflows/crashpoint.yaml, and edit `env`.
+# Pull requests run the merge gate; each night runs a new seed against the previous night's findings.
+# The repository variable CRASHPOINT_URL names a release archive that the runner can download.
 name: crashpoint
 
 on:
@@ -10,6 +11,12 @@ on:
 permissions:
   contents: read
 
+env:
+  BUILD_COMMAND: mvn -B -q -DskipTests package
+  BUNDLE: adapter/target/bundle # What the build lays out: see docs/adapters.md.
+  MERGE_CONFIG: crashpoint/merge-check.yaml
+  NIGHTLY_CONFIG: crashpoint/nightly.yaml
+
 jobs:
   check:
     runs-on: ubuntu-latest
@@ -19,36 +26,53 @@ jobs:
       - uses: actions/setup-java@v4
         with: {distribution: temurin, java-version: 17, cache: maven}
 
+      - name: Install Crashpoint
+        env:
+          CRASHPOINT_URL: ${{ vars.CRASHPOINT_URL }}
+        run: |
+          set -o pipefail
+          mkdir "$RUNNER_TEMP/crashpoint"
+          curl -fsSL "$CRASHPOINT_URL" | tar -xz --strip-components 1 -C "$RUNNER_TEMP/crashpoint"
+          echo "$RUNNER_TEMP/crashpoint/bin" >>"$GITHUB_PATH"
+
+      - name: Build the library and its adapter
+        run: bash -c "$BUILD_COMMAND"
+
       - name: Merge check
         if: github.event_name == 'pull_request'
-        run: ./crashpoint check examples/merge-check.yaml
+        run: crashpoint check "$MERGE_CONFIG" --target "$BUNDLE"
 
       - name: Restore the previous night
         if: github.event_name == 'schedule'
         uses: actions/cache/restore@v4
         with:
           path: crashpoint-output
-          key: night-${{ github.run_id }}
+          key: night-${{ github.run_id }}-${{ github.run_attempt }}
           restore-keys: night-
 
-      # One machine runs a part of the night. With a fleet, replace --runs with --coordinator URL.
+      # The previous night moves away first, so that it is never uploaded as this one.
+      # With a fleet, add --coordinator URL.
       - name: Nightly check
+        id: night
         if: github.event_name == 'schedule'
         run: |
           baseline=()
-          if [[ -f crashpoint-output/summary.json ]]; then baseline=(--baseline crashpoint-output); fi
-          ./crashpoint check examples/nightly.yaml --seed "$(date -u +%Y%m%d)" --runs 5000 "${baseline[@]}"
+          if [[ -d crashpoint-output ]]; then
+            mv crashpoint-output "$RUNNER_TEMP/baseline"
+            baseline=(--baseline "$RUNNER_TEMP/baseline")
+          fi
+          crashpoint check "$NIGHTLY_CONFIG" --target "$BUNDLE" --seed "$(date -u +%Y%m%d)" "${baseline[@]}"
 
       # A night with findings fails, and is the baseline that matters most.
       - name: Save this night
-        if: always() && github.event_name == 'schedule' && hashFiles('crashpoint-output/summary.json') != ''
+        if: always() && steps.night.outcome != 'skipped' && hashFiles('crashpoint-output/summary.json') != ''
         uses: actions/cache/save@v4
         with:
           path: crashpoint-output
-          key: night-${{ github.run_id }}
+          key: night-${{ github.run_id }}-${{ github.run_attempt }}
 
       - uses: actions/upload-artifact@v4
-        if: always()
+        if: always() && (github.event_name == 'pull_request' || steps.night.outcome != 'skipped')
         with:
           name: crashpoint
           path: |
