@@ -18,11 +18,16 @@ public final class ClockCalls {
 
   private ClockCalls() {}
 
+  /** Returns the wall-clock time of the node of {@code environment}. */
+  public static long getWallMillis(NodeEnvironment environment) {
+    return EPOCH_MILLIS + environment.getTimeMillis() + environment.getWallClockOffsetMillis();
+  }
+
   @Replaces(System.class)
   public static long currentTimeMillis() {
     NodeEnvironment environment = Sandbox.getCurrent().getEnvironment();
     if (environment != null) {
-      return EPOCH_MILLIS + environment.getTimeMillis() + environment.getWallClockOffsetMillis();
+      return getWallMillis(environment);
     }
     return StaticInitializers.isRunning() ? EPOCH_MILLIS : System.currentTimeMillis();
   }
