@@ -2,6 +2,7 @@ package io.crashpoint.sandbox.files;
 
 import io.crashpoint.disk.DiskFileSystem;
 import io.crashpoint.disk.MappedBuffers;
+import io.crashpoint.sandbox.runtime.Sandbox;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandle;
@@ -23,14 +24,19 @@ public final class MappedFiles {
     return ((DiskFileSystem) PathCalls.getDefault()).getMappedBuffers();
   }
 
+  /** Outside a task there is no disk, and so no mapping. */
+  private static boolean mayBeMapped(Buffer buffer) {
+    return buffer.isDirect() && Sandbox.getCurrent().getEnvironment() != null;
+  }
+
   public static void beginStore(Buffer buffer) {
-    if (buffer.isDirect()) {
+    if (mayBeMapped(buffer)) {
       getMappedBuffers().beginStore(buffer);
     }
   }
 
   public static void endStore(Buffer buffer) {
-    if (buffer.isDirect()) {
+    if (mayBeMapped(buffer)) {
       getMappedBuffers().endStore(buffer);
     }
   }

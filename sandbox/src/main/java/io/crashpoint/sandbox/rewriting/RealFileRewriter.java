@@ -108,7 +108,7 @@ final class RealFileRewriter extends CallInstrumenter {
   private boolean seesRealFiles(String owner) {
     return hierarchy.isTargetClass(owner)
         ? policy.isUnmodified(owner.replace('/', '.'))
-        : !owner.startsWith(Type.getInternalName(FileCalls.class).replaceFirst("\\w+$", ""))
+        : !owner.startsWith(Type.getInternalName(FileCalls.class).replaceFirst("\\w+/\\w+$", ""))
             && !NAME_USERS.matcher(owner).matches();
   }
 
