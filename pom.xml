@@ -23,6 +23,7 @@
     <module>targets/raft</module>
     <module>targets/kafka</module>
     <module>targets/microraft</module>
+    <module>targets/ratis</module>
     <module>scenario</module>
     <module>sandbox</module>
     <module>simulator</module>

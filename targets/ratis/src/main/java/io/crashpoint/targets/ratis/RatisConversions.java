@@ -1,0 +1,101 @@
+package io.crashpoint.targets.ratis;
+
+import io.crashpoint.target.KeyValueStateMachine;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Digests;
+import io.crashpoint.trace.LogEntry;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.RecoveredState;
+import io.crashpoint.trace.SnapshotMetadata;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.ProtoUtils;
+
+/** Converts between Ratis's peers, configurations and log and those of the trace. */
+final class RatisConversions {
+  private RatisConversions() {}
+
+  static RaftPeer createPeer(int node) {
+    return RaftPeer.newBuilder()
+        .setId(NodeSet.formatNode(node))
+        .setAddress("simulated:" + (node + 1))
+        .build();
+  }
+
+  static List<RaftPeer> createPeers(long nodes) {
+    return Arrays.stream(NodeSet.toArray(nodes)).mapToObj(RatisConversions::createPeer).toList();
+  }
+
+  static int getNodeId(ByteString peerId) {
+    return peerId.isEmpty() ? NodeSet.NO_NODE : NodeSet.parseNode(peerId.toStringUtf8());
+  }
+
+  private static long toNodeSet(Collection<RaftPeer> peers) {
+    return peers.stream()
+        .mapToLong(peer -> NodeSet.createSingleton(getNodeId(peer.getId().toByteString())))
+        .sum();
+  }
+
+  static Configuration convertConfiguration(RaftConfigurationProto configuration) {
+    return new Configuration(
+        toNodeSet(ProtoUtils.toRaftPeers(configuration.getPeersList())),
+        toNodeSet(ProtoUtils.toRaftPeers(configuration.getOldPeersList())),
+        0);
+  }
+
+  /** A Ratis snapshot holds no configuration. */
+  static RecoveredState readState(RaftServer.Division division, KeyValueStateMachine stateMachine)
+      throws IOException {
+    RaftLog log = division.getRaftLog();
+    List<LogEntry> entries = new ArrayList<>();
+    for (long index = Math.max(0, log.getStartIndex()); index < log.getNextIndex(); index++) {
+      LogEntryProto entry = log.get(index);
+      if (entry != null) {
+        entries.add(
+            new LogEntry(
+                entry.getIndex() + 1,
+                entry.getTerm(),
+                entry.hasStateMachineLogEntry()
+                    ? Digests.hashCommand(
+                        entry.getStateMachineLogEntry().getLogData().toByteArray())
+                    : 0,
+                entry.hasConfigurationEntry()
+                    ? convertConfiguration(entry.getConfigurationEntry())
+                    : null));
+      }
+    }
+    SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+    TermIndex last = log.getLastEntryTermIndex();
+    last = last == null && snapshot != null ? snapshot.getTermIndex() : last;
+    RaftStorageMetadata metadata = log.loadMetadata();
+    return new RecoveredState(
+        metadata.getTerm(),
+        getNodeId(metadata.getVotedFor().toByteString()),
+        snapshot == null
+            ? null
+            : new SnapshotMetadata(
+                snapshot.getIndex() + 1, snapshot.getTerm(), Configuration.EMPTY),
+        entries.isEmpty() ? log.getNextIndex() + 1 : log.getStartIndex() + 1,
+        entries,
+        last == null ? 0 : last.getIndex() + 1,
+        last == null ? 0 : last.getTerm(),
+        log.getLastCommittedIndex() + 1,
+        new Configuration(
+            toNodeSet(division.getRaftConf().getCurrentPeers()),
+            toNodeSet(division.getRaftConf().getPreviousPeers()),
+            0),
+        stateMachine.getDigest());
+  }
+}

@@ -1,0 +1,179 @@
+package io.crashpoint.targets.ratis;
+
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.SnapshotSink;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Event;
+import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.AtomicFileOutputStream;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Presents the checker's state machine to Ratis, with one snapshot file in Ratis's own snapshot
+ * storage, and passes Ratis's notifications on as claims.
+ */
+final class RatisStateMachine extends BaseStateMachine {
+  private static final int BUFFER_BYTES = 1 << 18;
+
+  final NodeEnvironment environment;
+
+  /** Whether a leader told this server that it is no member, upon which Ratis closes it. */
+  boolean removed;
+
+  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final CompletableFuture<RaftServer.Division> recoveredDivision =
+      new CompletableFuture<>();
+  private final Map<TermIndex, Configuration> configurations = new HashMap<>();
+
+  RatisStateMachine(NodeEnvironment environment) {
+    this.environment = environment;
+  }
+
+  void reportRecovered(RaftServer.Division division) throws IOException {
+    environment
+        .getObserver()
+        .reportRecovered(RatisConversions.readState(division, environment.getStateMachine()));
+    recoveredDivision.complete(division);
+  }
+
+  /** Ratis starts its threads before its start returns; they must not disturb the read-back. */
+  RaftServer.Division waitForRecovery() {
+    return recoveredDivision.join();
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return storage;
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
+      throws IOException {
+    super.initialize(server, groupId, raftStorage);
+    storage.init(raftStorage);
+    reinitialize();
+  }
+
+  @Override
+  public synchronized void pause() {
+    if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
+      getLifeCycle().transition(LifeCycle.State.PAUSED);
+    }
+  }
+
+  @Override
+  public synchronized void reinitialize() throws IOException {
+    getLifeCycle()
+        .startAndTransition(() -> loadSnapshot(storage.loadLatestSnapshot()), IOException.class);
+  }
+
+  private void loadSnapshot(@Nullable SingleFileSnapshotInfo snapshot) throws IOException {
+    if (snapshot != null) {
+      SnapshotSink sink = environment.getStateMachine().beginRestore();
+      sink.writeBytes(ByteBuffer.wrap(Files.readAllBytes(snapshot.getFile().getPath())));
+      sink.finishRestore();
+      setLastAppliedTermIndex(snapshot.getTermIndex());
+    }
+  }
+
+  /** The file and its name are durable before Ratis may purge the log. */
+  @Override
+  public synchronized long takeSnapshot() throws IOException {
+    waitForRecovery();
+    TermIndex last = getLastAppliedTermIndex();
+    File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
+    AtomicFileOutputStream stream = new AtomicFileOutputStream(file);
+    for (byte[] chunk : environment.getStateMachine().captureSnapshot().readChunks(BUFFER_BYTES)) {
+      stream.write(chunk);
+    }
+    stream.close(); // It publishes the file, so it must not run after a failed write.
+    FileInfo info = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
+    try (FileChannel directory = FileChannel.open(file.getParentFile().toPath())) {
+      directory.force(true);
+    }
+    storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, last));
+    return last.getIndex();
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    environment
+        .getStateMachine()
+        .applyCommand(
+            entry.getIndex() + 1, entry.getStateMachineLogEntry().getLogData().toByteArray());
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  @Override
+  public CompletableFuture<Message> query(Message request) {
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  /** An install also notifies, of a configuration that may be uncommitted. */
+  @Override
+  public void notifyConfigurationChanged(
+      long term, long index, RaftConfigurationProto configuration) {
+    configurations.put(
+        TermIndex.valueOf(term, index), RatisConversions.convertConfiguration(configuration));
+  }
+
+  @Override
+  public void notifyTermIndexUpdated(long term, long index) {
+    Configuration configuration = configurations.remove(TermIndex.valueOf(term, index));
+    if (configuration != null) {
+      environment
+          .getObserver()
+          .reportClaim(new Event.ConfigurationApplied(index + 1, configuration));
+    }
+    super.notifyTermIndexUpdated(term, index);
+  }
+
+  @Override
+  public void notifyLeaderChanged(RaftGroupMemberId member, RaftPeerId leader) {
+    if (member.getPeerId().equals(leader)) {
+      environment
+          .getObserver()
+          .reportClaim(new Event.BecameLeader(waitForRecovery().getInfo().getCurrentTerm()));
+    }
+  }
+
+  @Override
+  public void notifyNotLeader(Collection<TransactionContext> pendingEntries) {
+    environment.getObserver().reportClaim(new Event.SteppedDown());
+  }
+
+  /** Ratis closes a server that failed, and one that is no longer a member. */
+  @Override
+  public void close() {
+    if (!removed && waitForRecovery().getRaftConf().getPeer(getId()) != null) {
+      environment.getObserver().reportFailure(new IOException("Ratis closed the server"));
+    }
+  }
+}
