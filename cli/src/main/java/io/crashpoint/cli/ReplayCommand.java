@@ -86,6 +86,11 @@ final class ReplayCommand implements Callable<Integer> {
       description = "Continues after the first violation, and prints its consequences too.")
   private boolean keepGoing;
 
+  @Option(
+      names = "--log",
+      description = "Prints the last 20,000 lines that the library logged, to standard error.")
+  private boolean log;
+
   @Option(names = "--json", description = "Prints one JSON object.")
   private boolean json;
 
@@ -183,6 +188,9 @@ final class ReplayCommand implements Callable<Integer> {
             .forEach(specification.commandLine().getErr()::println);
       }
       Evidence evidence = runScenario(build, scenario);
+      if (log) {
+        evidence.log().formatLines().forEach(specification.commandLine().getErr()::println);
+      }
       ReplayCommands commands = targetOptions.createReplayCommands(configFile);
       String command =
           isFile ? commands.formatFileCommand(Path.of(source)) : commands.formatSeedCommand(source);

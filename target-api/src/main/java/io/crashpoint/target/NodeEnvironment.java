@@ -70,6 +70,12 @@ public interface NodeEnvironment {
     sendMessage(receiver, payload, new Message(Message.Kind.OTHER, 0, 0, 0, false));
   }
 
+  /**
+   * Appends {@code text} to the node's log, which a replay shows and a finding keeps. It is no part
+   * of the trace. The target's {@code System.out} and {@code System.err} write here too.
+   */
+  default void writeLog(String text) {}
+
   /** Returns this incarnation's state machine, which starts empty. */
   KeyValueStateMachine getStateMachine();
 

@@ -32,6 +32,7 @@ public record Evidence(
     DiskRequirement diskRequirement,
     List<TimedEvent> events,
     List<SourceLine> violationFrames,
+    LibraryLog log,
     @Nullable TracedCall lastCall) {
   /** An event of {@code node} in virtual time. */
   public record TimedEvent(long timeMicros, int stepIndex, int node, Event event) {}

@@ -49,6 +49,7 @@ final class EvidenceRecorder implements RunListener {
   private final Set<Integer> recoveredNodes = new HashSet<>();
   private final List<FaultEvidence> faults = new ArrayList<>();
   private final ArrayDeque<Evidence.TimedEvent> events = new ArrayDeque<>();
+  private final LibraryLog log = new LibraryLog();
   private @Nullable CapturedCall pendingCall;
   private @Nullable TraceValidator validator;
   private List<SourceLine> violationFrames = List.of();
@@ -60,6 +61,11 @@ final class EvidenceRecorder implements RunListener {
     this.sources = sources;
     this.scenario = scenario;
     this.sink = sink;
+  }
+
+  @Override
+  public void onLog(long timeMicros, int node, String text) {
+    log.appendText(timeMicros, node, text);
   }
 
   @Override
@@ -154,6 +160,7 @@ final class EvidenceRecorder implements RunListener {
         violation == null ? DiskRequirement.NONE : computeDiskRequirement(),
         List.copyOf(events),
         violationFrames,
+        log,
         lastCall == null ? null : resolveCall(lastCall));
   }
 

@@ -21,6 +21,7 @@ public final class ViolationText {
   private static final int LABEL_WIDTH = 12;
   private static final int MAX_FAULT_COUNT = 3;
   private static final int MAX_LOSS_COUNT = 6;
+  private static final int MAX_LOG_LINE_COUNT = 3;
   private static final int MAX_STEP_COUNT = 30;
 
   private final StringBuilder text = new StringBuilder();
@@ -87,6 +88,10 @@ public final class ViolationText {
     result.appendAnswer("data", violation.data(), violation.expectedData(), violation.actualData());
     result.appendAnswer(
         "voters", violation.voters(), violation.expectedVoters(), violation.actualVoters());
+    result.appendList(
+        "log",
+        evidence.log().listLastLines(violation.node(), MAX_LOG_LINE_COUNT),
+        MAX_LOG_LINE_COUNT);
     result.appendList("steps", evidence.formatSteps(), MAX_STEP_COUNT);
     return result.appendField("disk model", evidence.describeDiskModel());
   }

@@ -68,7 +68,7 @@ public final class ClassRewriter {
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
     ClassVisitor visitor =
         new ClassRemapper(writer, new SimpleRemapper(Opcodes.ASM9, Replacements.RENAMED_CLASSES));
-    visitor = new StaticInitializerRewriter(visitor, name);
+    visitor = new StaticInitializerRewriter(new ConsoleRewriter(visitor), name);
     visitor = HashCodeRewriter.wrapIfNeeded(visitor, reader, hierarchy);
     CallInstrumenter realFiles = new RealFileRewriter(visitor, hierarchy, policy, false);
     CallInstrumenter mappedBuffers = new MappedBufferRewriter(realFiles);
@@ -100,7 +100,8 @@ public final class ClassRewriter {
   /** Rewrites an exempted class only so that it cannot write a real file or bypass a mapping. */
   public byte[] guardClass(ClassReader reader) {
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
-    CallInstrumenter realFiles = new RealFileRewriter(writer, hierarchy, policy, true);
+    CallInstrumenter realFiles =
+        new RealFileRewriter(new ConsoleRewriter(writer), hierarchy, policy, true);
     CallInstrumenter mappedBuffers = new MappedBufferRewriter(realFiles);
     reader.accept(
         new MethodReferenceRewriter(

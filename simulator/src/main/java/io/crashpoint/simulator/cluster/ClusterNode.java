@@ -293,6 +293,11 @@ public final class ClusterNode implements IncarnationHost {
   }
 
   @Override
+  public void writeLog(String text) {
+    recorder.getListener().onLog(context.queue().getNowMicros(), id, text);
+  }
+
+  @Override
   public long drawStall() {
     long slowdownMicros = cluster.getNetwork().getSlowdowns().getDelayMicros(id);
     return !cluster.isSettling()

@@ -6,6 +6,7 @@ import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.disk.device.SimulatedDisk;
+import io.crashpoint.sandbox.runtime.ConsoleStream;
 import io.crashpoint.sandbox.runtime.RunState;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.threads.SharedLocks;
@@ -179,6 +180,9 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
   public void handleThreadException(String threadName, Throwable exception) {
     if (FailureClassifier.isRunError(exception)) {
       handleTaskException(exception);
+    } else {
+      writeLog("Exception in thread \"" + threadName + "\" ");
+      exception.printStackTrace(ConsoleStream.getStream());
     }
   }
 
@@ -304,6 +308,13 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
   @Override
   public Configuration getInitialConfiguration() {
     return RunContext.getInitialConfiguration(context.scenario());
+  }
+
+  @Override
+  public void writeLog(String text) {
+    if (alive) {
+      host.writeLog(text);
+    }
   }
 
   @Override

@@ -21,6 +21,8 @@ public interface IncarnationHost {
     return null;
   }
 
+  default void writeLog(String text) {}
+
   /** The library stopped, threw or hung; the host ends the incarnation. */
   void handleFailure(Event.FailureKind kind, FailureCause cause);
 

@@ -10,6 +10,9 @@ import io.crashpoint.trace.RecoveredState;
 public interface RunListener {
   RunListener NONE = new RunListener() {};
 
+  /** Called with any part of what the library logs. */
+  default void onLog(long timeMicros, int node, String text) {}
+
   default void onStep(int stepIndex, long timeMicros) {}
 
   /** Called after the validator has consumed the event. */
