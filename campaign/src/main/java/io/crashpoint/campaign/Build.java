@@ -2,7 +2,9 @@ package io.crashpoint.campaign;
 
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.WatchedTask;
+import io.crashpoint.explorer.attribution.Attributor;
 import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.finding.Cause;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.report.evidence.Evidence;
 import io.crashpoint.sandbox.LoadedTarget;
@@ -13,6 +15,7 @@ import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.trace.EventSink;
+import java.util.List;
 import java.util.function.Predicate;
 
 /**
@@ -52,6 +55,13 @@ public record Build(TargetBundle bundle, String id, LoadedTarget target) impleme
     return WatchedTask.callWatched(
         "the run with scenario seed " + scenario.seed(),
         () -> Evidence.collectEvidence(target, bundle.libraryJars(), scenario, sink));
+  }
+
+  /** Replays the violating run of {@code evidence}, and returns its causes. */
+  public List<Cause> findCauses(Evidence evidence) {
+    return WatchedTask.callWatched(
+        "the attribution of the run with scenario seed " + evidence.scenario().seed(),
+        () -> Attributor.findCauses(target, evidence.scenario(), evidence.outcome()));
   }
 
   @Override

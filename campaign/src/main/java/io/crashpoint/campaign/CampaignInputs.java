@@ -1,6 +1,7 @@
 package io.crashpoint.campaign;
 
 import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.ConfigReader;
@@ -29,6 +30,7 @@ record CampaignInputs(
   static CampaignInputs readInputs(Build build, CampaignRequest request) throws IOException {
     LibrarySettingTrial.checkValues(request.config(), build.target());
     Policy policy = request.config().policy();
+    policy.mutes().forEach(CampaignInputs::checkMute);
     Path baseline = request.baselineDirectory();
     Path directory = request.getConfigDirectory();
     Map<String, CampaignConfig> includes = new LinkedHashMap<>();
@@ -67,6 +69,16 @@ record CampaignInputs(
         includes,
         baseline == null && policy.savedFindings().isEmpty() ? null : earlier,
         saved);
+  }
+
+  private static void checkMute(Policy.Mute mute) {
+    if (FindingId.isSymptomId(mute.id())) {
+      throw new ConfigException(
+          "muted: "
+              + mute.id()
+              + " is the id of a symptom, which different bugs share. To upgrade, run the campaign"
+              + " without this entry, and mute the id of the finding that lists it under symptoms");
+    }
   }
 
   /** Refuses a file for another target, or with library settings that the target rejects. */

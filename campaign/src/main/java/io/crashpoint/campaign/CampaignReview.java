@@ -100,8 +100,7 @@ final class CampaignReview {
                     seenIds.contains(finding.id()) && finding.status() != FindingStatus.ONGOING
                         ? finding.withStatus(
                             FindingStatus.ONGOING,
-                            "another run breaks the same rule in the same way, although "
-                                + finding.detail())
+                            "another run has the same cause, although " + finding.detail())
                         : finding)
             .toList();
     return new CampaignReport(

@@ -123,6 +123,7 @@ final class FindingConfirmer {
             .formatSeed(Schedule.createFresh(0, 0));
     return new Finding(
         finding.group(),
+        finding.cause(),
         seed,
         finding.scenario(),
         finding.violation(),
@@ -138,8 +139,7 @@ final class FindingConfirmer {
     Evidence evidence =
         build.collectEvidence(finding.scenario(), (node, incarnation, sequence, event) -> {});
     String expectedDigest = RunResult.formatDigest(finding.traceDigest());
-    if (!replay.findingId().equals(finding.group().id())
-        || !replay.traceDigest().equals(expectedDigest)
+    if (!replay.traceDigest().equals(expectedDigest)
         || evidence.outcome().traceDigest() != finding.traceDigest()) {
       throw new IllegalStateException(
           "expected trace digest "

@@ -2,6 +2,7 @@ package io.crashpoint.campaign;
 
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.CoverageMap;
+import io.crashpoint.explorer.RunFinding;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.execution.RunExecutor;
@@ -21,7 +22,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 
 /**
  * Reruns an earlier finding on this build: its own scenario, then the crash points near its last
@@ -70,7 +70,8 @@ final class FindingRerun {
             file.id(),
             file.config().finding().getOrDefault("message", ""),
             FindingStatus.NOT_REPRODUCED,
-            "");
+            "",
+            List.of(file.id()));
     FindingRerun rerun;
     try {
       rerun = new FindingRerun(build, file);
@@ -95,6 +96,14 @@ final class FindingRerun {
 
   private EarlierFinding judgeFinding(EarlierFinding earlier) {
     RunResult own = runSchedule(recorded);
+    List<String> causeIds = listIdsWithSymptom();
+    if (!causeIds.isEmpty()) {
+      return earlier
+          .withFindingIds(causeIds)
+          .withStatus(
+              FindingStatus.ONGOING,
+              "its scenario still shows it, as " + String.join(", ", causeIds));
+    }
     if (groups.containsKey(file.id())) {
       return earlier.withStatus(FindingStatus.ONGOING, "its scenario still shows it");
     }
@@ -107,12 +116,17 @@ final class FindingRerun {
     if (groups.containsKey(file.id())) {
       return earlier.withStatus(FindingStatus.ONGOING, "a neighbouring crash point shows it");
     }
+    if (!listIdsWithSymptom().isEmpty()) {
+      return earlier.withStatus(
+          FindingStatus.NOT_REPRODUCED,
+          "only a neighbouring crash point has its symptom, which may have another cause");
+    }
     if (own.verdict() != Verdict.PASS) {
       return earlier.withStatus(
           FindingStatus.NOT_REPRODUCED,
           own.violation() == null
               ? own.message()
-              : "its scenario ends at the violation " + own.findingId());
+              : "its scenario ends at the finding " + own.findings().get(0).id());
     }
     if (!errors.isEmpty()) {
       return earlier.withStatus(
@@ -136,20 +150,22 @@ final class FindingRerun {
                 + " shows it");
   }
 
+  /** A finding of release 0.1.0 has the id of its symptom, so it is attributed afresh. */
+  private List<String> listIdsWithSymptom() {
+    return groups.values().stream()
+        .filter(group -> group.symptomIds().contains(file.id()))
+        .map(FindingGroup::id)
+        .toList();
+  }
+
   private RunResult runSchedule(Schedule schedule) {
     RunResult result = executor.executeRun(new RunTask(0, 0, schedule, 0), new CoverageMap());
     if (result.verdict() == Verdict.ERROR) {
       errors.add(result.message());
-    } else if (result.violation() != null) {
-      groups.putIfAbsent(
-          result.findingId(),
-          new FindingGroup(
-              result.findingId(),
-              result.violation(),
-              result,
-              0,
-              1,
-              new TreeSet<>(List.of(campaign.config().profiles().get(0).name()))));
+    }
+    String profile = campaign.config().profiles().get(0).name();
+    for (RunFinding finding : result.findings()) {
+      groups.merge(finding.id(), FindingGroup.create(finding, 0, profile), FindingGroup::merge);
     }
     return result;
   }

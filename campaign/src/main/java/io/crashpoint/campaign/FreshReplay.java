@@ -1,7 +1,6 @@
 package io.crashpoint.campaign;
 
 import io.crashpoint.explorer.RunResult;
-import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
@@ -27,8 +26,8 @@ import java.util.stream.Collectors;
 public final class FreshReplay {
   private static final long TIMEOUT_MINUTES = 30;
 
-  /** What the child observed; {@code findingId} is empty without a violation. */
-  record Result(String findingId, String traceDigest, double cpuSeconds) {}
+  /** What the child observed. */
+  record Result(String traceDigest, double cpuSeconds) {}
 
   private FreshReplay() {}
 
@@ -51,7 +50,6 @@ public final class FreshReplay {
     Files.write(
         Path.of(arguments[1]),
         List.of(
-            FindingId.compute(outcome),
             RunResult.formatDigest(outcome.traceDigest()),
             String.valueOf(ProcessClock.getCpuSeconds())));
     System.exit(0);
@@ -113,7 +111,7 @@ public final class FreshReplay {
             "a fresh JVM failed to replay it, or took more than " + TIMEOUT_MINUTES + " minutes");
       }
       List<String> lines = Files.readAllLines(resultFile);
-      return new Result(lines.get(0), lines.get(1), Double.parseDouble(lines.get(2)));
+      return new Result(lines.get(0), Double.parseDouble(lines.get(1)));
     } finally {
       process.destroyForcibly();
       Files.deleteIfExists(resultFile);

@@ -201,7 +201,7 @@ final class ReplayCommand implements Callable<Integer> {
           .getOut()
           .println(
               json
-                  ? formatJson(evidence.outcome(), sameBuild, later)
+                  ? formatJson(build, evidence, sameBuild, later)
                   : formatText(evidence, command, later));
       if (isFile
           && !json
@@ -239,7 +239,9 @@ final class ReplayCommand implements Callable<Integer> {
     }
   }
 
-  private static String formatJson(RunOutcome outcome, boolean sameBuild, List<Violation> later) {
+  private static String formatJson(
+      Build build, Evidence evidence, boolean sameBuild, List<Violation> later) {
+    RunOutcome outcome = evidence.outcome();
     Violation violation = outcome.violation();
     ObjectNode result =
         JsonNodeFactory.instance
@@ -252,7 +254,8 @@ final class ReplayCommand implements Callable<Integer> {
             .put("cpu_seconds", ProcessClock.getCpuSeconds());
     if (violation != null) {
       result
-          .put("id", FindingId.compute(outcome))
+          .put("id", build.findCauses(evidence).get(0).id())
+          .put("symptom", FindingId.compute(outcome))
           .put("rule", violation.rule().getId())
           .put("node", NodeSet.formatNode(violation.node()))
           .put("data", ValueType.formatName(violation.data()))

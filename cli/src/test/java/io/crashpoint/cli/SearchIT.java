@@ -31,10 +31,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -238,14 +236,7 @@ steps:
           .containsExactly(FaultKind.SLOW_CALL, FaultKind.POWER_LOSS, FaultKind.POWER_LOSS);
 
       // The shrinker first replays the seed, and throws if its trace digest differs.
-      FindingGroup group =
-          new FindingGroup(
-              result.findingId(),
-              Objects.requireNonNull(result.violation()),
-              result,
-              0,
-              1,
-              new TreeSet<>());
+      FindingGroup group = FindingGroup.create(result.findings().get(0), 0, "default");
       assertThat(Shrinker.shrinkGroup(executor, group).faultCount()).isEqualTo(2);
     }
   }

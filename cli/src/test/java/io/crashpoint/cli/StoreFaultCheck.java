@@ -125,6 +125,7 @@ final class StoreFaultCheck {
                         false,
                         null,
                         "",
+                        List.of(),
                         "",
                         0,
                         CrashPointCounts.ZERO,

@@ -3,6 +3,7 @@ package io.crashpoint.explorer;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
+import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.simulator.node.ExceptionText;
 import io.crashpoint.trace.Digests;
 import java.util.Arrays;
@@ -18,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  * {@code cpuNanos} and {@code message}.
  *
  * @param seed replays the trace; if a probe found a new violation, it includes that probe's crash
- * @param findingId the group of {@code violation}; empty without one
+ * @param findingId the symptom of {@code violation}; empty without one
+ * @param findings the causes of {@code violation}, and of those that the run or its probes showed
+ *     before
  * @param message the cause of an inconclusive or error verdict
  * @param situations the {@link Situation#getBit} of each situation reached
  * @param probedKeys the {@link Feature#toKey} of each feature that it added
@@ -33,6 +36,7 @@ public record RunResult(
     boolean fullSize,
     @Nullable Violation violation,
     String findingId,
+    List<RunFinding> findings,
     String message,
     long situations,
     CrashPointCounts crashPoints,
@@ -41,8 +45,15 @@ public record RunResult(
     @Nullable RecoveryAnswer recovery,
     long cpuNanos,
     RunFeedback feedback) {
-  /** A result that release 0.1.0 stored has no {@code feedback}. */
+  /** A result that release 0.1.0 stored has no {@code feedback}, and is grouped by symptom. */
   public RunResult {
+    if (findings == null) {
+      findings =
+          violation == null
+              ? List.of()
+              : List.of(
+                  new RunFinding(findingId, findingId, violation, seed, traceDigest, eventCount));
+    }
     feedback = Objects.requireNonNullElse(feedback, RunFeedback.NONE);
   }
 
@@ -60,6 +71,7 @@ public record RunResult(
         false,
         null,
         "",
+        List.of(),
         ExceptionText.sanitizeText(message),
         0,
         CrashPointCounts.ZERO,
@@ -90,6 +102,10 @@ public record RunResult(
             Arrays.stream(fields),
             Arrays.stream(probedKeys),
             signatures,
+            findings.stream()
+                .map(RunFinding::id)
+                .filter(id -> !id.equals(findingId))
+                .mapToLong(String::hashCode),
             Arrays.stream(feedback.hits()))
         .flatMapToLong(values -> values)
         .reduce(0, Digests::combine);

@@ -40,6 +40,7 @@ public final class TestResults {
         false,
         null,
         "",
+        List.of(),
         "",
         -1L,
         CrashPointCounts.ZERO,

@@ -33,6 +33,7 @@ final class Results {
         true,
         null,
         "",
+        List.of(),
         "",
         1,
         CrashPointCounts.ZERO,

@@ -74,11 +74,11 @@ public record CampaignReport(
     return findEarlier(finding).isPresent() ? FindingStatus.ONGOING : FindingStatus.NEW;
   }
 
-  /** Returns the rerun of the earlier finding with the same id, if there is one. */
+  /** Returns the rerun of the earlier finding with the same cause, if there is one. */
   public Optional<EarlierFinding> findEarlier(ReportedFinding finding) {
     return Stream.ofNullable(earlierFindings)
         .flatMap(List::stream)
-        .filter(earlier -> earlier.id().equals(finding.getId()))
+        .filter(earlier -> earlier.findingIds().contains(finding.getId()))
         .findFirst();
   }
 
@@ -89,7 +89,8 @@ public record CampaignReport(
         : earlierFindings.stream()
             .filter(
                 earlier ->
-                    findings.stream().noneMatch(finding -> finding.getId().equals(earlier.id())))
+                    findings.stream()
+                        .noneMatch(finding -> earlier.findingIds().contains(finding.getId())))
             .toList();
   }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crashpoint.explorer.CrashPointCounts;
+import io.crashpoint.explorer.RunFinding;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.finding.Finding;
 import io.crashpoint.explorer.plan.CampaignTotals;
@@ -22,7 +23,7 @@ public final class SummaryWriter {
   private SummaryWriter() {}
 
   public static String formatRun(RunResult result) {
-    return Formats.formatJson(
+    ObjectNode line =
         JsonNodeFactory.instance
             .objectNode()
             .put("run_id", result.runId())
@@ -30,8 +31,9 @@ public final class SummaryWriter {
             .put("verdict", ValueType.formatName(result.verdict()))
             .put("trace_digest", RunResult.formatDigest(result.traceDigest()))
             .put("event_count", result.eventCount())
-            .put("full_size", result.fullSize()),
-        false);
+            .put("full_size", result.fullSize());
+    result.findings().stream().map(RunFinding::id).forEach(line.putArray("finding_ids")::add);
+    return Formats.formatJson(line, false);
   }
 
   public static String formatSummary(CampaignReport report) {
@@ -133,6 +135,8 @@ public final class SummaryWriter {
         .put("crash_count", finding.faultCount())
         .put("shrink_cpu_seconds", reported.shrinkCpuSeconds())
         .put("replay", reported.replayCommand());
+    object.put("cause", finding.cause().summary()).put("repair", finding.cause().repair());
+    finding.group().symptomIds().forEach(object.putArray("symptoms")::add);
     finding.group().profiles().forEach(object.putArray("profiles")::add);
   }
 }

@@ -15,12 +15,18 @@ import java.util.ServiceLoader;
 public final class LoadedTarget implements Closeable {
   private final TargetClassLoader loader;
   private final Target target;
+  private final LibraryCode libraryCode;
 
   private final List<LoadedTarget> earlierBuilds;
 
-  private LoadedTarget(TargetClassLoader loader, Target target, List<LoadedTarget> earlierBuilds) {
+  private LoadedTarget(
+      TargetClassLoader loader,
+      LibraryCode libraryCode,
+      Target target,
+      List<LoadedTarget> earlierBuilds) {
     this.earlierBuilds = earlierBuilds;
     this.loader = loader;
+    this.libraryCode = libraryCode;
     this.target = target;
   }
 
@@ -35,6 +41,7 @@ public final class LoadedTarget implements Closeable {
       try {
         return new LoadedTarget(
             loader,
+            new LibraryCode(bundle),
             ServiceLoader.load(Target.class, loader)
                 .findFirst()
                 .orElseThrow(
@@ -55,7 +62,7 @@ public final class LoadedTarget implements Closeable {
 
   /** Returns a view that calls {@code wrapper}, which delegates to {@link #getTarget}. */
   public LoadedTarget withTarget(Target wrapper) {
-    return new LoadedTarget(loader, wrapper, earlierBuilds);
+    return new LoadedTarget(loader, libraryCode, wrapper, earlierBuilds);
   }
 
   public List<Target> getEarlierTargets() {
@@ -65,6 +72,10 @@ public final class LoadedTarget implements Closeable {
   /** Returns the same adapter over each build to upgrade from, in the bundle's order. */
   public List<LoadedTarget> getEarlierBuilds() {
     return earlierBuilds;
+  }
+
+  public LibraryCode getLibraryCode() {
+    return libraryCode;
   }
 
   public Target getTarget() {

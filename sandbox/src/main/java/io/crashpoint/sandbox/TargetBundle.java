@@ -134,7 +134,7 @@ public record TargetBundle(
         .collect(Collectors.toSet());
   }
 
-  private static boolean isClassFile(ZipEntry entry) {
+  static boolean isClassFile(ZipEntry entry) {
     return entry.getName().endsWith(".class") && !entry.getName().endsWith("-info.class");
   }
 

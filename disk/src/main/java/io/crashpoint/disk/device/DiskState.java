@@ -4,6 +4,7 @@ import io.crashpoint.disk.CrashRequirement;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.FileSummary;
 import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.LostEffect;
 import io.crashpoint.disk.internal.crash.ImageBuilder;
 import io.crashpoint.disk.internal.crash.LossCatalog;
 import io.crashpoint.disk.internal.crash.LossClassifier;
@@ -33,6 +34,19 @@ public final class DiskState {
    */
   public DiskImage createImage(DiskModel model, Loss loss) {
     return new DiskImage(ImageBuilder.buildImage(state, model, loss));
+  }
+
+  /**
+   * Returns what the crash leaves if {@code keptEffects}, from {@link #listLostEffects}, had been
+   * synced. The rest of {@code loss} takes what it took before.
+   */
+  public DiskImage createImage(DiskModel model, Loss loss, List<LostEffect> keptEffects) {
+    return new DiskImage(ImageBuilder.buildImage(state, model, loss, keptEffects));
+  }
+
+  /** Returns the unsynced operations and writes that {@code loss} takes, oldest first. */
+  public List<LostEffect> listLostEffects(DiskModel model, Loss loss) {
+    return ImageBuilder.listLostEffects(state, model, loss);
   }
 
   /** Returns one line for each lost operation and each affected file; none if nothing is lost. */

@@ -10,13 +10,12 @@ import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.explorer.feedback.RunObserver;
 import io.crashpoint.explorer.finding.FindingId;
-import io.crashpoint.explorer.probe.ConfirmationRun;
-import io.crashpoint.explorer.probe.UnconfirmedViolation;
 import io.crashpoint.explorer.strategy.SearchReport;
 import io.crashpoint.explorer.strategy.SearchStrategy;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Profile;
 import io.crashpoint.scenario.config.Strategy;
@@ -28,7 +27,6 @@ import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -162,43 +160,21 @@ public final class RunExecutor {
       report.probedSiteIndexes().forEach(observer::addCrashedSite);
     }
     List<Fault> chosenFaults = driver.getFaultPolicy().getFaults();
-    schedule = schedule.withAddedFaults(chosenFaults);
-    Verdict verdict = outcome.verdict();
-    String message = outcome.message();
-
-    // A violation in a probe becomes an explicit schedule, whose trace replaces this run's unless
-    // that shows something new itself.
-    List<UnconfirmedViolation> deferred = new ArrayList<>(report.violations());
-    List<Feature> features = new ArrayList<>(report.features());
-    if (!deferred.isEmpty()
-        && (outcome.violation() == null
-            || isKnown.test(FindingId.createFeature(FindingId.compute(outcome))))) {
-      UnconfirmedViolation unconfirmed = deferred.remove(0);
-      features.add(unconfirmed.createFeature(Feature.Kind.REPEATED_VIOLATION));
-      ConfirmationRun.Result explicit =
-          ConfirmationRun.confirmViolation(
-              target,
-              factory,
-              unconfirmed,
-              unconfirmed.createSchedule(task.schedule(), chosenFaults));
-      outcome = explicit.outcome();
-      schedule = explicit.schedule();
-      boolean refuted = outcome.violation() == null;
-      verdict = refuted ? Verdict.INCONCLUSIVE : outcome.verdict();
-      message =
-          refuted
-              ? "a probe found a violation that the same crash in the whole cluster does not show"
-              : outcome.message();
-    }
-    if (!deferred.isEmpty()) {
-      // Later runs must probe these contexts again, to report what this run cannot.
-      features.removeIf(
-          feature ->
-              feature.kind() == Feature.Kind.CRASH_CONTEXT
-                  || feature.kind() == Feature.Kind.RECOVERY_CONTEXT);
-      deferred.forEach(
-          violation -> features.add(violation.createFeature(Feature.Kind.DEFERRED_VIOLATION)));
-    }
+    ViolationReview review =
+        new ViolationReview(
+            target,
+            factory,
+            config.policy(),
+            schedule.withAddedFaults(chosenFaults),
+            outcome,
+            report.features());
+    review.confirmViolations(
+        report.violations(),
+        violation -> violation.createSchedule(task.schedule(), chosenFaults),
+        isKnown);
+    schedule = review.getSchedule();
+    outcome = review.getOutcome();
+    Verdict verdict = review.getVerdict();
     return new RunResult(
         task.runId(),
         factory.formatSeed(schedule),
@@ -208,10 +184,11 @@ public final class RunExecutor {
         outcome.fullSize(),
         outcome.violation(),
         FindingId.compute(outcome),
-        message,
+        review.listFindings(),
+        review.getMessage(),
         outcome.statistics().getSituations(),
         report.counts().add(driver.getCounts()),
-        features.stream().mapToLong(Feature::toKey).toArray(),
+        review.getFeatures().stream().mapToLong(Feature::toKey).toArray(),
         report.corpusCandidates(),
         report.recovery(),
         THREADS.getCurrentThreadCpuTime() - startNanos,

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 /**
  * A group of violations with its shrunk example.
  *
+ * @param cause as the shrunk scenario shows it
  * @param seed replays the shrunk scenario
  * @param violation what the shrunk scenario shows
  * @param mildestModel the mildest disk model under which it was seen
@@ -19,6 +20,7 @@ import java.util.TreeMap;
  */
 public record Finding(
     FindingGroup group,
+    Cause cause,
     String seed,
     Scenario scenario,
     Violation violation,

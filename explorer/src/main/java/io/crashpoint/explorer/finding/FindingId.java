@@ -7,8 +7,8 @@ import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.trace.Digests;
 
 /**
- * Groups violations by cause. An id holds nothing of a seed, node, index or line number, so it
- * stays the same from night to night.
+ * Names the symptom of a violation: its rule, and the way in which it was broken. Different bugs
+ * can share one, so findings have the id of their {@link Cause}.
  */
 public final class FindingId {
   private FindingId() {}
@@ -24,6 +24,11 @@ public final class FindingId {
   /** Returns the id of the violation in {@code outcome}, or an empty string. */
   public static String compute(RunOutcome outcome) {
     return outcome.violation() == null ? "" : compute(outcome.violation(), outcome.failureSite());
+  }
+
+  /** Returns whether {@code id} names a symptom, as the findings of release 0.1.0 do. */
+  public static boolean isSymptomId(String id) {
+    return id.matches("[a-z-]+-[0-9a-f]{6}");
   }
 
   /** Returns the feature that records {@code findingId} as reported. */

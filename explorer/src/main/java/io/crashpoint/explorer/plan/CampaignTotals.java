@@ -3,6 +3,7 @@ package io.crashpoint.explorer.plan;
 import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.CrashPointCounts;
 import io.crashpoint.explorer.Feature;
+import io.crashpoint.explorer.RunFinding;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.finding.FindingGroup;
@@ -16,7 +17,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** The totals of a campaign's closed rounds. Every count derives from results, in run id order. */
@@ -87,18 +87,12 @@ public final class CampaignTotals {
       growth.add(new GrowthPoint(completedCount, recoveredStateCount, productiveRunCount));
     }
     String profile = config.profiles().get(task.schedule().profileIndex()).name();
-    if (result.violation() != null) {
+    for (RunFinding finding : result.findings()) {
       groups.merge(
-          result.findingId(),
-          new FindingGroup(
-              result.findingId(),
-              result.violation(),
-              result,
-              result.runId(),
-              1,
-              new TreeSet<>(List.of(profile))),
-          FindingGroup::merge);
-    } else if (result.verdict() != Verdict.PASS
+          finding.id(), FindingGroup.create(finding, result.runId(), profile), FindingGroup::merge);
+    }
+    if (result.violation() == null
+        && result.verdict() != Verdict.PASS
         && getRunCount(result.verdict()) <= MAX_UNDECIDED_EXAMPLE_COUNT) {
       (result.verdict() == Verdict.ERROR ? errorExamples : inconclusiveExamples).add(result);
     }

@@ -125,12 +125,13 @@ public final class ProbeEvaluator {
   }
 
   private boolean addViolation(UnconfirmedViolation found) {
-    if (!signatures.add(FindingId.createFeature(found.findingId()))) {
+    if (!signatures.add(found.createContextFeature())) {
       return false;
     }
     violations.add(found);
-    // A run of its own reports it even if this run reports another.
-    if (found.crashPoint().chosenFaultCount() == 0) {
+    // A run of its own reports a new symptom even if this run reports another.
+    if (signatures.add(FindingId.createFeature(found.findingId()))
+        && found.crashPoint().chosenFaultCount() == 0) {
       corpusCandidates.add(
           CorpusCandidate.createRequired(found.getFault(), found.crashPoint().stepIndex()));
     }

@@ -1,11 +1,17 @@
 package io.crashpoint.explorer.probe;
 
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.LostEffect;
 import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.scenario.seed.Branch;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.trace.Digests;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +34,33 @@ public record UnconfirmedViolation(
   /** Returns the finding's feature with another {@code kind}. */
   public Feature createFeature(Feature.Kind kind) {
     return FindingId.createFeature(findingId).withKind(kind);
+  }
+
+  /**
+   * Returns the feature that records this kind of violation as attributed. Different bugs share a
+   * symptom, so it also holds what was unsynced at a power loss, or else where the crash happened.
+   */
+  public Feature createContextFeature() {
+    CallAddress address = crashPoint.address();
+    List<LostEffect> lostEffects =
+        effect.kind() == FaultKind.POWER_LOSS
+            ? crashPoint.disk().listLostEffects(DiskModel.PORTABLE, Loss.ALL)
+            : List.of();
+    long context =
+        lostEffects.isEmpty()
+            ? CrashContext.hashCall(address)
+            : lostEffects.stream()
+                .mapToLong(
+                    lost ->
+                        Digests.combine(
+                            crashPoint.roles().getRoleHash(lost.path()),
+                            lost.operation() == null ? -1 : lost.operation().kind().ordinal()))
+                .distinct()
+                .sum();
+    return new Feature(
+        Feature.Kind.FINDING,
+        Digests.combine(
+            FindingId.createFeature(findingId).hash(), context + (secondCrash == null ? 0 : 1)));
   }
 
   public Fault getFault() {

@@ -1,6 +1,8 @@
 package io.crashpoint.explorer.shrink;
 
+import io.crashpoint.explorer.attribution.Attributor;
 import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.finding.Cause;
 import io.crashpoint.explorer.finding.FindingGroup;
 import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.explorer.probe.CapturedCrashPoint;
@@ -19,6 +21,7 @@ import io.crashpoint.simulator.recording.RunStatistics;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +57,7 @@ final class Reproducer {
 
   private final RunExecutor executor;
   private final String findingId;
+  private final String symptomId;
   private final Violation original;
   private long work;
 
@@ -63,6 +67,7 @@ final class Reproducer {
   Reproducer(RunExecutor executor, FindingGroup group) {
     this.executor = executor;
     findingId = group.id();
+    symptomId = group.example().symptomId();
     original = group.violation();
   }
 
@@ -78,10 +83,18 @@ final class Reproducer {
   boolean isReproduced(Trial trial) {
     Violation violation = trial.outcome().violation();
     return violation != null
-        && FindingId.compute(trial.outcome()).equals(findingId)
+        && FindingId.compute(trial.outcome()).equals(symptomId)
         && violation.data() == original.data()
         && violation.voters() == original.voters()
-        && (violation.node() == original.node() || !executor.isSweep());
+        && (violation.node() == original.node() || !executor.isSweep())
+        && findCause(trial).isPresent();
+  }
+
+  /** Returns the finding's cause, if the violating {@code trial} has it. */
+  Optional<Cause> findCause(Trial trial) {
+    return Attributor.findCauses(executor.getTarget(), trial.scenario(), trial.outcome()).stream()
+        .filter(cause -> cause.id().equals(findingId))
+        .findFirst();
   }
 
   /**
@@ -158,7 +171,7 @@ final class Reproducer {
         int stride = group.size() / MAX_PROBED_POINT_COUNT + 1;
         for (int index = 0; index < group.size(); index += stride) {
           work += 100 + getSnapshotWork(scenario);
-          if (prober.probeCrash(group.get(index), fault.effect()).findingId().equals(findingId)) {
+          if (prober.probeCrash(group.get(index), fault.effect()).findingId().equals(symptomId)) {
             shownByProbe = true;
             return List.of(group.get(index));
           }

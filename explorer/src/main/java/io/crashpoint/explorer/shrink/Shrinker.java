@@ -73,6 +73,7 @@ public final class Shrinker {
         shrunk.effects().stream().anyMatch(effect -> effect.kind() == FaultKind.POWER_LOSS);
     return new Finding(
         group,
+        reproducer.findCause(shrunk).orElseThrow(),
         factory.formatSeed(shrunk.schedule()),
         shrunk.scenario(),
         Objects.requireNonNull(shrunk.outcome().violation()),

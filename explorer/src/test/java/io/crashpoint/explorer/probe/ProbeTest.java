@@ -102,13 +102,16 @@ class ProbeTest {
             .formatted(restart);
     Planner planner = new Planner(TestResults.createCampaign(config));
     RunExecutor executor = createExecutor(target, config);
-    TestResults.runCampaign(planner, task -> executor.executeRun(task, planner.getCoverageMap()));
+    RunResult result =
+        executor.executeRun(
+            planner.getOpenRounds().get(0).tasks().get(0), planner.getCoverageMap());
+    TestResults.runCampaign(planner, task -> result);
     assertThat(planner.getTotals().getFindingGroups())
         .singleElement()
         .satisfies(
             group -> {
               assertThat(group.violation().message()).contains("too many starts");
-              assertThat(Arrays.stream(group.example().probedKeys()))
+              assertThat(Arrays.stream(result.probedKeys()))
                   .allMatch(key -> Feature.parseKey(key, Feature.Kind.CRASH_CONTEXT) == null);
             });
     assertThat(planner.getTotals().listGaps())

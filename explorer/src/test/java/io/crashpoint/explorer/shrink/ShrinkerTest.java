@@ -19,8 +19,6 @@ import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.simulator.RunOutcome;
 import java.nio.file.Files;
-import java.util.Objects;
-import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 class ShrinkerTest {
@@ -49,13 +47,7 @@ class ShrinkerTest {
 
   private static FindingGroup findGroup(RunExecutor executor) {
     RunResult result = executeFirstRun(executor);
-    return new FindingGroup(
-        result.findingId(),
-        Objects.requireNonNull(result.violation()),
-        result,
-        0,
-        1,
-        new TreeSet<>());
+    return FindingGroup.create(result.findings().get(0), 0, "default");
   }
 
   @Test
@@ -69,7 +61,7 @@ class ShrinkerTest {
 
     RunOutcome replay = replaySeed(executor, finding.seed());
     assertThat(replay.traceDigest()).isEqualTo(finding.traceDigest());
-    assertThat(FindingId.compute(replay)).isEqualTo(group.id());
+    assertThat(FindingId.compute(replay)).isEqualTo(group.example().symptomId());
     assertThat(executor.getScenarioFactory().createScenario(parseSeed(executor, finding.seed())))
         .usingRecursiveComparison()
         .isEqualTo(finding.scenario());

@@ -72,6 +72,7 @@ public final class SyntheticResults {
         true,
         null,
         "",
+        List.of(),
         "",
         0,
         new CrashPointCounts(9_000, 2, 2, 0, 0, 0),

@@ -225,6 +225,7 @@ public final class ClusterNode implements IncarnationHost {
   public void handleFailure(Event.FailureKind kind, FailureCause cause) {
     DiskState state = Objects.requireNonNull(incarnation).end();
     cluster.reportFailure(cause);
+    recorder.getListener().onFailure(id, cause);
     boolean ioFault = storage.hasIoFault();
     boolean excused = kind != Event.FailureKind.LEAKED && (ioFault || corrupted);
     recordEvent(new Event.Failed(kind, cause.reason(), excused));

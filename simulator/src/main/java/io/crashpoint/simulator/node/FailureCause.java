@@ -1,11 +1,18 @@
 package io.crashpoint.simulator.node;
 
+import java.util.List;
+
 /**
  * Why an incarnation failed.
  *
  * @param site the exception's class and the library method that threw it, which groups findings
+ * @param stack that of the root exception; empty without one
  */
-public record FailureCause(String reason, String site) {
+public record FailureCause(String reason, String site, List<StackTraceElement> stack) {
+  public FailureCause(String reason, String site) {
+    this(reason, site, List.of());
+  }
+
   public FailureCause {
     reason = ExceptionText.sanitizeText(reason);
     site = ExceptionText.sanitizeText(site);

@@ -102,7 +102,8 @@ final class FailureClassifier {
                 .map(
                     element ->
                         " in " + FailureCause.formatMethod(element) + extractWords(root, element))
-                .orElse(""));
+                .orElse(""),
+        List.of(root.getStackTrace()));
   }
 
   /**

@@ -3,6 +3,7 @@ package io.crashpoint.simulator.recording;
 import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
+import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.RecoveredState;
 
@@ -21,6 +22,9 @@ public interface RunListener {
   default void onCrashPoint(CrashPoint point) {}
 
   default void onFault(InjectedFault fault) {}
+
+  /** Called when an incarnation stops by itself, before its event. */
+  default void onFailure(int node, FailureCause cause) {}
 
   /** Called with the model's judgement of a finished recovery, before its event. */
   default void onRecovery(int node, RecoveredState state, RecoveryCheck check) {}

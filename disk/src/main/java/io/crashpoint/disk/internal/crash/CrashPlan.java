@@ -3,17 +3,23 @@ package io.crashpoint.disk.internal.crash;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.LossKind;
+import io.crashpoint.disk.LostEffect;
 import io.crashpoint.disk.internal.content.Hashes;
 import io.crashpoint.disk.internal.content.Range;
 import io.crashpoint.disk.internal.state.Change;
 import io.crashpoint.disk.internal.state.InodeState;
 import io.crashpoint.disk.internal.state.Journal;
+import io.crashpoint.disk.internal.state.Namespace;
+import io.crashpoint.disk.internal.state.Operation;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Loss} resolved against one state: the lost operations, writes and damaged bytes. */
@@ -70,6 +76,53 @@ final class CrashPlan {
         }
       }
     }
+  }
+
+  /** Returns what this plan loses, oldest first. */
+  List<LostEffect> listLostEffects() {
+    SortedMap<Long, List<LostEffect>> effectsByTransaction = new TreeMap<>();
+    for (int index : droppedIndexes.stream().toArray()) {
+      Operation operation = journal.getOperations().get(index);
+      effectsByTransaction
+          .computeIfAbsent(operation.transaction(), unused -> new ArrayList<>())
+          .add(new LostEffect(operation.call(), operation.call().path(), index));
+    }
+    Namespace recoveredNames = journal.createNamespace(droppedIndexes);
+    for (InodeState file : work.state.getInodes()) {
+      Change change = file.lastChange();
+      String path = journal.getCurrentNamespace().findPath(file.id());
+      path = path == null ? recoveredNames.findPath(file.id()) : path;
+      if (change != null
+          && change.writeCount > 0
+          && path != null
+          && !(getFileLoss(file.id()).equals(FileLoss.KEEP_ALL)
+              && canAllocateAfter(change.transaction))) {
+        effectsByTransaction
+            .computeIfAbsent(change.transaction, unused -> new ArrayList<>())
+            .add(new LostEffect(null, path, file.id()));
+      }
+    }
+    return effectsByTransaction.values().stream().flatMap(List::stream).toList();
+  }
+
+  /** Keeps {@code effect}, with every operation that a sync of it would make durable. */
+  void keepEffect(LostEffect effect) {
+    List<Operation> operations = journal.getOperations();
+    BitSet keptIndexes = new BitSet();
+    long transaction;
+    if (effect.operation() == null) {
+      fileLosses.put(effect.index(), FileLoss.KEEP_ALL);
+      transaction =
+          Objects.requireNonNull(work.state.getInode(effect.index()).lastChange()).transaction;
+    } else {
+      transaction = operations.get(effect.index()).transaction();
+      keptIndexes.set(effect.index());
+      journal.addDependencies(keptIndexes);
+    }
+    for (int index = 0; work.isJournalOrdered() && index < operations.size(); index++) {
+      keptIndexes.set(index, operations.get(index).transaction() <= transaction);
+    }
+    droppedIndexes.andNot(keptIndexes);
   }
 
   FileLoss getFileLoss(int inode) {

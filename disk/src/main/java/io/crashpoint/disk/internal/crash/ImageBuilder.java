@@ -3,6 +3,7 @@ package io.crashpoint.disk.internal.crash;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.LossKind;
+import io.crashpoint.disk.LostEffect;
 import io.crashpoint.disk.internal.content.Hashes;
 import io.crashpoint.disk.internal.state.InodeState;
 import io.crashpoint.disk.internal.state.Journal;
@@ -24,7 +25,19 @@ public final class ImageBuilder {
     return model != DiskModel.PROCESS || loss.kind() != LossKind.NONE;
   }
 
+  public static List<LostEffect> listLostEffects(VolumeState state, DiskModel model, Loss loss) {
+    return model == DiskModel.PROCESS
+        ? List.of()
+        : new CrashPlan(new PendingWork(state, model), loss).listLostEffects();
+  }
+
   public static VolumeState buildImage(VolumeState state, DiskModel model, Loss loss) {
+    return buildImage(state, model, loss, List.of());
+  }
+
+  /** Applies {@code loss}, except to {@code keptEffects}. */
+  public static VolumeState buildImage(
+      VolumeState state, DiskModel model, Loss loss, List<LostEffect> keptEffects) {
     long lineageHash =
         Hashes.combineHashes(
             Hashes.combineHashes(state.getLineageHash(), model.ordinal()),
@@ -38,6 +51,7 @@ public final class ImageBuilder {
       return new VolumeState(state.getJournal(), inodes, state.getNextInodeId(), lineageHash);
     }
     CrashPlan plan = new CrashPlan(new PendingWork(state, model), loss);
+    keptEffects.forEach(plan::keepEffect);
     Namespace namespace = state.getJournal().createNamespace(plan.droppedIndexes);
     List<InodeState> inodes = new ArrayList<>(List.of(state.getInode(Namespace.ROOT_INODE)));
     BitSet usedIds = new BitSet();

@@ -1,0 +1,147 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AttributionIT {
+  private static final String CAMPAIGN =
+      """
+      runs: 60
+      disk: {model: portable}
+      faults: {io_errors: 0, lost_disk_percent: 0}
+      """;
+
+  @TempDir Path directory;
+
+  private Launcher launcher;
+
+  @BeforeEach
+  void createLauncher() {
+    launcher = new Launcher(directory);
+  }
+
+  private List<JsonNode> runCampaign(
+      String config, Path library, String output, int expectedStatus, Object... options)
+      throws IOException {
+    Stream<Object> arguments =
+        Stream.of(
+            "check",
+            launcher.writeFile(output + ".yaml", config),
+            "--library",
+            library,
+            "--output",
+            output);
+    launcher
+        .runCommand(Stream.concat(arguments, Stream.of(options)).toArray())
+        .assertStatus(expectedStatus);
+    return launcher.readSummary(output).get("findings").valueStream().toList();
+  }
+
+  private static String formatMutes(List<JsonNode> findings) {
+    return findings.stream()
+        .map(finding -> "{id: " + finding.get("id") + ", reason: known, until: 2999-01-01}")
+        .collect(Collectors.joining(", ", "muted: [", "]\n"));
+  }
+
+  private static List<String> listTexts(JsonNode array) {
+    return array.valueStream().map(JsonNode::asText).toList();
+  }
+
+  @Test
+  void aNewBugWithAMutedSymptomIsNeitherMutedNorOngoing() throws IOException {
+    Path oldBug = Launcher.buildMutant("ack-before-log-sync");
+    List<JsonNode> known = runCampaign(CAMPAIGN, oldBug, "first", 1);
+    String muted = CAMPAIGN + formatMutes(known);
+
+    runCampaign(muted, oldBug, "same", 0);
+    List<JsonNode> findings =
+        runCampaign(
+            muted,
+            Launcher.buildMutant("ack-before-log-sync", "segment-rename-without-dir-sync"),
+            "both",
+            1,
+            "--baseline",
+            "first");
+
+    assertThat(findings)
+        .filteredOn(finding -> finding.get("id").asText().startsWith("unsynced-rename"))
+        .isNotEmpty()
+        .allMatch(finding -> !finding.get("muted").asBoolean())
+        .allMatch(finding -> finding.get("status").asText().equals("new"))
+        .flatMap(finding -> listTexts(finding.get("symptoms")))
+        .containsAnyElementsOf(listTexts(known.get(0).get("symptoms")));
+    assertThat(findings)
+        .filteredOn(finding -> finding.get("muted").asBoolean())
+        .isNotEmpty()
+        .allMatch(finding -> finding.get("status").asText().equals("ongoing"));
+    for (String line : Files.readAllLines(directory.resolve("both/runs.ndjson"))) {
+      JsonNode run = new ObjectMapper().readTree(line);
+      if (run.get("verdict").asText().equals("violation")) {
+        assertThat(listTexts(run.get("finding_ids")))
+            .isNotEmpty()
+            .isSubsetOf(findings.stream().map(finding -> finding.get("id").asText()).toList());
+      }
+    }
+  }
+
+  @Test
+  void bugsWithOneSymptomAndOneStackHaveDifferentIds() throws IOException {
+    List<JsonNode> known =
+        runCampaign(
+            CAMPAIGN, Launcher.buildMutant("unseen/held-messages-sent-in-later-term"), "first", 1);
+
+    List<JsonNode> findings =
+        runCampaign(
+            CAMPAIGN + formatMutes(known),
+            Launcher.buildMutant("unseen/earlier-hard-state-write-releases-vote"),
+            "second",
+            1);
+
+    assertThat(findings)
+        .noneMatch(finding -> finding.get("muted").asBoolean())
+        .flatMap(finding -> listTexts(finding.get("symptoms")))
+        .containsAnyElementsOf(listTexts(known.get(0).get("symptoms")));
+  }
+
+  @Test
+  void aSymptomIdIsRefusedAsAMuteAndAttributedAfreshAsAFinding() throws IOException {
+    Path mutant = Launcher.buildMutant("ack-before-log-sync");
+    JsonNode finding = runCampaign(CAMPAIGN, mutant, "first", 1, "--fail-fast").get(0);
+    String id = finding.get("id").asText();
+    Path file = directory.resolve("first/findings/" + id + ".yaml");
+    String symptomId =
+        launcher
+            .runCommand("replay", file, "--library", mutant, "--json")
+            .parseOutput()
+            .get("symptom")
+            .asText();
+    launcher.writeFile("saved/old.yaml", Files.readString(file).replace(id, symptomId));
+
+    List<JsonNode> findings =
+        runCampaign(
+            "runs: 1\nsteps: [{write: 1}]\nstrategy: random\nsaved_findings: saved",
+            mutant,
+            "second",
+            1);
+
+    assertThat(findings)
+        .extracting(rerun -> rerun.get("id").asText() + " " + rerun.get("status").asText())
+        .containsExactly(id + " ongoing");
+    Path oldMute =
+        launcher.writeFile(
+            "old.yaml", "muted: [{id: " + symptomId + ", reason: known, until: 2999-01-01}]");
+    assertThat(launcher.runCommand("check", oldMute).assertStatus(2).errors())
+        .contains(symptomId, "To upgrade");
+  }
+}

@@ -1,0 +1,229 @@
+package io.crashpoint.explorer.attribution;
+
+import io.crashpoint.disk.CallKind;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.LostEffect;
+import io.crashpoint.disk.StorageCall;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.finding.Cause;
+import io.crashpoint.model.Violation;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the causes of one violation. It replays the run, and then changes the node's last crash: it
+ * keeps one lost effect at a time, and moves the crash back until the recovery passes. The control
+ * is the same trial without a change, which must show a violation.
+ */
+public final class Attributor {
+  /** Further back, a window's start is found by bisection. */
+  private static final int LINEAR_STEP_COUNT = 32;
+
+  private final LoadedTarget target;
+  private final Symptom symptom;
+  private final NodeHistory history;
+  private final List<Checkpoint> checkpoints;
+  private final CrashTrials trials;
+
+  private Attributor(LoadedTarget target, Scenario scenario, Symptom symptom, NodeHistory history) {
+    this.target = target;
+    this.symptom = symptom;
+    this.history = history;
+    checkpoints = history.listCheckpoints();
+    trials = new CrashTrials(target, scenario, history);
+  }
+
+  /**
+   * Returns the distinct causes of the violation in {@code outcome}: at least one, and several if
+   * the run fails until all of them are repaired.
+   *
+   * @throws IllegalStateException if {@code scenario} does not replay to {@code outcome}
+   */
+  public static List<Cause> findCauses(LoadedTarget target, Scenario scenario, RunOutcome outcome) {
+    Violation violation = Objects.requireNonNull(outcome.violation());
+    NodeHistory history = new NodeHistory(target, scenario, violation);
+    long digest = Simulation.runScenario(target, scenario, history).traceDigest();
+    if (digest != outcome.traceDigest()) {
+      throw new IllegalStateException(
+          "a run that broke %s had trace digest %s, and its replay %s; the target is not deterministic"
+              .formatted(
+                  violation.rule().getId(),
+                  RunResult.formatDigest(outcome.traceDigest()),
+                  RunResult.formatDigest(digest)));
+    }
+    Set<String> ids = new HashSet<>();
+    return new Attributor(target, scenario, new Symptom(violation, outcome.failureSite()), history)
+        .explainViolation().stream().filter(cause -> ids.add(cause.id())).toList();
+  }
+
+  private List<Cause> explainViolation() {
+    int crashIndex = findCrashBefore(checkpoints.size());
+    if (history.isViolatedInRecovery() && crashIndex >= 0) {
+      if (trials.isViolated(checkpoints.get(crashIndex), getCrash(crashIndex))) {
+        return explainCrash(crashIndex);
+      }
+      int lastIndex = checkpoints.size() - 1;
+      if (lastIndex > crashIndex
+          && trials.isViolated(checkpoints.get(lastIndex), CrashTrials.KILL)) {
+        // The recovery has itself damaged the disk.
+        return explainWindow(lastIndex);
+      }
+      NodeAction ioError = history.getIoError();
+      if (ioError != null) {
+        return List.of(createBuilder().createRecoveryError(ioError, symptom));
+      }
+    }
+    return List.of(createBuilder().createProtocolCause(symptom));
+  }
+
+  private List<Cause> explainCrash(int crashIndex) {
+    Checkpoint checkpoint = checkpoints.get(crashIndex);
+    FaultEffect crash = getCrash(crashIndex);
+    List<LostEffect> kept = new ArrayList<>(trials.listLostEffects(checkpoint, crash));
+    if (kept.isEmpty() || trials.findSymptom(checkpoint, crash, kept) != null) {
+      return explainWindow(crashIndex);
+    }
+    // Keeping an effect also keeps earlier ones, so the newest is given up first.
+    for (int index = kept.size() - 1; index >= 0; index--) {
+      LostEffect effect = kept.remove(index);
+      if (trials.findSymptom(checkpoint, crash, kept) != null) {
+        kept.add(index, effect);
+      }
+    }
+    Set<String> sites = new HashSet<>();
+    List<Cause> causes = new ArrayList<>();
+    for (LostEffect effect : kept) {
+      NodeAction origin = history.findOrigin(checkpoint, effect);
+      if (sites.add(origin == null ? "" : origin.getName() + origin.formatSite())) {
+        causes.addAll(explainLoss(crashIndex, crash, effect, origin));
+      }
+    }
+    return causes;
+  }
+
+  /** Tells a missing sync from a loss that no sync can prevent. */
+  private List<Cause> explainLoss(
+      int crashIndex, FaultEffect crash, LostEffect effect, @Nullable NodeAction origin) {
+    int originIndex = findAction(origin);
+    int start =
+        findWindowStart(
+            Math.max(0, originIndex),
+            crashIndex,
+            checkpoint -> trials.findPowerLossSymptom(checkpoint, crash) != null);
+    Checkpoint first = checkpoints.get(start);
+    if (origin != null && start == originIndex && start > 0) {
+      Checkpoint previous = checkpoints.get(start - 1);
+      if (trials.isViolated(previous, CrashTrials.KILL)) {
+        // The call closes a window, which its loss reopens.
+        return explainWindow(start - 1);
+      }
+      Symptom firstSymptom = trials.findPowerLossSymptom(first, crash);
+      if (firstSymptom != null && trials.findPowerLossSymptom(previous, crash) == null) {
+        return List.of(createBuilder().createWindow(first, origin, firstSymptom));
+      }
+    }
+    return List.of(
+        createBuilder()
+            .createMissingSync(
+                effect,
+                trials.getRole(effect),
+                origin,
+                start > originIndex ? first.action() : null,
+                originIndex >= 0
+                    && first.incarnation() != checkpoints.get(originIndex).incarnation()));
+  }
+
+  /** Explains a violation at {@code endIndex} that needs no loss of unsynced data. */
+  private List<Cause> explainWindow(int endIndex) {
+    int start;
+    int crashIndex = endIndex;
+    // A node that cannot restart passes the window on through thousands of incarnations.
+    do {
+      int last = crashIndex;
+      crashIndex = findCrashBefore(last);
+      start =
+          findWindowStart(
+              crashIndex + 1, last, checkpoint -> trials.isViolated(checkpoint, CrashTrials.KILL));
+    } while (start == crashIndex + 1
+        && crashIndex >= 0
+        && trials.isViolated(checkpoints.get(crashIndex), CrashTrials.KILL));
+    if (start == crashIndex + 1
+        && crashIndex >= 0
+        && trials.isViolated(checkpoints.get(crashIndex), getCrash(crashIndex))) {
+      return explainCrash(crashIndex);
+    }
+    Checkpoint first = checkpoints.get(start);
+    NodeAction action = first.action();
+    Symptom firstSymptom = trials.findSymptom(first, CrashTrials.KILL, List.of());
+    if (start == 0 || action == null || firstSymptom == null) {
+      return List.of(createBuilder().createProtocolCause(symptom));
+    }
+    StorageCall call = action.getCall();
+    if (call != null
+        && action.equals(first.ioError())
+        && action.isCall(CallKind.SYNC, CallKind.DATA_SYNC)) {
+      // A failed sync discards writes as a power loss does.
+      return explainLoss(
+          start - 1,
+          FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL),
+          new LostEffect(null, call.path(), 0),
+          first.firstWrites().get(call.path()));
+    }
+    return List.of(createBuilder().createWindow(first, action, firstSymptom));
+  }
+
+  /**
+   * Returns the index, at least {@code first}, from which all through {@code last} are violated.
+   */
+  private int findWindowStart(int first, int last, Predicate<Checkpoint> isViolated) {
+    int violated = last;
+    int passed = first - 1;
+    for (int step = 0; violated - passed > 1; step++) {
+      int index =
+          step < LINEAR_STEP_COUNT
+              ? violated - 1
+              : Math.max((violated + passed) / 2, violated - Math.max(1, last - violated));
+      if (isViolated.test(checkpoints.get(index))) {
+        violated = index;
+      } else {
+        passed = index;
+      }
+    }
+    return violated;
+  }
+
+  private int findAction(@Nullable NodeAction action) {
+    return IntStream.range(0, checkpoints.size())
+        .filter(index -> action != null && action.equals(checkpoints.get(index).action()))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  private int findCrashBefore(int endIndex) {
+    int index = endIndex - 1;
+    while (index >= 0 && checkpoints.get(index).crash() == null) {
+      index--;
+    }
+    return index;
+  }
+
+  private FaultEffect getCrash(int index) {
+    return Objects.requireNonNull(checkpoints.get(index).crash());
+  }
+
+  private CauseBuilder createBuilder() {
+    return new CauseBuilder(target.getLibraryCode(), history);
+  }
+}

@@ -1,0 +1,98 @@
+package io.crashpoint.explorer.attribution;
+
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.LostEffect;
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.model.Violation;
+import io.crashpoint.model.state.RecoveryObligation;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.fault.FileRoles;
+import io.crashpoint.simulator.node.IsolatedNode;
+import io.crashpoint.trace.Event;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Crashes one node at a {@link Checkpoint}, and runs its recovery alone. No other node runs, so a
+ * trial cannot pass because a schedule shifted.
+ */
+final class CrashTrials {
+  /** Loses no unsynced data, but the bytes of a failed sync. */
+  static final FaultEffect KILL = FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL);
+
+  private static final int MAX_LOSS_COUNT = 12;
+
+  private final LoadedTarget target;
+  private final Scenario scenario;
+  private final NodeHistory history;
+  private final FileRoles roles;
+  private long lastFingerprint;
+  private IsolatedNode.@Nullable Recovery lastRecovery;
+
+  CrashTrials(LoadedTarget target, Scenario scenario, NodeHistory history) {
+    this.target = target;
+    this.scenario = scenario;
+    this.history = history;
+    roles = new FileRoles(target.getTarget());
+  }
+
+  String getRole(LostEffect effect) {
+    return roles.getRole(effect.path()).name();
+  }
+
+  List<LostEffect> listLostEffects(Checkpoint checkpoint, FaultEffect crash) {
+    return checkpoint.disk().listLostEffects(getModel(crash), crash.loss());
+  }
+
+  /** Returns the violation of the recovery after {@code crash}, or null if it passes. */
+  @Nullable Symptom findSymptom(
+      Checkpoint checkpoint, FaultEffect crash, List<LostEffect> keptEffects) {
+    DiskImage image = checkpoint.disk().createImage(getModel(crash), crash.loss(), keptEffects);
+    RecoveryObligation obligation = checkpoint.obligation();
+    // Consecutive checkpoints often differ only in their obligation.
+    if (lastRecovery == null || lastFingerprint != image.getFingerprint()) {
+      lastRecovery = IsolatedNode.probeRecovery(target, scenario, obligation.node, image, roles);
+      lastFingerprint = image.getFingerprint();
+    }
+    IsolatedNode.Recovery recovery = lastRecovery;
+    if (recovery.state() == null) {
+      Event.Failed failure = Objects.requireNonNull(recovery.failure());
+      return failure.faultInjected()
+          ? null
+          : new Symptom(
+              history.getValidator().createRecoveryFailure(obligation, failure),
+              recovery.failureSite());
+    }
+    Violation violation =
+        history.getValidator().checkRecovery(obligation, recovery.state()).violation();
+    return violation == null ? null : new Symptom(violation, "");
+  }
+
+  boolean isViolated(Checkpoint checkpoint, FaultEffect crash) {
+    return findSymptom(checkpoint, crash, List.of()) != null;
+  }
+
+  /** Returns the first violation that {@code crash} or another class of power loss shows. */
+  @Nullable Symptom findPowerLossSymptom(Checkpoint checkpoint, FaultEffect crash) {
+    return Stream.concat(
+            Stream.of(crash.loss()),
+            checkpoint.disk().listLosses(getModel(crash)).stream().limit(MAX_LOSS_COUNT))
+        .map(loss -> FaultEffect.create(FaultKind.POWER_LOSS, loss))
+        .map(powerLoss -> findSymptom(checkpoint, powerLoss, List.of()))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private DiskModel getModel(FaultEffect crash) {
+    return crash.kind() == FaultKind.POWER_LOSS
+        ? scenario.settings().getDiskModel()
+        : DiskModel.PROCESS;
+  }
+}

@@ -1,0 +1,119 @@
+package io.crashpoint.explorer.attribution;
+
+import io.crashpoint.disk.CallKind;
+import io.crashpoint.disk.StorageCall;
+import io.crashpoint.explorer.finding.Cause;
+import io.crashpoint.explorer.finding.CodeLocation;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.trace.Event;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A storage call or an event of one node, with the stack that made it. */
+final class NodeAction {
+  private static final int CALL_SITE_CLASS_COUNT = 3;
+
+  private final LoadedTarget target;
+  private final String name;
+  private final @Nullable StorageCall call;
+  private final boolean inRecovery;
+  private final Throwable stack = new Throwable();
+
+  private NodeAction(
+      LoadedTarget target, String name, @Nullable StorageCall call, boolean inRecovery) {
+    this.inRecovery = inRecovery;
+    this.target = target;
+    this.name = name;
+    this.call = call;
+  }
+
+  /** Captures the current stack, which is about to make the call of {@code point}. */
+  static NodeAction captureCall(LoadedTarget target, CrashPoint point) {
+    return new NodeAction(
+        target,
+        ValueType.formatName(point.call().kind()) + " of " + point.address().role(),
+        point.call(),
+        point.address().phase() == Phase.RECOVERY);
+  }
+
+  /** Captures the current stack, which reports {@code event}. */
+  static NodeAction captureEvent(LoadedTarget target, Event event) {
+    return new NodeAction(target, nameEvent(event), null, false);
+  }
+
+  private static String nameEvent(Event event) {
+    if (event instanceof Event.MessageSent sent) {
+      return "sending of " + ValueType.formatName(sent.message().kind());
+    }
+
+    return event
+            .getClass()
+            .getSimpleName()
+            .replaceAll("(?<=.)([A-Z])", "-$1")
+            .toLowerCase(Locale.ROOT)
+        + (event instanceof Event.Claim ? " claim" : " event");
+  }
+
+  /** Returns a phrase such as "rename of hard-state.tmp" or "log-durable claim". */
+  String getName() {
+    return name;
+  }
+
+  @Nullable StorageCall getCall() {
+    return call;
+  }
+
+  /** Returns whether this is a call of a recovery. */
+  boolean isInRecovery() {
+    return inRecovery;
+  }
+
+  boolean isCall(CallKind... kinds) {
+    return call != null && List.of(kinds).contains(call.kind());
+  }
+
+  /** Returns the role of the call's file; empty for an event. */
+  String getRole() {
+    return call == null ? "" : name.substring(name.indexOf(" of ") + " of ".length());
+  }
+
+  List<CodeLocation> listFrames() {
+    return listLibraryFrames(target, List.of(stack.getStackTrace()));
+  }
+
+  static List<CodeLocation> listLibraryFrames(LoadedTarget target, List<StackTraceElement> stack) {
+    return stack.stream()
+        .filter(frame -> target.isLibraryClass(frame.getClassName()))
+        .map(CodeLocation::convertFrame)
+        .toList();
+  }
+
+  /**
+   * Returns the innermost frame of each of the innermost classes. A call often passes through
+   * helpers, whereas the callers of an event vary from run to run.
+   */
+  List<CodeLocation> listSite() {
+    Set<String> classNames = new HashSet<>();
+    return listFrames().stream()
+        .filter(frame -> classNames.add(frame.getTopLevelName()))
+        .limit(call == null ? 1 : CALL_SITE_CLASS_COUNT)
+        .toList();
+  }
+
+  String formatSite() {
+    return listSite().stream()
+        .map(CodeLocation::formatMethod)
+        .collect(Collectors.joining(" < ", "[", "]"));
+  }
+
+  Cause.Stack createStack(String label) {
+    return new Cause.Stack(label + ": " + name, listFrames());
+  }
+}

@@ -1,0 +1,312 @@
+package io.crashpoint.explorer.attribution;
+
+import io.crashpoint.disk.CallKind;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.LostEffect;
+import io.crashpoint.disk.StorageCall;
+import io.crashpoint.disk.device.DiskState;
+import io.crashpoint.explorer.finding.CodeLocation;
+import io.crashpoint.model.Violation;
+import io.crashpoint.model.state.RecoveryObligation;
+import io.crashpoint.model.validation.TraceValidator;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.fault.InjectedFault;
+import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Records one node's {@link Checkpoint}s during a replay, in bounded memory. */
+final class NodeHistory implements RunListener {
+  private static final int MAX_CHECKPOINT_COUNT = 20_000;
+
+  /** A checkpoint keeps the snapshots on its disk in memory. */
+  private static final long MAX_SNAPSHOT_BYTES = 128 << 20;
+
+  /** No relative path starts with this. */
+  private static final String REPLACED_PREFIX = "/";
+
+  private final LoadedTarget target;
+  private final Violation violation;
+  private final long maxSnapshotCount;
+  private final ArrayDeque<Checkpoint> checkpoints = new ArrayDeque<>();
+  private final ArrayDeque<Checkpoint> snapshotCheckpoints = new ArrayDeque<>();
+  private final Map<String, NodeAction> creations = new HashMap<>();
+  private final Map<StorageCall, NodeAction> creationsByRename = new IdentityHashMap<>();
+  private final Map<StorageCall, NodeAction> operations = new IdentityHashMap<>();
+  private final Map<Class<?>, NodeAction> firstClaims = new HashMap<>();
+  private List<CodeLocation> failureFrames = List.of();
+  private @Nullable NodeAction request;
+  private boolean recovered;
+  private boolean violatedInRecovery;
+  private Map<String, NodeAction> firstWrites = Map.of();
+  private @Nullable CrashPoint lastPoint;
+  private @Nullable NodeAction nextCall;
+  private @Nullable NodeAction runningCall;
+  private @Nullable RecoveryObligation callObligation;
+  private @Nullable NodeAction ioError;
+  private Loss lossAtStop = Loss.NONE;
+  private @Nullable NodeAction offendingAction;
+
+  private int incarnation;
+
+  NodeHistory(LoadedTarget target, Scenario scenario, Violation violation) {
+    this.target = target;
+    this.violation = violation;
+    maxSnapshotCount =
+        1 + MAX_SNAPSHOT_BYTES / (1 + scenario.settings().getLong(Setting.SNAPSHOT_BYTES));
+  }
+
+  @Override
+  public void onCrashPoint(CrashPoint point) {
+    if (point.address().node() == violation.node()) {
+      finishCall();
+      lastPoint = point;
+      nextCall = NodeAction.captureCall(target, point);
+    }
+  }
+
+  @Override
+  public void onFault(InjectedFault fault) {
+    if (fault.node() != violation.node() || offendingAction != null) {
+      return;
+    }
+    FaultEffect effect = fault.effect();
+    if (effect.kind().isCrash()) {
+      finishCall();
+      addCheckpoint(null, fault.disk(), effect);
+      firstWrites = effect.kind() == FaultKind.POWER_LOSS ? Map.of() : firstWrites;
+    } else if (effect.kind().getIoFault() != null) {
+      ioError = nextCall;
+      lossAtStop = effect.loss();
+    }
+  }
+
+  @Override
+  public void onFailure(int node, FailureCause cause) {
+    if (node == violation.node() && incarnation == violation.incarnation()) {
+      failureFrames = NodeAction.listLibraryFrames(target, cause.stack());
+    }
+  }
+
+  @Override
+  public void onEvent(long timeMicros, int node, int number, long sequence, Event event) {
+    if (event instanceof Event.Claim) {
+      firstClaims.computeIfAbsent(event.getClass(), type -> NodeAction.captureEvent(target, event));
+    }
+    if (node != violation.node()) {
+      return;
+    }
+    finishCall();
+    if (number == violation.incarnation() && sequence == violation.sequence()) {
+      offendingAction = NodeAction.captureEvent(target, event);
+      violatedInRecovery =
+          !recovered && (event instanceof Event.Recovered || event instanceof Event.Failed);
+    } else if (event instanceof Event.Started started) {
+      startIncarnation(number, started.diskOrigin());
+    } else if (lastPoint != null) {
+      recordEvent(lastPoint, event);
+    }
+  }
+
+  private void startIncarnation(int number, Event.DiskOrigin origin) {
+    incarnation = number;
+    ioError = null;
+    lossAtStop = Loss.NONE;
+    request = null;
+    recovered = false;
+    if (origin != Event.DiskOrigin.RETAINED) {
+      checkpoints.clear();
+      snapshotCheckpoints.clear();
+    }
+  }
+
+  private void recordEvent(CrashPoint point, Event event) {
+    if (point.address().incarnation() != incarnation) {
+      return;
+    }
+    if (event instanceof Event.StorageCalled called) {
+      // The event precedes the call's effect, so the checkpoint waits for the next callback.
+      runningCall = nextCall;
+      callObligation = point.validator().captureObligation(violation.node());
+      trackFile(Objects.requireNonNull(nextCall), point.call(), called.failed());
+    } else if (event instanceof Event.Failed) {
+      addCheckpoint(
+          null,
+          point.disk().captureState(),
+          FaultEffect.create(FaultKind.PROCESS_KILL, lossAtStop));
+    } else if (canChangeObligation(event)) {
+      NodeAction action = NodeAction.captureEvent(target, event);
+      recovered |= event instanceof Event.Recovered;
+      if (event instanceof Event.LogTruncated
+          || event instanceof Event.InstallStarted
+          || event instanceof Event.SnapshotSaved) {
+        request = action;
+      }
+      addCheckpoint(action, point.disk().captureState(), null);
+      if (event instanceof Event.SnapshotSaved || event instanceof Event.InstallFinished) {
+        snapshotCheckpoints.add(checkpoints.getLast());
+        dropOldCheckpoints();
+      }
+    }
+  }
+
+  private static boolean canChangeObligation(Event event) {
+    if (event instanceof Event.MessageSent sent) {
+      Message.Kind kind = sent.message().kind();
+      return kind != Message.Kind.HEARTBEAT && kind != Message.Kind.HEARTBEAT_RESPONSE;
+    }
+    return event instanceof Event.Claim
+        || event instanceof Event.Recovered
+        || event instanceof Event.WriteAcknowledged;
+  }
+
+  private void finishCall() {
+    if (runningCall != null && lastPoint != null && callObligation != null) {
+      checkpoints.add(
+          new Checkpoint(
+              incarnation,
+              runningCall,
+              lastPoint.disk().captureState(),
+              callObligation,
+              ioError,
+              request,
+              firstWrites,
+              null));
+      runningCall = null;
+      dropOldCheckpoints();
+    }
+  }
+
+  private void addCheckpoint(
+      @Nullable NodeAction action, DiskState disk, @Nullable FaultEffect crash) {
+    if (lastPoint != null) {
+      RecoveryObligation obligation = lastPoint.validator().captureObligation(violation.node());
+      checkpoints.add(
+          new Checkpoint(
+              incarnation, action, disk, obligation, ioError, request, firstWrites, crash));
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Two checkpoints may have equal content.
+  private void dropOldCheckpoints() {
+    while (checkpoints.size() > MAX_CHECKPOINT_COUNT
+        || snapshotCheckpoints.size() > maxSnapshotCount) {
+      if (checkpoints.remove() == snapshotCheckpoints.peek()) {
+        snapshotCheckpoints.remove();
+      }
+    }
+  }
+
+  /** Follows each file's creation and oldest unsynced write through renames. */
+  private void trackFile(NodeAction action, StorageCall call, boolean failed) {
+    if (call.kind() == CallKind.WRITE) {
+      if (!failed && isRestOfShortWrite(call)) {
+        ioError = null;
+      }
+      if (!firstWrites.containsKey(call.path())) {
+        setFirstWrite(call.path(), action);
+      }
+    } else if (!failed) {
+      switch (call.kind()) {
+        case SYNC, DATA_SYNC -> setFirstWrite(call.path(), null);
+        case SYNC_DIRECTORY -> {}
+        case RENAME -> trackRename(action, call);
+        case CREATE, CREATE_DIRECTORY -> {
+          setFirstWrite(call.path(), null);
+          creations.put(call.path(), action);
+          operations.put(call, action);
+        }
+        default -> operations.put(call, action);
+      }
+    }
+  }
+
+  private boolean isRestOfShortWrite(StorageCall write) {
+    StorageCall failed = ioError == null ? null : ioError.getCall();
+    return failed != null
+        && failed.kind() == CallKind.WRITE
+        && failed.path().equals(write.path())
+        && write.offset() > failed.offset()
+        && write.offset() + write.length() == failed.offset() + failed.length();
+  }
+
+  private void trackRename(NodeAction action, StorageCall call) {
+    String targetPath = Objects.requireNonNull(call.targetPath());
+    operations.put(call, action);
+    // The replaced file returns if the rename is lost.
+    setFirstWrite(REPLACED_PREFIX + targetPath, firstWrites.get(targetPath));
+    setFirstWrite(targetPath, firstWrites.get(call.path()));
+    setFirstWrite(call.path(), null);
+    NodeAction creation = creations.remove(call.path());
+    if (creation != null) {
+      creations.put(targetPath, creation);
+      creationsByRename.put(call, creation);
+    }
+  }
+
+  /** Checkpoints share the map, so it is copied on write. */
+  private void setFirstWrite(String path, @Nullable NodeAction write) {
+    firstWrites = new HashMap<>(firstWrites);
+    firstWrites.compute(path, (unused, previous) -> write);
+  }
+
+  /** Returns the node's checkpoints since its disk was last replaced, oldest first. */
+  List<Checkpoint> listCheckpoints() {
+    return List.copyOf(checkpoints);
+  }
+
+  /** Returns the call that made {@code effect}; null if formatting or a mapped store did. */
+  @Nullable NodeAction findOrigin(Checkpoint checkpoint, LostEffect effect) {
+    Map<String, NodeAction> writes = checkpoint.firstWrites();
+    return effect.operation() == null
+        ? writes.getOrDefault(effect.path(), writes.get(REPLACED_PREFIX + effect.path()))
+        : operations.get(effect.operation());
+  }
+
+  /** Returns the call that created the file that {@code action} renames, or null. */
+  @Nullable NodeAction findCreation(NodeAction action) {
+    return creationsByRename.get(action.getCall());
+  }
+
+  /** Returns the event that broke the rule; null if the rule was checked at the end of the run. */
+  @Nullable NodeAction getOffendingAction() {
+    return offendingAction;
+  }
+
+  /** Returns the last call of the last incarnation that failed, or null. */
+  @Nullable NodeAction getIoError() {
+    return ioError;
+  }
+
+  boolean isViolatedInRecovery() {
+    return violatedInRecovery;
+  }
+
+  /** Returns the library's frames of the exception that ended the last incarnation, if any. */
+  List<CodeLocation> getFailureFrames() {
+    return failureFrames;
+  }
+
+  /** Returns the run's first claim of {@code type}, by any node; or null. */
+  @Nullable NodeAction findFirstClaim(Class<?> type) {
+    return firstClaims.get(type);
+  }
+
+  /** Returns the run's validator; the node must have a checkpoint. */
+  TraceValidator getValidator() {
+    return Objects.requireNonNull(lastPoint).validator();
+  }
+}

@@ -1,0 +1,43 @@
+package io.crashpoint.explorer.attribution;
+
+import io.crashpoint.model.Rule;
+import io.crashpoint.model.Violation;
+import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.trace.Event;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** How a rule was broken; {@code failureSite} is a {@link FailureCause#site}, or empty. */
+record Symptom(Violation violation, String failureSite) {
+  private static final Pattern THROWING_CLASS = Pattern.compile(" in ([^.$ ]+)[^ ]*\\.");
+
+  String formatKey() {
+    // Whether the entries had also been acknowledged depends only on the time of the crash.
+    return violation.rule() == Rule.DURABLE_ENTRY_LOST
+        ? violation.rule().getId()
+        : violation.rule().getId() + "/" + violation.cause() + "/" + failureSite;
+  }
+
+  /** Returns the simple name of the library class that threw, if one did. */
+  Optional<String> findThrowingClass() {
+    return THROWING_CLASS.matcher(failureSite).results().map(match -> match.group(1)).findFirst();
+  }
+
+  /** Returns the type of the claim that reports the state of which the rule speaks. */
+  Optional<Class<?>> findClaimType() {
+    return Optional.ofNullable(
+        switch (violation.rule()) {
+          case WRONG_VOTERS, WRONG_RECOVERED_VOTERS, WRONG_SNAPSHOT_VOTERS ->
+              Event.ConfigurationChanged.class;
+          case DOUBLE_VOTE,
+              VOTE_BEFORE_DURABLE,
+              WRONG_RECOVERED_VOTE,
+              VOTE_FOR_STALE_LOG,
+              TERM_REGRESSION ->
+              Event.VoteDurable.class;
+          case ACKNOWLEDGED_BEFORE_DURABLE, COMMIT_WITHOUT_QUORUM -> Event.LogDurable.class;
+          case LEADER_WITHOUT_QUORUM, TWO_LEADERS -> Event.BecameLeader.class;
+          default -> null;
+        });
+  }
+}

@@ -1,0 +1,139 @@
+package io.crashpoint.explorer.execution;
+
+import io.crashpoint.explorer.Feature;
+import io.crashpoint.explorer.RunFinding;
+import io.crashpoint.explorer.attribution.Attributor;
+import io.crashpoint.explorer.finding.Cause;
+import io.crashpoint.explorer.finding.FindingId;
+import io.crashpoint.explorer.probe.ConfirmationRun;
+import io.crashpoint.explorer.probe.UnconfirmedViolation;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.model.Violation;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.config.Policy;
+import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.simulator.RunOutcome;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Attributes the violations of one run: its own, and those of its probes, each of which first
+ * becomes an explicit schedule.
+ */
+final class ViolationReview {
+  private final LoadedTarget target;
+  private final ScenarioFactory factory;
+  private final Policy policy;
+  private final Map<String, RunFinding> findingsById = new LinkedHashMap<>();
+  private final List<Feature> features;
+  private Schedule schedule;
+  private RunOutcome outcome;
+  private boolean refuted;
+
+  /** {@code schedule} replays to {@code outcome}; {@code features} are those that the run added. */
+  ViolationReview(
+      LoadedTarget target,
+      ScenarioFactory factory,
+      Policy policy,
+      Schedule schedule,
+      RunOutcome outcome,
+      List<Feature> features) {
+    this.target = target;
+    this.factory = factory;
+    this.policy = policy;
+    this.schedule = schedule;
+    this.outcome = outcome;
+    this.features = new ArrayList<>(features);
+    attributeOutcome();
+  }
+
+  /**
+   * Confirms {@code violations} until the run has a new finding that fails the campaign, and leaves
+   * the rest to later runs. So a run whose findings are all muted leaves none unattributed.
+   *
+   * @param scheduleOfViolation gives the schedule that repeats a probe's crashes
+   */
+  void confirmViolations(
+      List<UnconfirmedViolation> violations,
+      Function<UnconfirmedViolation, Schedule> scheduleOfViolation,
+      Predicate<Feature> isKnown) {
+    boolean deferring =
+        hasUnmutedFinding() && !isKnown.test(FindingId.createFeature(FindingId.compute(outcome)));
+    for (UnconfirmedViolation violation : violations) {
+      if (deferring) {
+        // Later runs must probe these contexts again.
+        features.removeIf(
+            feature ->
+                feature.kind() == Feature.Kind.CRASH_CONTEXT
+                    || feature.kind() == Feature.Kind.RECOVERY_CONTEXT);
+        features.add(violation.createFeature(Feature.Kind.DEFERRED_VIOLATION));
+        continue;
+      }
+      features.add(violation.createFeature(Feature.Kind.REPEATED_VIOLATION));
+      features.add(violation.createContextFeature());
+      ConfirmationRun.Result explicit =
+          ConfirmationRun.confirmViolation(
+              target, factory, violation, scheduleOfViolation.apply(violation));
+      schedule = explicit.schedule();
+      outcome = explicit.outcome();
+      refuted = outcome.violation() == null;
+      attributeOutcome();
+      deferring = refuted || hasUnmutedFinding();
+    }
+  }
+
+  private void attributeOutcome() {
+    Violation violation = outcome.violation();
+    if (violation == null) {
+      return;
+    }
+    for (Cause cause : Attributor.findCauses(target, factory.createScenario(schedule), outcome)) {
+      findingsById.put(
+          cause.id(),
+          new RunFinding(
+              cause.id(),
+              FindingId.compute(outcome),
+              violation,
+              factory.formatSeed(schedule),
+              outcome.traceDigest(),
+              outcome.statistics().getEventCount()));
+    }
+  }
+
+  /** A result must not depend on the date, so a mute counts here even if it has expired. */
+  private boolean hasUnmutedFinding() {
+    return findingsById.keySet().stream().anyMatch(id -> policy.findMute(id).isEmpty());
+  }
+
+  /** Returns the schedule of the last run, which the result reports. */
+  Schedule getSchedule() {
+    return schedule;
+  }
+
+  RunOutcome getOutcome() {
+    return outcome;
+  }
+
+  Verdict getVerdict() {
+    return refuted ? Verdict.INCONCLUSIVE : outcome.verdict();
+  }
+
+  String getMessage() {
+    return refuted
+        ? "a probe found a violation that the same crash in the whole cluster does not show"
+        : outcome.message();
+  }
+
+  List<Feature> getFeatures() {
+    return features;
+  }
+
+  List<RunFinding> listFindings() {
+    return List.copyOf(findingsById.values());
+  }
+}

@@ -1,0 +1,37 @@
+package io.crashpoint.explorer.finding;
+
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.trace.Digests;
+import java.util.List;
+
+/**
+ * Why a run broke a rule. Violations with equal {@code id} are one finding.
+ *
+ * @param key the text that {@code id} hashes; it names methods and file roles, but no seed, node,
+ *     index or line number
+ * @param summary one sentence
+ * @param repair the change that made the replay pass; empty if none was found
+ * @param stacks the calls and events that the cause consists of, the most suspect first
+ */
+public record Cause(String id, String key, String summary, String repair, List<Stack> stacks) {
+  private static final int ID_DIGIT_COUNT = 10;
+
+  /**
+   * The library code that made a call or an event.
+   *
+   * @param frames innermost first
+   */
+  public record Stack(String label, List<CodeLocation> frames) {}
+
+  /** Returns a cause whose id starts with {@code kind}. */
+  public static Cause create(
+      String kind, String key, String summary, String repair, List<Stack> stacks) {
+    long hash = key.chars().asLongStream().reduce(0, Digests::combine);
+    return new Cause(
+        kind + "-" + RunResult.formatDigest(hash).substring(0, ID_DIGIT_COUNT),
+        key,
+        summary,
+        repair,
+        stacks);
+  }
+}
