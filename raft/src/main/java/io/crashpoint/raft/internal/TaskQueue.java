@@ -19,6 +19,12 @@ public final class TaskQueue {
     void run() throws IOException;
   }
 
+  /** Chooses the queue of a step, and its position there. */
+  @FunctionalInterface
+  public interface Scheduler {
+    void scheduleStep(Step step);
+  }
+
   private final Executor executor;
   private final StopSignal stopSignal;
   private final Deque<Step> pendingSteps = new ArrayDeque<>();

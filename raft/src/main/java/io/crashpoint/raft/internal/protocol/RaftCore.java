@@ -77,7 +77,6 @@ final class RaftCore {
     applyStartMode();
     serving = true;
     roles.startTimer();
-    context.storage().getSnapshots().deleteSnapshotsBefore(log.getSnapshotIndex());
     announceStamp();
     log.advanceCommitIndex(recoveredHardState.commitIndex());
   }

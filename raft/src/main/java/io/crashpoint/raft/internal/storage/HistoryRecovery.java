@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * interrupted and repeated. Any other inconsistency is damage, and stops the node.
  */
 final class HistoryRecovery {
+  private final SnapshotStore store;
   private final TaskQueue queue;
   private final Path logDirectory;
   private final WriteAheadLog log;
@@ -25,7 +26,13 @@ final class HistoryRecovery {
   private byte[] lastSegmentContent = new byte[0];
   private @Nullable SnapshotReader snapshot;
 
-  HistoryRecovery(TaskQueue queue, Path logDirectory, WriteAheadLog log, HardState hardState) {
+  HistoryRecovery(
+      TaskQueue queue,
+      Path logDirectory,
+      WriteAheadLog log,
+      SnapshotStore store,
+      HardState hardState) {
+    this.store = store;
     this.queue = queue;
     this.logDirectory = logDirectory;
     this.log = log;
@@ -97,6 +104,8 @@ final class HistoryRecovery {
           () -> log.replaceSegments(snapshotIndex, snapshotTerm),
           () -> onRecovered.accept(history));
     }
+    // This runs first: the repair needs space, which a full disk may have only in these files.
+    store.deleteSnapshotsBefore(snapshotIndex, queue::insertSteps);
   }
 
   /** Returns null if there is no segment, as during a reset or on a replaced disk. */

@@ -89,7 +89,7 @@ public final class NodeStorage {
 
   /** The second stage of recovery. */
   public void recoverHistory(HardState hardState, Consumer<StoredHistory> onRecovered) {
-    new HistoryRecovery(logQueue, logDirectory, log, hardState)
+    new HistoryRecovery(logQueue, logDirectory, log, snapshots, hardState)
         .recoverHistory(snapshots, onRecovered);
   }
 

@@ -53,7 +53,11 @@ public final class SnapshotStore {
   }
 
   public void deleteSnapshotsBefore(long index) {
-    queue.submitSteps(
+    deleteSnapshotsBefore(index, queue::submitSteps);
+  }
+
+  void deleteSnapshotsBefore(long index, TaskQueue.Scheduler scheduler) {
+    scheduler.scheduleStep(
         () -> {
           for (Path path : StorageFiles.listFiles(directory, SNAPSHOT_SUFFIX)) {
             if (path.compareTo(getPath(index)) < 0) {
