@@ -31,11 +31,12 @@ final class FaultCycle {
   private static final int ENTRY_OVERHEAD_BYTES = 200;
   private static final int MAX_ATTEMPT_COUNT = 3;
 
-  /** Brings every member to the same state, in which it needs none of its log. */
+  /** Makes every member take a snapshot of its own, after which it needs none of its log. */
   private static final List<Step> COMPACTION_STEPS =
       List.of(
           new Step.Heal(Nodes.ALL),
           new Step.Restart(Nodes.ALL),
+          new Step.Write(1),
           new Step.CatchUp(Nodes.ALL),
           new Step.Snapshot(Nodes.ALL),
           new Step.Write(1),
