@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletionStage;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.utils.Time;
@@ -257,5 +258,21 @@ final class KafkaNode implements TargetNode {
     if (leading) {
       client.resign(client.leaderAndEpoch().epoch());
     }
+  }
+
+  /** Shuts the client down and closes it and the log, as {@code KafkaRaftManager} does. */
+  @Override
+  public CompletionStage<?> stopNode() {
+    int timeoutMillis = Math.toIntExact(2 * environment.getSettings().electionTimeoutMillis());
+    CompletionStage<Void> shutdown = client.shutdown(timeoutMillis);
+    // The driver only logs a shutdown that times out.
+    return shutdown
+        .exceptionally(timeout -> null)
+        .thenRunAsync(
+            () -> {
+              client.close();
+              log.close();
+            },
+            environment.getProtocolExecutor()::execute);
   }
 }

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.apache.kafka.raft.MetadataLogConfig;
 import org.apache.kafka.raft.QuorumConfig;
 import org.apache.kafka.snapshot.FileRawSnapshotWriter;
@@ -41,7 +42,8 @@ public final class KafkaTarget implements Target {
     return EnumSet.of(
         Capability.REJOIN_AFTER_REMOVAL,
         Capability.LEADERSHIP_TRANSFER,
-        Capability.IO_ERROR_HANDLING);
+        Capability.IO_ERROR_HANDLING,
+        Capability.CLEAN_STOP);
   }
 
   @Override
@@ -68,6 +70,13 @@ public final class KafkaTarget implements Target {
         new SettingType.IntegerRange(0, 600_000),
         QuorumConfig.QUORUM_FETCH_MAX_BYTES_CONFIG,
         new SettingType.SizeRange(1, Integer.MAX_VALUE));
+  }
+
+  @Override
+  public Set<String> getChangeableSettings() {
+    Set<String> names = new TreeSet<>(getSettingChoices().keySet());
+    names.addAll(List.of("snapshot.chunk_bytes", "snapshot.interval"));
+    return names;
   }
 
   /** Does what {@code kafka-storage format} does, with or without initial controllers. */

@@ -213,4 +213,9 @@ final class ObservedLog implements RaftLog {
   public void onSnapshotFrozen(OffsetAndEpoch id) {
     log.onSnapshotFrozen(id);
   }
+
+  @Override
+  public void close() {
+    log.close();
+  }
 }

@@ -15,6 +15,7 @@ import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.RaftMessage;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.CompletionStage;
 
 /** Starts a {@link RaftNode} as an application would, and forwards the harness's calls to it. */
 @SuppressWarnings("FutureReturnValueIgnored") // Requests other than client calls may be ignored.
@@ -147,6 +148,11 @@ final class MicroRaftNode implements TargetNode {
   @Override
   public void transferLeadership(int successor) {
     node.transferLeadership(new Endpoint(successor));
+  }
+
+  @Override
+  public CompletionStage<?> stopNode() {
+    return node.terminate();
   }
 
   @Override

@@ -33,7 +33,8 @@ public final class MicroRaftTarget implements Target {
 
   @Override
   public Set<Capability> getCapabilities() {
-    return EnumSet.of(Capability.LINEARIZABLE_READS, Capability.LEADERSHIP_TRANSFER);
+    return EnumSet.of(
+        Capability.LINEARIZABLE_READS, Capability.LEADERSHIP_TRANSFER, Capability.CLEAN_STOP);
   }
 
   @Override
@@ -73,6 +74,11 @@ public final class MicroRaftTarget implements Target {
         SettingType.BOOLEAN,
         "join_as_learner",
         SettingType.BOOLEAN);
+  }
+
+  @Override
+  public Set<String> getChangeableSettings() {
+    return Set.of("batch_entries");
   }
 
   @Override
