@@ -36,8 +36,13 @@ public final class LoadedTarget implements Closeable {
    * @throws IllegalArgumentException if it provides none, or one that cannot be loaded
    */
   public static LoadedTarget load(TargetBundle bundle) {
+    return load(bundle, true);
+  }
+
+  /** A run records the sites of one build, so an earlier build is loaded without coverage. */
+  private static LoadedTarget load(TargetBundle bundle, boolean recordsCoverage) {
     try {
-      TargetClassLoader loader = new TargetClassLoader(bundle);
+      TargetClassLoader loader = new TargetClassLoader(bundle, recordsCoverage);
       try {
         return new LoadedTarget(
             loader,
@@ -48,7 +53,7 @@ public final class LoadedTarget implements Closeable {
                     () ->
                         new ServiceConfigurationError(
                             "its adapter has no META-INF/services/" + Target.class.getName())),
-            bundle.listEarlierBundles().stream().map(LoadedTarget::load).toList());
+            bundle.listEarlierBundles().stream().map(earlier -> load(earlier, false)).toList());
       } catch (ServiceConfigurationError | LinkageError error) {
         loader.close();
         String cause = error.getCause() == null ? "" : ": " + error.getCause();

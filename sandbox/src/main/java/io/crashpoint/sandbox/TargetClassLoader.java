@@ -41,9 +41,11 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader, Li
   private final ClassRewriter rewriter;
   private @Nullable List<Long> constants;
   private final LibraryCoverage coverage = new LibraryCoverage();
+  private final boolean recordsCoverage;
 
-  TargetClassLoader(TargetBundle bundle) throws IOException {
+  TargetClassLoader(TargetBundle bundle, boolean recordsCoverage) throws IOException {
     super(new URL[0], new ApiClassLoader());
+    this.recordsCoverage = recordsCoverage;
     clearAssertionStatus();
     libraryClassFiles = TargetBundle.listClassFiles(bundle.libraryJars());
     adapterClassFiles = TargetBundle.listClassFiles(bundle.adapterJars());
@@ -118,7 +120,7 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader, Li
       }
     } else if (!policy.isUnmodified(name)) {
 
-      bytes = isLibraryClass(name) ? coverage.instrumentClass(bytes) : bytes;
+      bytes = recordsCoverage && isLibraryClass(name) ? coverage.instrumentClass(bytes) : bytes;
       bytes = rewriter.rewriteClass(name, new ClassReader(bytes));
     } else if (ClassRewriter.canAccessFiles(bytes)) {
       bytes = rewriter.guardClass(new ClassReader(bytes));
