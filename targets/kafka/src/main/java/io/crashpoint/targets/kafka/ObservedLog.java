@@ -25,6 +25,7 @@ final class ObservedLog implements RaftLog {
   private final RaftLog log;
   private final Consumer<Event.Claim> claims;
   private long commitIndex;
+  private int leaderEpoch;
 
   /** The end of the log when the node last became the leader. */
   private OffsetAndEpoch epochStart = new OffsetAndEpoch(0, 0);
@@ -99,13 +100,19 @@ final class ObservedLog implements RaftLog {
   @Override
   public void flush(boolean forceFlushActiveSegment) {
     log.flush(forceFlushActiveSegment);
-    claims.accept(new Event.LogDurable(endOffset().offset(), lastFetchedEpoch()));
+    // A leader that stops at once has no record of the epoch that the log already counts.
+    boolean epochEmpty =
+        lastFetchedEpoch() == leaderEpoch && endOffset().offset() == epochStart.offset();
+    claims.accept(
+        new Event.LogDurable(
+            endOffset().offset(), epochEmpty ? epochStart.epoch() : lastFetchedEpoch()));
   }
 
   @Override
   public void initializeLeaderEpoch(int epoch) {
     claims.accept(new Event.BecameLeader(epoch));
     epochStart = new OffsetAndEpoch(endOffset().offset(), lastFetchedEpoch());
+    leaderEpoch = epoch;
     log.initializeLeaderEpoch(epoch);
   }
 
