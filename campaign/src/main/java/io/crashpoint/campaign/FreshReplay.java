@@ -77,6 +77,7 @@ public final class FreshReplay {
         List.of(
             "-XX:TieredStopAtLevel=1",
             "-XX:+UseSerialGC",
+            "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",
             "-XX:-OmitStackTraceInFastThrow",
             "-XX:-UsePerfData"));
     command.add("-Xmx" + Runtime.getRuntime().maxMemory());

@@ -18,11 +18,13 @@ import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
+import io.crashpoint.simulator.recording.ThreadSwitch;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Shrinker {
   private static final int MAX_PASS_COUNT = 4;
+
+  /** Bounds the length of a seed. */
+  private static final int MAX_KEPT_SWITCH_COUNT = 256;
+
   private static final int KILL_LEVEL = 3;
   private static final int FEW_FAULT_COUNT = 3;
   private static final int RELOCATION_ATTEMPT_COUNT = 16;
@@ -87,6 +93,7 @@ public final class Shrinker {
       return new LeakShrinker(reproducer, best).shrinkTrial();
     }
     pinFaults();
+    removeSwitches(ThreadSwitch::methodId);
     advanceLastFault();
     trySettings(List.of(Setting.SNAPSHOT_BYTES, Setting.SNAPSHOT_CHUNK_BYTES), List.of());
     long previousCount = -1;
@@ -100,6 +107,7 @@ public final class Shrinker {
       simplifySteps();
     }
     simplifyFaults();
+    removeSwitches(ThreadSwitch::id);
     return best;
   }
 
@@ -216,6 +224,26 @@ public final class Shrinker {
     }
   }
 
+  /** Removes all thread switches, or else groups of those with equal {@code idFunction}. */
+  private void removeSwitches(Function<ThreadSwitch, Integer> idFunction) {
+    Supplier<List<Integer>> ids =
+        () ->
+            best.outcome().statistics().getThreadSwitches().stream()
+                .map(idFunction)
+                .distinct()
+                .toList();
+    if (ids.get().isEmpty() || trySettings(List.of(Setting.PREEMPTION), List.of())) {
+      return;
+    }
+    removeChunks(
+        ids,
+        kept -> {
+          if (!kept.isEmpty() && kept.size() <= MAX_KEPT_SWITCH_COUNT) {
+            tryEdit(getReduction().withKeptSwitches(kept), best.faults());
+          }
+        });
+  }
+
   private void simplifySettings() {
     List<Setting<?>> differing = new ArrayList<>();
     for (Setting<?> setting : Setting.listSettings()) {
@@ -226,6 +254,7 @@ public final class Shrinker {
               || List.of(
                       Setting.VOTERS,
                       Setting.SPARES,
+                      Setting.KEPT_SWITCHES,
                       Setting.ELECTION_TIMEOUT,
                       Setting.HEARTBEAT_INTERVAL,
                       Setting.SNAPSHOT_CHUNK_BYTES)

@@ -11,6 +11,7 @@ import io.crashpoint.report.evidence.FaultEvidence;
 import io.crashpoint.report.evidence.SourceLine;
 import io.crashpoint.report.evidence.TracedCall;
 import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.simulator.recording.ThreadSwitch;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,6 +86,12 @@ public final class ViolationText {
       result.appendField("crash", "none is needed");
       result.appendCall("  last call", evidence.lastCall());
     }
+    result.appendList(
+        "preempted",
+        evidence.outcome().statistics().getThreadSwitches().stream()
+            .map(ThreadSwitch::format)
+            .toList(),
+        MAX_STEP_COUNT);
     result.appendAnswer("data", violation.data(), violation.expectedData(), violation.actualData());
     result.appendAnswer(
         "voters", violation.voters(), violation.expectedVoters(), violation.actualVoters());

@@ -1,11 +1,17 @@
 package io.crashpoint.sandbox.concurrent;
 
 import io.crashpoint.sandbox.random.SimulatedRandom;
+import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
 import io.crashpoint.sandbox.time.ClockCalls;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.util.ServiceLoader;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
@@ -15,7 +21,35 @@ public final class ThreadCalls {
   private static final StackWalker STACK_WALKER =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
+  private static final ClassValue<MethodHandle> STAGE_CONVERTERS =
+      new ClassValue<>() {
+        @Override
+        protected MethodHandle computeValue(Class<?> type) {
+          try {
+            Class<?> future =
+                Class.forName(
+                    Sandbox.RELOCATION_PREFIX.replace('/', '.') + CompletableFuture.class.getName(),
+                    false,
+                    type.getClassLoader());
+            return MethodHandles.privateLookupIn(type, MethodHandles.lookup())
+                .findVirtual(type, "toCompletableFuture", MethodType.methodType(future))
+                .asType(MethodType.methodType(Object.class, Object.class));
+          } catch (ReflectiveOperationException exception) {
+            throw Escapes.blockEscape(
+                "a future of the JDK or of unmodifiedClasses is awaited; use whenComplete on it");
+          }
+        }
+      };
+
   private ThreadCalls() {}
+
+  /**
+   * Returns the relocated future of {@code stage}. The interface itself is not relocated, because
+   * the adapter API uses it.
+   */
+  public static Object toCompletableFuture(CompletionStage<?> stage) throws Throwable {
+    return (Object) STAGE_CONVERTERS.get(stage.getClass()).invokeExact((Object) stage);
+  }
 
   /** Has the resolution that timed waits need, and lets time pass for a thread that polls it. */
   @Replaces(System.class)

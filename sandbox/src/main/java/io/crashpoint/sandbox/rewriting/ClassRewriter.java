@@ -75,12 +75,15 @@ public final class ClassRewriter {
     CallRewriter calls = new CallRewriter(mappedBuffers, hierarchy, policy.allowsThreads(name));
     visitor =
         hasThreads ? new ThreadRewriter(calls, isolation, origin == ClassOrigin.DEPENDENCY) : calls;
+    if (hasThreads && origin == ClassOrigin.LIBRARY) {
+      visitor = new PreemptionRewriter(visitor, isolation, policy.threads());
+    }
     visitor =
         new MethodReferenceRewriter(
             visitor,
             call ->
                 calls.rewritesCall(call)
-                    || (hasThreads && ThreadRewriter.findReplacement(call) != null)
+                    || (hasThreads && ThreadRewriter.rewritesCall(call))
                     || mappedBuffers.instrumentsCall(call)
                     || realFiles.instrumentsCall(call));
     // Dependencies fill static caches on first use, so their iteration counts differ between runs.

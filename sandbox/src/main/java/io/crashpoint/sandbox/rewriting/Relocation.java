@@ -40,7 +40,7 @@ public final class Relocation extends Remapper {
       Pattern.compile(
           "java/util/(Timer(Task|Thread|\\$.*)?|TaskQueue|Collections\\$Synchronized\\w+"
               + "|concurrent/(?!atomic/|\\w+Exception$"
-              + "|(TimeUnit|ConcurrentMap|Callable|Executor|ThreadLocalRandom)$).*)");
+              + "|(TimeUnit|ConcurrentMap|Callable|CompletionStage|Executor|ThreadLocalRandom)$).*)");
   private static final Map<String, Class<?>> RENAMED_CLASSES =
       Map.ofEntries(
           Map.entry("java/lang/Thread", SimulatedThread.class),

@@ -200,6 +200,19 @@ final class StaticFieldIsolation {
     access.owner = owner.node.name + HOLDER_SUFFIX;
   }
 
+  /** Returns whether {@code access} is to a moved field that is an array or is not final. */
+  boolean isVariable(FieldInsnNode access) {
+    boolean isStatic =
+        access.getOpcode() == Opcodes.GETSTATIC || access.getOpcode() == Opcodes.PUTSTATIC;
+    Declaration owner = isStatic ? findMovedFieldOwner(access) : null;
+    return owner != null
+        && (access.desc.startsWith("[")
+            || owner.node.fields.stream()
+                .anyMatch(
+                    field ->
+                        field.name.equals(access.name) && (field.access & Opcodes.ACC_FINAL) == 0));
+  }
+
   private @Nullable Declaration findMovedFieldOwner(FieldInsnNode access) {
     Declaration owner = resolveField(access.owner, access.name);
     return owner != null

@@ -7,6 +7,7 @@ import io.crashpoint.sandbox.concurrent.ThreadCalls;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletionStage;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassVisitor;
@@ -24,6 +25,7 @@ import org.objectweb.asm.tree.LineNumberNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
+import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /** Rewrites the monitors, blocking calls, handlers and static fields of a threaded target. */
@@ -49,8 +51,20 @@ final class ThreadRewriter extends ClassNode {
     this.isShared = isShared;
   }
 
+  static boolean rewritesCall(MethodInsnNode call) {
+    return convertsStage(call) || findReplacement(call) != null;
+  }
+
+  /**
+   * Returns whether {@code call} needs a relocated future from the real {@link CompletionStage}.
+   */
+  private static boolean convertsStage(MethodInsnNode call) {
+    return call.name.equals("toCompletableFuture")
+        && call.owner.equals(Type.getInternalName(CompletionStage.class));
+  }
+
   /** Returns the call that replaces {@code call}, or null. */
-  static @Nullable MethodInsnNode findReplacement(MethodInsnNode call) {
+  private static @Nullable MethodInsnNode findReplacement(MethodInsnNode call) {
     boolean isStatic = call.getOpcode() == Opcodes.INVOKESTATIC;
     String owner =
         !isStatic && OBJECT_METHODS.matcher(call.name + call.desc).matches() ? OBJECT : call.owner;
@@ -69,7 +83,7 @@ final class ThreadRewriter extends ClassNode {
     methods.removeIf(method -> method.name.equals("finalize") && method.desc.equals("()V"));
     for (MethodNode method : methods) {
       if (method.instructions.size() > 0) {
-        expandSynchronizedMethod(method);
+        expandSynchronizedMethod(name, method);
         replaceInstructions(method.instructions);
         guardHandlers(method);
       }
@@ -78,7 +92,8 @@ final class ThreadRewriter extends ClassNode {
     accept(next);
   }
 
-  private void expandSynchronizedMethod(MethodNode method) {
+  /** Turns the synchronized flag of {@code method} into instructions. */
+  static void expandSynchronizedMethod(String className, MethodNode method) {
     if ((method.access & Opcodes.ACC_SYNCHRONIZED) == 0) {
       return;
     }
@@ -87,13 +102,14 @@ final class ThreadRewriter extends ClassNode {
     InsnList instructions = method.instructions;
     for (AbstractInsnNode instruction : instructions.toArray()) {
       if (instruction.getOpcode() >= Opcodes.IRETURN && instruction.getOpcode() <= Opcodes.RETURN) {
-        instructions.insertBefore(instruction, createMonitorCode(isStatic, Opcodes.MONITOREXIT));
+        instructions.insertBefore(
+            instruction, createMonitorCode(className, isStatic, Opcodes.MONITOREXIT));
       }
     }
     LabelNode bodyStart = new LabelNode();
     LabelNode handler = new LabelNode();
     instructions.insert(bodyStart);
-    instructions.insert(createMonitorCode(isStatic, Opcodes.MONITORENTER));
+    instructions.insert(createMonitorCode(className, isStatic, Opcodes.MONITORENTER));
     // A thread that blocks on entry shows the method's first line.
     for (AbstractInsnNode instruction : instructions) {
       if (instruction instanceof LineNumberNode firstLine) {
@@ -105,16 +121,18 @@ final class ThreadRewriter extends ClassNode {
     }
     instructions.add(handler);
     instructions.add(
-        new FrameNode(Opcodes.F_NEW, isStatic ? 0 : 1, new Object[] {name}, 1, THROWABLE));
-    instructions.add(createMonitorCode(isStatic, Opcodes.MONITOREXIT));
+        new FrameNode(Opcodes.F_NEW, isStatic ? 0 : 1, new Object[] {className}, 1, THROWABLE));
+    instructions.add(createMonitorCode(className, isStatic, Opcodes.MONITOREXIT));
     instructions.add(new InsnNode(Opcodes.ATHROW));
     method.tryCatchBlocks.add(new TryCatchBlockNode(bodyStart, handler, handler, null));
   }
 
-  private InsnList createMonitorCode(boolean isStatic, int opcode) {
+  private static InsnList createMonitorCode(String className, boolean isStatic, int opcode) {
     InsnList code = new InsnList();
     code.add(
-        isStatic ? new LdcInsnNode(Type.getObjectType(name)) : new VarInsnNode(Opcodes.ALOAD, 0));
+        isStatic
+            ? new LdcInsnNode(Type.getObjectType(className))
+            : new VarInsnNode(Opcodes.ALOAD, 0));
     code.add(new InsnNode(opcode));
     return code;
   }
@@ -133,6 +151,17 @@ final class ThreadRewriter extends ClassNode {
         MethodInsnNode replacement = findReplacement(call);
         if (replacement != null) {
           instructions.set(call, replacement);
+        } else if (convertsStage(call)) {
+          instructions.insert(
+              call,
+              new TypeInsnNode(Opcodes.CHECKCAST, Type.getReturnType(call.desc).getInternalName()));
+          instructions.set(
+              call,
+              new MethodInsnNode(
+                  Opcodes.INVOKESTATIC,
+                  Type.getInternalName(ThreadCalls.class),
+                  call.name,
+                  "(L" + call.owner + ";)L" + OBJECT + ";"));
         } else if (call.owner.equals("sun/misc/Signal") && call.name.equals("handle")) {
           // A node receives no signal, and the checker keeps its own handlers.
           instructions.insertBefore(call, new InsnNode(Opcodes.POP2));

@@ -41,6 +41,7 @@ public final class ThreadScheduler implements NodeProcess {
   private final Deadlocks deadlocks;
   private final Runnable dispatchAction = this::dispatchOnSchedule;
   private @Nullable ScheduledThread current;
+  private @Nullable PreemptionPolicy preemptionPolicy;
   private int threadCount;
   private int sliceCount;
   private long busyMicros;
@@ -123,6 +124,29 @@ public final class ThreadScheduler implements NodeProcess {
     thread.body = body;
     liveThreads.add(thread);
     runnableThreads.add(thread);
+  }
+
+  public void setPreemptionPolicy(@Nullable PreemptionPolicy policy) {
+    preemptionPolicy = policy;
+  }
+
+  /**
+   * Preempts the running thread if the policy says so. With an {@code object}, that is considered
+   * only if threads share it.
+   */
+  public void offerSwitch(@Nullable Object object, String site, int methodHash) {
+    PreemptionPolicy policy = preemptionPolicy;
+    ScheduledThread thread = current;
+    if (policy == null || thread == null || thread.initializerDepth > 0 || !host.isAlive()) {
+      return;
+    }
+    if ((object == null || policy.noteAccess(thread, object)) && thread.stack != null) {
+      long delayMicros =
+          policy.chooseDelay(thread, runnableThreads, site, methodHash, object != null);
+      if (delayMicros != PreemptionPolicy.NO_SWITCH) {
+        delay(delayMicros);
+      }
+    }
   }
 
   /** Runs no thread before {@code timeMicros}. */

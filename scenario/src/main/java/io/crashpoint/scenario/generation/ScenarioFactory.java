@@ -14,6 +14,7 @@ import io.crashpoint.scenario.step.Script;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
+import io.crashpoint.scenario.step.SwitchFilter;
 import io.crashpoint.target.Target;
 import java.util.ArrayList;
 import java.util.List;
@@ -166,6 +167,10 @@ public final class ScenarioFactory {
                         ? Settings.SIMPLEST
                         : scenario.settings())
                     .getValue(setting));
+    if (!reduction.keptSwitches().isEmpty()) {
+      settings =
+          settings.withValue(Setting.KEPT_SWITCHES, new SwitchFilter(reduction.keptSwitches()));
+    }
     SortedMap<String, String> library = new TreeMap<>();
     scenario
         .library()

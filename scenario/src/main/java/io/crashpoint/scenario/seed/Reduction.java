@@ -7,6 +7,7 @@ import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
+import io.crashpoint.scenario.step.SwitchFilter;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -21,9 +22,13 @@ import java.util.stream.Stream;
  * @param simplifiedLibrary the indexes, in name order, of the library settings that take their
  *     default
  * @param keptSteps the steps that remain, in order, before the final settle step
+ * @param keptSwitches see {@link SwitchFilter}; empty leaves the scenario's own filter
  */
 public record Reduction(
-    Set<Setting<?>> simplifiedSettings, Set<Integer> simplifiedLibrary, List<KeptStep> keptSteps) {
+    Set<Setting<?>> simplifiedSettings,
+    Set<Integer> simplifiedLibrary,
+    List<KeptStep> keptSteps,
+    Set<Integer> keptSwitches) {
   /** The highest level of simplification of a step. */
   public static final int MAX_LEVEL = 7;
 
@@ -51,6 +56,17 @@ public record Reduction(
     }
   }
 
+  public Reduction(
+      Set<Setting<?>> simplifiedSettings,
+      Set<Integer> simplifiedLibrary,
+      List<KeptStep> keptSteps) {
+    this(simplifiedSettings, simplifiedLibrary, keptSteps, Set.of());
+  }
+
+  public Reduction withKeptSwitches(Collection<Integer> ids) {
+    return new Reduction(simplifiedSettings, simplifiedLibrary, keptSteps, Set.copyOf(ids));
+  }
+
   /** Returns the reduction that changes nothing in {@code scenario}. */
   public static Reduction createIdentity(Scenario scenario) {
     return new Reduction(
@@ -66,7 +82,8 @@ public record Reduction(
     return new Reduction(
         createUnion(simplifiedSettings, settings),
         createUnion(simplifiedLibrary, library),
-        keptSteps);
+        keptSteps,
+        keptSwitches);
   }
 
   private static <T> Set<T> createUnion(Collection<T> first, Collection<T> second) {
@@ -74,6 +91,6 @@ public record Reduction(
   }
 
   public Reduction withKeptSteps(List<KeptStep> otherSteps) {
-    return new Reduction(simplifiedSettings, simplifiedLibrary, otherSteps);
+    return new Reduction(simplifiedSettings, simplifiedLibrary, otherSteps, keptSwitches);
   }
 }

@@ -98,6 +98,9 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
       reduction
           .keptSteps()
           .forEach(step -> writeFields(output, (long) step.index() * LEVEL_COUNT + step.level()));
+      if (!reduction.keptSwitches().isEmpty()) {
+        writeIndexes(output, reduction.keptSwitches().stream());
+      }
     }
     byte[] fields = output.toByteArray();
     byte[] bytes =
@@ -161,7 +164,8 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
             ? new Reduction(
                 Set.copyOf(readList(input, () -> Setting.listSettings().get(readInt(input)))),
                 Set.copyOf(readList(input, () -> readInt(input))),
-                readList(input, () -> readKeptStep(input)))
+                readList(input, () -> readKeptStep(input)),
+                input.hasRemaining() ? Set.copyOf(readList(input, () -> readInt(input))) : Set.of())
             : null;
     return new SeedToken(
         buildTag,

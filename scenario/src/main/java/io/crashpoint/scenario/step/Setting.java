@@ -343,6 +343,20 @@ public final class Setting<T> {
           "0",
           "The number of the `--upgrade-from` build on which nodes start, or 0. Generated scenarios default to each of them in half of the runs.");
 
+  public static final Setting<Preemption> PREEMPTION =
+      new Setting<>(
+          "threads.preemption",
+          createEnum(Preemption.values()),
+          "none | none none none random pct starve | none",
+          "How running threads are preempted, if the target declares threads.");
+
+  public static final Setting<SwitchFilter> KEPT_SWITCHES =
+      new Setting<>(
+          "threads.kept_switches",
+          SwitchFilter.TYPE,
+          "all",
+          "The preemptions that take place. The shrinker writes it into a finding file.");
+
   private final int index;
   private final String key;
   private final ValueType<T> type;

@@ -24,6 +24,7 @@ import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.node.IncarnationHost;
 import io.crashpoint.simulator.node.IsolatedNode;
+import io.crashpoint.simulator.node.Preemptor;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Target;
@@ -46,6 +47,7 @@ public final class ClusterNode implements IncarnationHost {
   private final StorageInterceptor storage;
 
   private final RandomStream stalls;
+  private final @Nullable Preemptor preemptor;
   private final NodeDisk disk = new NodeDisk();
   private PhaseTracker phases;
   private final Deployment deployment;
@@ -72,6 +74,9 @@ public final class ClusterNode implements IncarnationHost {
         new StorageInterceptor(cluster, recorder, id, new FileRoles(context.target().getTarget()));
 
     stalls = context.createRandom("stalls", id);
+    preemptor =
+        Preemptor.create(
+            context, id, cluster::isSettling, recorder.getStatistics()::noteThreadSwitch);
     deployment = new Deployment(context);
     limits = new ResourceLimits(context.queue());
     runningTarget = deployment.getContext().target().getTarget();
@@ -296,6 +301,11 @@ public final class ClusterNode implements IncarnationHost {
   @Override
   public void writeLog(String text) {
     recorder.getListener().onLog(context.queue().getNowMicros(), id, text);
+  }
+
+  @Override
+  public @Nullable Preemptor getPreemptor() {
+    return preemptor;
   }
 
   @Override

@@ -101,6 +101,7 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
             context.getMicros(Setting.DISK_LATENCY),
             context.target().getThreadMode(),
             this);
+    scheduler.setPreemptor(host.getPreemptor());
   }
 
   /** A call into the adapter that may fail with an I/O error. */

@@ -31,6 +31,11 @@ public interface IncarnationHost {
     return 0;
   }
 
+  /** Returns what chooses the node's thread switches, or null for none. */
+  default @Nullable Preemptor getPreemptor() {
+    return null;
+  }
+
   /** Returns an extra delay in microseconds for the next background task. */
   default long drawStall() {
     return 0;

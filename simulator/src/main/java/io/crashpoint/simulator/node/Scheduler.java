@@ -54,6 +54,7 @@ public final class Scheduler {
   /** The hash of the latest storage call of each thread that the library owns. */
   private final Map<ScheduledThread, Long> lastCallHashes = new HashMap<>();
 
+  private @Nullable Preemptor preemptor;
   private long diskStallEndMicros;
   private SimulatedExecutor currentExecutor;
   private long taskElapsedMicros;
@@ -83,6 +84,13 @@ public final class Scheduler {
     return protocolExecutor;
   }
 
+  void setPreemptor(@Nullable Preemptor preemptor) {
+    if (threads != null) {
+      this.preemptor = preemptor;
+      threads.setPreemptionPolicy(preemptor);
+    }
+  }
+
   @Nullable ThreadScheduler getThreads() {
     return threads;
   }
@@ -110,7 +118,10 @@ public final class Scheduler {
   void runTask(SimulatedExecutor executor, Runnable task) {
     if (!runner.isAlive()) {
       executor.finishTask(0);
-    } else if (threads != null && (hasLibraryThreads() || threads.hasLiveThreads())) {
+    } else if (threads != null
+        && (hasLibraryThreads()
+            || threads.hasLiveThreads()
+            || (preemptor != null && preemptor.choosePreemptibleTask()))) {
       threads.startTask(executor.getThread(threads), () -> runOnThread(executor, task));
     } else {
       currentExecutor = executor;

@@ -12,6 +12,8 @@ import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Counts what makes a run full-size, and notes the situations that it reaches. */
@@ -21,6 +23,9 @@ public final class RunStatistics {
   static final long FULL_SIZE_SNAPSHOT_BYTES = 20_000_000;
   public static final long FULL_SIZE_SNAPSHOT_COUNT = 5;
 
+  private static final int MAX_THREAD_SWITCH_COUNT = 100_000;
+
+  private final List<ThreadSwitch> threadSwitches = new ArrayList<>();
   private final TraceValidator validator;
   private long eventCount;
   private long idleEventCount;
@@ -186,6 +191,18 @@ public final class RunStatistics {
         && savedSnapshotCount >= FULL_SIZE_SNAPSHOT_COUNT
         && installCount > 0
         && settings.getLong(Setting.SNAPSHOT_BYTES) >= FULL_SIZE_SNAPSHOT_BYTES;
+  }
+
+  /** Stores {@code threadSwitch}, unless the run has too many to show or to shrink. */
+  public void noteThreadSwitch(ThreadSwitch threadSwitch) {
+    if (threadSwitches.size() < MAX_THREAD_SWITCH_COUNT) {
+      threadSwitches.add(threadSwitch);
+    }
+  }
+
+  /** Returns the run's preemptions, oldest first. */
+  public List<ThreadSwitch> getThreadSwitches() {
+    return threadSwitches;
   }
 
   public long getEventCount() {

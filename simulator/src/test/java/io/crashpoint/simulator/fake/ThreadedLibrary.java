@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -102,7 +103,12 @@ public final class ThreadedLibrary {
     }
     CompletableFuture.allOf(futures.toArray(new CompletableFuture<?>[0])).get();
     log.accept(List.of(queue.take(), counts.size(), sorted.size(), list.size()));
-    log.accept(Executors.newCachedThreadPool().submit(() -> "pool").get());
+    Executor pool = Executors.newCachedThreadPool();
+    log.accept(
+        futures
+            .get(0)
+            .thenCompose(unused -> CompletableFuture.supplyAsync(() -> "pool", pool))
+            .get());
   }
 
   public static void useMonitors(Path directory, Consumer<Object> log) throws Exception {

@@ -1,0 +1,22 @@
+package io.crashpoint.sandbox.concurrent;
+
+import io.crashpoint.sandbox.threads.ThreadScheduler;
+import org.jspecify.annotations.Nullable;
+
+/** The points of a library at which its running thread may be preempted. */
+public final class PreemptionCalls {
+  private PreemptionCalls() {}
+
+  /** Precedes an operation on a lock, a queue, an atomic variable or a file. */
+  public static void offerSwitch(String site, int methodHash) {
+    offerSwitch(null, site, methodHash);
+  }
+
+  /** Precedes a use of the mutable {@code object}, which is not safe for concurrent use. */
+  public static void offerSwitch(@Nullable Object object, String site, int methodHash) {
+    ThreadScheduler scheduler = ThreadScheduler.findCurrent();
+    if (scheduler != null) {
+      scheduler.offerSwitch(object, site, methodHash);
+    }
+  }
+}

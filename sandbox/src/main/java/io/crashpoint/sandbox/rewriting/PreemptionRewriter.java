@@ -1,0 +1,133 @@
+package io.crashpoint.sandbox.rewriting;
+
+import io.crashpoint.sandbox.concurrent.PreemptionCalls;
+import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.runtime.ThreadMode;
+import java.util.regex.Pattern;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.LineNumberNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/** Inserts the calls of {@link PreemptionCalls} into a class of the library. */
+final class PreemptionRewriter extends ClassNode {
+  private static final String SITE = "Ljava/lang/String;I)V";
+
+  /** Matches {@code owner.name} of the calls on locks, queues, atomic variables and files. */
+  private static final Pattern SYNCHRONIZING_CALLS =
+      Replacements.compileAlternatives(
+          Sandbox.RELOCATION_PREFIX + "java/util/concurrent/",
+          "java/util/concurrent/(atomic/|ConcurrentMap\\.|Executor\\.)",
+          "java/lang/invoke/VarHandle\\.",
+          "java/nio/(file/Files|channels/FileChannel)\\.",
+          "java/io/(RandomAccessFile|FileOutputStream|FileDescriptor)\\.",
+          "java/io/File\\.(delete|renameTo|exists|list|mkdir)");
+
+  /** Matches the calls on objects that accumulate a result over several calls. */
+  private static final Pattern ACCUMULATOR_CALLS =
+      Replacements.compileAlternatives(
+          "java/(util/zip/(Checksum|CRC32|Adler32|Deflater|Inflater)|security/MessageDigest)",
+          "java/(nio/charset/Charset(En|De)coder|text/\\w*Format)\\.",
+          "javax/crypto/(Cipher|Mac)\\.",
+          "java/nio/\\w*Buffer\\.(clear|flip|rewind|array)$",
+          "java/(lang/StringBuilder\\.(setLength|toString)|io/ByteArrayOutputStream\\.toByteArray)$",
+          ".*\\.(reset|update|digest)$");
+
+  /** These calls are so frequent that only a library with its own threads pays for them. */
+  private static final Pattern COLLECTION_CALLS =
+      Pattern.compile(
+          "java/util/\\w*(Map|List|Set|Queue|Deque|Collection)\\."
+              + "(put|add|offer|remove|poll|clear|get|first|last)");
+
+  private final ClassVisitor next;
+  private final StaticFieldIsolation isolation;
+  private final boolean hasOwnThreads;
+
+  PreemptionRewriter(ClassVisitor next, StaticFieldIsolation isolation, ThreadMode mode) {
+    super(Opcodes.ASM9);
+    this.next = next;
+    this.isolation = isolation;
+    hasOwnThreads = mode == ThreadMode.SIMULATED;
+  }
+
+  @Override
+  public void visitEnd() {
+    for (MethodNode method : methods) {
+      if (!method.name.equals("<clinit>") && method.instructions.size() > 0) {
+        insertPoints(method);
+      }
+    }
+    accept(next);
+  }
+
+  private void insertPoints(MethodNode method) {
+    String methodName = name.substring(name.lastIndexOf('/') + 1) + "." + method.name;
+    int methodHash = (name + "." + method.name).hashCode();
+    int line = 0;
+    for (AbstractInsnNode instruction : method.instructions.toArray()) {
+      line = instruction instanceof LineNumberNode lineNumber ? lineNumber.line : line;
+      MethodNode point = new MethodNode(Opcodes.ASM9);
+      int[] argumentSlots = null;
+      boolean hasObject = true;
+      if (isSynchronizing(instruction)) {
+        hasObject = false;
+      } else if (instruction instanceof MethodInsnNode call && usesMutableReceiver(call)) {
+        argumentSlots = CallInstrumenter.storeArguments(call, point, method.maxLocals);
+        point.visitInsn(Opcodes.DUP);
+      } else if (instruction instanceof FieldInsnNode access && isolation.isVariable(access)) {
+        // A string constant is interned, so it stands for the field.
+        point.visitLdcInsn(access.owner + "." + access.name);
+      } else {
+        continue;
+      }
+      point.visitLdcInsn(methodName + "(" + sourceFile + ":" + line + ")");
+      point.visitLdcInsn(methodHash);
+      CallRewriter.emitRuntimeCall(
+          point,
+          PreemptionCalls.class,
+          "offerSwitch",
+          (hasObject ? "(Ljava/lang/Object;" : "(") + SITE);
+      if (argumentSlots != null) {
+        CallInstrumenter.loadArguments((MethodInsnNode) instruction, point, argumentSlots);
+      }
+      method.instructions.insertBefore(instruction, point.instructions);
+    }
+    if ((method.access & Opcodes.ACC_SYNCHRONIZED) != 0) {
+      // ThreadRewriter enters the monitor after this point.
+      MethodNode point = new MethodNode(Opcodes.ASM9);
+      point.visitLdcInsn(methodName + "(" + sourceFile + ")");
+      point.visitLdcInsn(methodHash);
+      CallRewriter.emitRuntimeCall(point, PreemptionCalls.class, "offerSwitch", "(" + SITE);
+      ThreadRewriter.expandSynchronizedMethod(name, method);
+      method.instructions.insert(point.instructions);
+    }
+  }
+
+  private boolean isSynchronizing(AbstractInsnNode instruction) {
+    if (instruction instanceof MethodInsnNode call) {
+      return (!call.name.equals("<init>")
+              && SYNCHRONIZING_CALLS.matcher(call.owner + '.' + call.name).lookingAt())
+          || (hasOwnThreads && call.owner.equals("java/util/Iterator") && call.name.equals("next"));
+    } else if (instruction instanceof FieldInsnNode access) {
+      return hasOwnThreads
+          && access.owner.equals(name)
+          && fields.stream()
+              .anyMatch(
+                  field ->
+                      field.name.equals(access.name) && (field.access & Opcodes.ACC_VOLATILE) != 0);
+    }
+    return instruction.getOpcode() == Opcodes.MONITORENTER;
+  }
+
+  private boolean usesMutableReceiver(MethodInsnNode call) {
+    String signature = call.owner + '.' + call.name;
+    return (call.getOpcode() == Opcodes.INVOKEVIRTUAL
+            || call.getOpcode() == Opcodes.INVOKEINTERFACE)
+        && (ACCUMULATOR_CALLS.matcher(signature).lookingAt()
+            || (hasOwnThreads && COLLECTION_CALLS.matcher(signature).lookingAt()));
+  }
+}

@@ -1,0 +1,206 @@
+package io.crashpoint.simulator.node;
+
+import io.crashpoint.sandbox.runtime.ThreadMode;
+import io.crashpoint.sandbox.threads.PreemptionPolicy;
+import io.crashpoint.sandbox.threads.ScheduledThread;
+import io.crashpoint.scenario.step.Preemption;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.SwitchFilter;
+import io.crashpoint.simulator.recording.ThreadSwitch;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.trace.Digests;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the thread switches of one node. Each choice is a hash of the seed, the method and the
+ * number of earlier points in that method, so the removal of one switch leaves the others.
+ */
+public final class Preemptor implements PreemptionPolicy {
+  /** Without threads of its own, one task in so many runs on a stack that can be suspended. */
+  private static final int TASKS_PER_PREEMPTIBLE_TASK = 256;
+
+  /** A contended object makes this many of the node's next tasks preemptible. */
+  private static final int TASKS_PER_CONTENTION = 16;
+
+  private static final int MAX_TRACKED_OBJECT_COUNT = 256;
+
+  /** A hand-over changes an object's thread once. After this many changes, threads share it. */
+  private static final int MIN_OWNER_CHANGE_COUNT = 2;
+
+  private static final int DELAY_CLASS_COUNT = 12;
+  private static final int PRIORITY_DROP_PERIOD = 4096;
+
+  private final int node;
+  private final long seed;
+  private final Preemption policy;
+  private final SwitchFilter filter;
+  private final long maxDelayMicros;
+  private final BooleanSupplier isSettling;
+  private final Consumer<ThreadSwitch> listener;
+
+  /** One method in so many has random switches. */
+  private final int methodsPerChosenMethod;
+
+  /** The n-th point of a method is taken with a probability of about this divided by n. */
+  private final int switchRate;
+
+  private final Map<Integer, int[]> pointCounts = new HashMap<>();
+  private final IdentityHashMap<Object, Usage> usages = new IdentityHashMap<>();
+  private final Map<Integer, Long> droppedPriorities = new HashMap<>();
+  private long taskCount;
+  private int preemptibleTaskCount;
+  private int maxThreadId;
+  private int starvedThreadId;
+
+  private static final class Usage {
+    int threadId;
+    int ownerChangeCount;
+
+    Usage(int threadId) {
+      this.threadId = threadId;
+    }
+  }
+
+  private Preemptor(
+      RunContext context, int node, BooleanSupplier isSettling, Consumer<ThreadSwitch> listener) {
+    this.node = node;
+    this.isSettling = isSettling;
+    this.listener = listener;
+    policy = context.scenario().settings().getValue(Setting.PREEMPTION);
+    filter = context.scenario().settings().getValue(Setting.KEPT_SWITCHES);
+    maxDelayMicros = context.getMicros(Setting.ELECTION_TIMEOUT) / 4;
+    RandomStream random = context.createRandom("preemption", 0);
+    seed = random.nextLong(Long.MAX_VALUE);
+    switchRate = 2 << random.nextInt(4);
+    methodsPerChosenMethod =
+        context.target().getThreadMode() == ThreadMode.SIMULATED ? 4 << random.nextInt(4) : 1;
+  }
+
+  /** Returns null if the run preempts nothing. No switch is made once {@code isSettling} holds. */
+  public static @Nullable Preemptor create(
+      RunContext context, int node, BooleanSupplier isSettling, Consumer<ThreadSwitch> listener) {
+    return context.scenario().settings().getValue(Setting.PREEMPTION) == Preemption.NONE
+        ? null
+        : new Preemptor(context, node, isSettling, listener);
+  }
+
+  /** Returns whether the next task of a library without threads gets a stack of its own. */
+  boolean choosePreemptibleTask() {
+    if (isSettling.getAsBoolean()) {
+      return false;
+    } else if (preemptibleTaskCount > 0) {
+      preemptibleTaskCount--;
+      return true;
+    }
+    return drawNumber(node, ++taskCount) % TASKS_PER_PREEMPTIBLE_TASK == 0;
+  }
+
+  @Override
+  public boolean noteAccess(ScheduledThread thread, Object object) {
+    Usage usage = usages.get(object);
+    if (usage == null) {
+      if (usages.size() == MAX_TRACKED_OBJECT_COUNT) {
+        usages.values().removeIf(other -> other.ownerChangeCount == 0);
+        if (usages.size() > MAX_TRACKED_OBJECT_COUNT / 2) {
+          usages.clear();
+        }
+      }
+      usages.put(object, new Usage(thread.getId()));
+      return false;
+    }
+    if (usage.threadId != thread.getId()) {
+      usage.threadId = thread.getId();
+      if (++usage.ownerChangeCount >= MIN_OWNER_CHANGE_COUNT) {
+        preemptibleTaskCount = TASKS_PER_CONTENTION;
+      }
+    }
+    return usage.ownerChangeCount >= MIN_OWNER_CHANGE_COUNT;
+  }
+
+  @Override
+  public long chooseDelay(
+      ScheduledThread thread,
+      Collection<ScheduledThread> runnableThreads,
+      String site,
+      int methodHash,
+      boolean isContended) {
+    if (isSettling.getAsBoolean()) {
+      return NO_SWITCH;
+    }
+    int occurrence = ++pointCounts.computeIfAbsent(methodHash, hash -> new int[1])[0];
+    long pointHash = Digests.combine((long) methodHash << Integer.SIZE | node, occurrence);
+    long draw = drawNumber(pointHash, 0);
+    boolean isDrawn = draw % (occurrence + 2L * switchRate) < switchRate;
+    long delayMicros = NO_SWITCH;
+    if (isContended && isDrawn) {
+      delayMicros = drawDelay(pointHash);
+    } else if (policy == Preemption.PCT) {
+      delayMicros = applyPriorities(thread, runnableThreads, pointHash);
+    } else if (isDrawn
+        && (policy == Preemption.STARVE
+            ? isStarved(thread)
+            : drawNumber(methodHash, -1) % methodsPerChosenMethod == 0)) {
+      delayMicros =
+          policy == Preemption.RANDOM && drawNumber(pointHash, 1) % 2 == 0
+              ? 0
+              : drawDelay(pointHash);
+    }
+    if (delayMicros == NO_SWITCH || (delayMicros == 0 && runnableThreads.isEmpty())) {
+      return NO_SWITCH;
+    }
+    int methodId = SwitchFilter.createId(methodHash);
+    int id = SwitchFilter.createId(pointHash);
+    if (!filter.keepsSwitch(methodId, id)) {
+      return NO_SWITCH;
+    }
+    listener.accept(new ThreadSwitch(id, methodId, node, thread.getName(), site, delayMicros));
+    return delayMicros;
+  }
+
+  /** A thread whose priority drops also stops for a time, since other nodes run in parallel. */
+  private long applyPriorities(
+      ScheduledThread thread, Collection<ScheduledThread> runnableThreads, long pointHash) {
+    if (drawNumber(pointHash, 1) % PRIORITY_DROP_PERIOD < switchRate) {
+      droppedPriorities.put(thread.getId(), -drawNumber(pointHash, 3));
+      return drawDelay(pointHash);
+    }
+    for (ScheduledThread other : runnableThreads) {
+      if (getPriority(other) > getPriority(thread)) {
+        return 0;
+      }
+    }
+    return NO_SWITCH;
+  }
+
+  private long getPriority(ScheduledThread thread) {
+    Long dropped = droppedPriorities.get(thread.getId());
+    return dropped == null ? drawNumber(-1 - node, thread.getId()) : dropped;
+  }
+
+  /** Each of the threads that have reached a point is equally likely to be the starved one. */
+  private boolean isStarved(ScheduledThread thread) {
+    while (maxThreadId < thread.getId()) {
+      if (drawNumber(-1 - node, ++maxThreadId) % maxThreadId == 0) {
+        starvedThreadId = maxThreadId;
+      }
+    }
+    return thread.getId() == starvedThreadId;
+  }
+
+  /** Returns a delay whose logarithm is about uniform. */
+  private long drawDelay(long pointHash) {
+    long draw = drawNumber(pointHash, 2);
+    return 1 + draw / DELAY_CLASS_COUNT % (1 + (maxDelayMicros >> (draw % DELAY_CLASS_COUNT)));
+  }
+
+  private long drawNumber(long key, long index) {
+    return Digests.combine(Digests.combine(seed, key), index) >>> 1;
+  }
+}
