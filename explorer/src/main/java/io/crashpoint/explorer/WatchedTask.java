@@ -1,5 +1,6 @@
 package io.crashpoint.explorer;
 
+import io.crashpoint.sandbox.threads.SimulationThreads;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.time.Duration;
@@ -156,7 +157,8 @@ public final class WatchedTask<T> extends FutureTask<T> {
   }
 
   private @Nullable ThreadInfo getThreadInfo() {
-    Thread current = thread;
+    Thread own = thread;
+    Thread current = own == null ? null : SimulationThreads.findExecutingThread(own);
     return current == null || isDone()
         ? null
         : ManagementFactory.getThreadMXBean().getThreadInfo(current.getId());
@@ -169,7 +171,10 @@ public final class WatchedTask<T> extends FutureTask<T> {
 
   /** Returns a message with the description, {@code problem} and the stack of the started task. */
   public String describeProblem(String problem) {
-    return Arrays.stream(Objects.requireNonNull(thread).getStackTrace())
+    Thread own = Objects.requireNonNull(thread);
+    return Arrays.stream(
+            Objects.requireNonNullElse(SimulationThreads.findExecutingThread(own), own)
+                .getStackTrace())
         .limit(MAX_FRAME_COUNT)
         .map(frame -> "\n\tat " + frame)
         .collect(Collectors.joining("", description.get() + " " + problem, ""));

@@ -14,6 +14,7 @@ import io.crashpoint.explorer.strategy.SearchReport;
 import io.crashpoint.explorer.strategy.SearchStrategy;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.threads.SimulationThreads;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.Option;
@@ -25,8 +26,6 @@ import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -36,7 +35,6 @@ import java.util.function.Predicate;
 
 /** Executes the runs of one campaign. Many threads may share it. */
 public final class RunExecutor {
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /**
    * Holds the snapshots of a full-size run; all pools together take at most a quarter of the heap.
@@ -86,7 +84,7 @@ public final class RunExecutor {
           task,
           feature -> coverage.isKnown(feature.toKey(), task.round()),
           pagePool,
-          THREADS.getCurrentThreadCpuTime());
+          SimulationThreads.getCpuNanos());
     } catch (OutOfMemoryError error) {
       return RunResult.createError(
           task.runId(),
@@ -191,7 +189,7 @@ public final class RunExecutor {
         review.getFeatures().stream().mapToLong(Feature::toKey).toArray(),
         report.corpusCandidates(),
         report.recovery(),
-        THREADS.getCurrentThreadCpuTime() - startNanos,
+        SimulationThreads.getCpuNanos() - startNanos,
         derivable && verdict == Verdict.PASS
             ? observer.createFeedback(schedule.faults(), outcome.statistics())
             : observer.createCoverageFeedback());

@@ -34,6 +34,7 @@ public final class Sandbox {
   private @Nullable NodeEnvironment environment;
   private @Nullable NodeProcess process;
   private RunState runState = new RunState(0);
+  private long delegatedCpuNanos;
   private long remainingBudget;
   private long extraIterations;
   private int eventCount;
@@ -200,6 +201,15 @@ public final class Sandbox {
   /** Returns the locks on shared objects that this simulation holds. */
   public List<Integer> getHeldLockStripes() {
     return heldLockStripes;
+  }
+
+  /** Returns the CPU time that other platform threads have spent for this simulation thread. */
+  public long getDelegatedCpuNanos() {
+    return delegatedCpuNanos;
+  }
+
+  public void addDelegatedCpuNanos(long nanos) {
+    delegatedCpuNanos += nanos;
   }
 
   public RunState getRunState() {

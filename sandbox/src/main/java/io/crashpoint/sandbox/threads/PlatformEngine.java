@@ -28,8 +28,11 @@ final class PlatformEngine implements Engine {
   /** What the checker itself threw on a pooled thread. */
   private @Nullable Throwable failure;
 
+  /** Null while the turn passes. */
+  private volatile @Nullable Thread executingThread;
+
   /** The right of one platform thread to run. */
-  private static final class Turn {
+  private final class Turn {
     private final Thread owner;
     private volatile boolean granted;
 
@@ -45,10 +48,11 @@ final class PlatformEngine implements Engine {
     void await() {
       boolean interrupted = false;
       while (!granted) {
-        LockSupport.park(this);
+        LockSupport.park(PlatformEngine.this);
         interrupted |= Thread.interrupted();
       }
       granted = false;
+      executingThread = owner;
       if (interrupted) {
         owner.interrupt();
       }
@@ -57,6 +61,10 @@ final class PlatformEngine implements Engine {
 
   PlatformEngine(ThreadScheduler scheduler) {
     this.scheduler = scheduler;
+  }
+
+  @Nullable Thread getExecutingThread() {
+    return executingThread;
   }
 
   @Override
@@ -90,6 +98,7 @@ final class PlatformEngine implements Engine {
   }
 
   private void passTurn(@Nullable ScheduledThread next) {
+    executingThread = null;
     if (next == null) {
       simulationTurn.grant();
     } else if (next.stack instanceof Turn turn) {
@@ -101,6 +110,8 @@ final class PlatformEngine implements Engine {
 
   /** Runs {@code first}, and then each successor that has no stack yet. */
   private void runBodies(ScheduledThread first) {
+    long startNanos = SimulationThreads.readOwnCpuNanos();
+    executingThread = Thread.currentThread();
     Sandbox.setCurrent(sandbox);
     Turn turn = new Turn(Thread.currentThread());
     ScheduledThread thread = first;
@@ -115,6 +126,7 @@ final class PlatformEngine implements Engine {
       thread = null;
     }
     Sandbox.clearCurrent();
+    sandbox.addDelegatedCpuNanos(SimulationThreads.readOwnCpuNanos() - startNanos);
     passTurn(thread);
   }
 }

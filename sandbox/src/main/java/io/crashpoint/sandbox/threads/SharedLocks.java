@@ -21,7 +21,7 @@ public final class SharedLocks {
   public static void lock(Sandbox sandbox, Object object) {
     int stripe = getStripe(object);
     while (OWNERS.get(stripe) != sandbox && !OWNERS.compareAndSet(stripe, null, sandbox)) {
-      LockSupport.parkNanos(1);
+      LockSupport.parkNanos(OWNERS, 1);
     }
     sandbox.getHeldLockStripes().add(stripe);
   }
@@ -40,6 +40,10 @@ public final class SharedLocks {
     while (!stripes.isEmpty()) {
       OWNERS.compareAndSet(stripes.remove(stripes.size() - 1), sandbox, null);
     }
+  }
+
+  static boolean isWaiting(Thread thread) {
+    return LockSupport.getBlocker(thread) == OWNERS;
   }
 
   private static int getStripe(Object object) {

@@ -1,0 +1,32 @@
+package io.crashpoint.sandbox.threads;
+
+import io.crashpoint.sandbox.runtime.Sandbox;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** Tells about the platform threads that work for a simulation's own thread. */
+public final class SimulationThreads {
+  private SimulationThreads() {}
+
+  /**
+   * Returns the thread that executes the run of {@code simulationThread} at this moment, or null
+   * while that is changing, or while it waits for a parallel simulation.
+   */
+  public static @Nullable Thread findExecutingThread(Thread simulationThread) {
+    Thread thread =
+        LockSupport.getBlocker(simulationThread) instanceof PlatformEngine engine
+            ? engine.getExecutingThread()
+            : simulationThread;
+    return thread == null || SharedLocks.isWaiting(thread) ? null : thread;
+  }
+
+  /** Returns the CPU time of the calling thread, and of the simulated threads that it has ended. */
+  public static long getCpuNanos() {
+    return readOwnCpuNanos() + Sandbox.getCurrent().getDelegatedCpuNanos();
+  }
+
+  static long readOwnCpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+}
