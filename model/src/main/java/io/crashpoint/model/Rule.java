@@ -76,7 +76,10 @@ public enum Rule {
       "After faults stop, the cluster commits and every member catches up."),
   RESOURCE_LEAK(
       Severity.UNAVAILABILITY,
-      "A node's files, bytes and descriptors stay bounded as a fault cycle repeats.");
+      "A node's files, bytes and descriptors stay bounded as a fault cycle repeats."),
+  WRONG_WORKLOAD_STATE(
+      Severity.INCONSISTENCY,
+      "A workload's state equals a replay of the committed commands through its applied index.");
 
   private final Severity severity;
   private final String promise;

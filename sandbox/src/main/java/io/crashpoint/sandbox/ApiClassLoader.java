@@ -8,6 +8,7 @@ import io.crashpoint.sandbox.runtime.Loops;
 import io.crashpoint.sandbox.threads.StaticFields;
 import io.crashpoint.sandbox.time.ClockCalls;
 import io.crashpoint.target.Target;
+import io.crashpoint.target.workload.Workload;
 import io.crashpoint.trace.Event;
 import java.util.List;
 
@@ -19,6 +20,7 @@ final class ApiClassLoader extends ClassLoader {
   private static final List<String> EXPOSED_PACKAGES =
       List.of(
           Target.class.getPackageName(),
+          Workload.class.getPackageName(),
           Event.class.getPackageName(),
           Loops.class.getPackageName(),
           SimulatedThread.class.getPackageName(),

@@ -4,12 +4,14 @@ import io.crashpoint.sandbox.coverage.CoverageSite;
 import io.crashpoint.sandbox.coverage.LibraryCoverage;
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.target.Target;
+import io.crashpoint.target.workload.Workload;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
+import org.jspecify.annotations.Nullable;
 
 /** A target in its own class loader. One instance serves every run and every thread. */
 public final class LoadedTarget implements Closeable {
@@ -19,11 +21,15 @@ public final class LoadedTarget implements Closeable {
 
   private final List<LoadedTarget> earlierBuilds;
 
+  private final @Nullable Workload workload;
+
   private LoadedTarget(
       TargetClassLoader loader,
       LibraryCode libraryCode,
       Target target,
+      @Nullable Workload workload,
       List<LoadedTarget> earlierBuilds) {
+    this.workload = workload;
     this.earlierBuilds = earlierBuilds;
     this.loader = loader;
     this.libraryCode = libraryCode;
@@ -53,6 +59,7 @@ public final class LoadedTarget implements Closeable {
                     () ->
                         new ServiceConfigurationError(
                             "its adapter has no META-INF/services/" + Target.class.getName())),
+            loadWorkload(loader),
             bundle.listEarlierBundles().stream().map(earlier -> load(earlier, false)).toList());
       } catch (ServiceConfigurationError | LinkageError error) {
         loader.close();
@@ -65,9 +72,27 @@ public final class LoadedTarget implements Closeable {
     }
   }
 
+  private static @Nullable Workload loadWorkload(TargetClassLoader loader) {
+    List<Workload> workloads =
+        ServiceLoader.load(Workload.class, loader).stream()
+            .map(ServiceLoader.Provider::get)
+            .toList();
+    if (workloads.size() > 1) {
+      throw new ServiceConfigurationError(
+          "its jars provide several workloads, expected at most one: "
+              + workloads.stream().map(workload -> workload.getClass().getName()).toList());
+    }
+    return workloads.isEmpty() ? null : workloads.get(0);
+  }
+
+  /** Returns the workload that the jars provide, or null for the built-in key-value store. */
+  public @Nullable Workload getWorkload() {
+    return workload;
+  }
+
   /** Returns a view that calls {@code wrapper}, which delegates to {@link #getTarget}. */
   public LoadedTarget withTarget(Target wrapper) {
-    return new LoadedTarget(loader, libraryCode, wrapper, earlierBuilds);
+    return new LoadedTarget(loader, libraryCode, wrapper, workload, earlierBuilds);
   }
 
   public List<Target> getEarlierTargets() {
@@ -87,9 +112,13 @@ public final class LoadedTarget implements Closeable {
     return target;
   }
 
-  /** Returns whether the class with the binary name {@code className} is in a library jar. */
+  /**
+   * Returns whether the class with the binary name {@code className} is in a library jar, or in or
+   * below the package of the workload.
+   */
   public boolean isLibraryClass(String className) {
-    return loader.isLibraryClass(className);
+    return loader.isLibraryClass(className)
+        || (workload != null && className.startsWith(workload.getClass().getPackageName() + "."));
   }
 
   public ThreadMode getThreadMode() {

@@ -20,6 +20,7 @@ import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.step.StepRunner;
 import io.crashpoint.simulator.workload.Clients;
 import io.crashpoint.simulator.workload.PaddingIndex;
+import io.crashpoint.simulator.workload.ReplayCheck;
 import io.crashpoint.simulator.workload.RestartTraffic;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
@@ -84,6 +85,8 @@ public final class Simulation {
     cluster.setRestartListener(
         new RestartTraffic(context, cluster.getNetwork(), clients)::handleRestart);
     StepRunner runner = new StepRunner(context, cluster, clients, recorder);
+    ReplayCheck replay =
+        context.target().getWorkload() == null ? null : new ReplayCheck(context, cluster);
     try {
       cluster.startNewNodes(scenario.settings().getInitialVoters());
       for (int index = 0; index < scenario.steps().size() && !context.queue().isHalted(); index++) {
@@ -92,6 +95,9 @@ public final class Simulation {
       }
     } finally {
       cluster.getNodes().forEach(ClusterNode::releaseResources);
+      if (replay != null) {
+        replay.releaseResources();
+      }
     }
     recorder.throwCheckerError();
     context.checkEscape();

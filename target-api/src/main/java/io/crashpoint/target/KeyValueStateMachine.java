@@ -1,5 +1,6 @@
 package io.crashpoint.target;
 
+import io.crashpoint.target.workload.WorkloadDriver;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.StateDigest;
@@ -12,17 +13,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state machine that the harness gives every library. It reports each apply, snapshot and
  * restore as a fact, and never throws on wrong input: the model judges it.
+ *
+ * <p>With a {@link io.crashpoint.target.workload.Workload}, it passes each command to the
+ * workload's state and carries that state in its snapshots, so every adapter runs every workload.
  */
 public final class KeyValueStateMachine {
   private static final byte[] ABSENT = new byte[0];
 
   private final long snapshotBytes;
   private final Consumer<Event> recorder;
+  private final @Nullable WorkloadDriver workload;
   private Map<String, byte[]> values = new LinkedHashMap<>();
   private StateDigest digest = StateDigest.EMPTY;
 
   /** Creates an empty state machine whose snapshots are padded to {@code snapshotBytes}. */
   public KeyValueStateMachine(long snapshotBytes, Consumer<Event> recorder) {
+    this(snapshotBytes, recorder, null);
+  }
+
+  /** Creates an empty state machine that also drives {@code workload}, unless that is null. */
+  public KeyValueStateMachine(
+      long snapshotBytes, Consumer<Event> recorder, @Nullable WorkloadDriver workload) {
+    this.workload = workload;
     this.snapshotBytes = snapshotBytes;
     this.recorder = recorder;
   }
@@ -31,12 +43,22 @@ public final class KeyValueStateMachine {
    * Applies the command in the entry at {@code index}; returns false if it was a compare-and-set
    * that did not match.
    */
-  public synchronized boolean applyCommand(long index, byte[] commandBytes) {
+  public boolean applyCommand(long index, byte[] commandBytes) {
+    Command command = Command.decode(commandBytes);
+    boolean successful = updateValues(index, commandBytes, command);
+    // A workload's storage calls may suspend the thread, which must not hold the monitor then.
+    if (workload != null && command != null) {
+      workload.applyCommand(index, command.value());
+    }
+    return successful;
+  }
+
+  private synchronized boolean updateValues(
+      long index, byte[] commandBytes, @Nullable Command command) {
     long commandHash = Digests.hashCommand(commandBytes);
     digest =
         new StateDigest(index, Digests.extendState(digest.digest(), commandHash), digest.intact());
     recorder.accept(new Event.Applied(index, commandHash, digest.digest()));
-    Command command = Command.decode(commandBytes);
     if (command == null) {
       return false;
     }
@@ -68,9 +90,15 @@ public final class KeyValueStateMachine {
   }
 
   /** Captures the present state. Later commands do not change what the source returns. */
-  public synchronized SnapshotSource captureSnapshot() {
-    recorder.accept(new Event.SnapshotCaptured(digest));
-    return new SnapshotSource(new SnapshotContent(digest, values).encode(snapshotBytes));
+  public SnapshotSource captureSnapshot() {
+    Map<String, byte[]> workloadValues =
+        workload == null ? null : Map.of(WorkloadDriver.KEY, workload.captureSnapshot());
+    synchronized (this) {
+      recorder.accept(new Event.SnapshotCaptured(digest));
+      return new SnapshotSource(
+          new SnapshotContent(digest, workloadValues == null ? values : workloadValues)
+              .encode(snapshotBytes));
+    }
   }
 
   /** Starts a restore. The state changes only in {@link SnapshotSink#finishRestore}. */
@@ -78,9 +106,15 @@ public final class KeyValueStateMachine {
     return new SnapshotSink(this);
   }
 
-  synchronized void replaceState(SnapshotContent content, long byteCount) {
-    values = content.values();
-    digest = content.digest();
-    recorder.accept(new Event.SnapshotRestored(digest, byteCount));
+  void replaceState(SnapshotContent content, long byteCount) {
+    byte[] workloadSnapshot = content.values().get(WorkloadDriver.KEY);
+    synchronized (this) {
+      values = content.values();
+      digest = content.digest();
+      recorder.accept(new Event.SnapshotRestored(digest, byteCount));
+    }
+    if (workload != null && workloadSnapshot != null && content.digest().intact()) {
+      workload.restoreSnapshot(workloadSnapshot);
+    }
   }
 }

@@ -45,7 +45,9 @@ public sealed interface Event {
      */
     STALLED,
     /** The node's files, bytes or descriptors kept growing as a fault cycle repeated. */
-    LEAKED
+    LEAKED,
+    /** The state of the workload differs from a replay of the committed commands. */
+    DIVERGED
   }
 
   /** Fact: a storage call began. */

@@ -140,12 +140,14 @@ public final class LifecycleRules {
     boolean recovering = node.phase == NodeState.Phase.RECOVERING;
     node.endLeadership();
     node.phase = NodeState.Phase.DOWN;
-    // No fault excuses an endless loop. Refusing to run on a replaced disk is safe.
-    if ((failure.faultInjected() && failure.kind() != Event.FailureKind.HUNG)
+    // No fault excuses an endless loop or a wrong state. Refusing to run on a replaced disk is
+    // safe.
+    boolean diverged = failure.kind() == Event.FailureKind.DIVERGED;
+    if ((failure.faultInjected() && failure.kind() != Event.FailureKind.HUNG && !diverged)
         || (node.disk.replaced && failure.kind() == Event.FailureKind.STOPPED)) {
       return;
     }
-    if (recovering) {
+    if (recovering && !diverged) {
       model.reject(createRecoveryFailure(new RecoveryObligation(model, node), failure));
       return;
     }
@@ -155,6 +157,7 @@ public final class LifecycleRules {
           case HUNG -> Rule.NODE_HUNG;
           case STALLED -> Rule.NO_PROGRESS;
           case LEAKED -> Rule.RESOURCE_LEAK;
+          case DIVERGED -> Rule.WRONG_WORKLOAD_STATE;
         };
     model.reject(node, rule, formatKind(failure), formatKind(failure) + ": " + failure.reason());
   }

@@ -11,9 +11,11 @@ import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.workload.WorkloadDriver;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,8 @@ public final class Cluster {
   private final FaultInjector faultInjector;
   private final DiskFaults diskFaults;
   private Consumer<ClusterNode> restartListener = node -> {};
+  private BiConsumer<ClusterNode, WorkloadDriver.Observation> workloadListener =
+      (node, observation) -> {};
   private @Nullable ClusterNode leader;
   private long highestLeaderTerm;
   private boolean settling;
@@ -94,6 +98,15 @@ public final class Cluster {
   /** Sets what is called after each start of a node but its first. */
   public void setRestartListener(Consumer<ClusterNode> listener) {
     restartListener = listener;
+  }
+
+  /** Sets what is called, inside the node's task, after each operation of a workload's state. */
+  public void setWorkloadListener(BiConsumer<ClusterNode, WorkloadDriver.Observation> listener) {
+    workloadListener = listener;
+  }
+
+  void reportWorkload(ClusterNode node, WorkloadDriver.Observation observation) {
+    workloadListener.accept(node, observation);
   }
 
   void reportRestart(int node) {

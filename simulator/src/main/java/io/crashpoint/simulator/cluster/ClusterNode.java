@@ -29,6 +29,7 @@ import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
+import io.crashpoint.target.workload.WorkloadDriver;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import java.util.Objects;
@@ -306,6 +307,11 @@ public final class ClusterNode implements IncarnationHost {
   @Override
   public @Nullable Preemptor getPreemptor() {
     return preemptor;
+  }
+
+  @Override
+  public void observeWorkload(WorkloadDriver.Observation observation) {
+    cluster.reportWorkload(this, observation);
   }
 
   @Override

@@ -21,6 +21,8 @@ import io.crashpoint.target.NodeObserver;
 import io.crashpoint.target.NodeSettings;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.target.TaskExecutor;
+import io.crashpoint.target.workload.Workload;
+import io.crashpoint.target.workload.WorkloadDriver;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
@@ -57,6 +59,8 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
   private final NodeClock clock;
   private final SimulatedDisk disk;
   private final KeyValueStateMachine stateMachine;
+  private final WorkloadDriver workloadDriver =
+      new WorkloadDriver(this::observeWorkload, this::reportFailure);
   private final NodeSettings settings;
   private final Scheduler scheduler;
   private @Nullable TargetNode targetNode;
@@ -84,7 +88,10 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
     clock = NodeClock.drawClock(context, nodeId);
     disk = new SimulatedDisk(image, this::interceptCall, context.pagePool());
     stateMachine =
-        new KeyValueStateMachine(context.getSetting(Setting.SNAPSHOT_BYTES), this::recordEvent);
+        new KeyValueStateMachine(
+            context.getSetting(Setting.SNAPSHOT_BYTES),
+            this::recordEvent,
+            context.target().getWorkload() == null ? null : workloadDriver);
     Settings values = context.scenario().settings();
     settings =
         new NodeSettings(
@@ -124,7 +131,36 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
   }
 
   public void startNode() {
-    runAdapterCall(() -> targetNode = context.target().getTarget().startNode(this));
+    runAdapterCall(
+        () -> {
+          openWorkload();
+          if (alive) {
+            targetNode = context.target().getTarget().startNode(this);
+          }
+        });
+  }
+
+  /** Starts the workload's state without a library. */
+  public void startWorkload() {
+    runAdapterCall(this::openWorkload);
+  }
+
+  /** Applies {@code command} to the state that {@link #startWorkload} opened. */
+  public void applyToWorkload(long index, byte[] command) {
+    runAdapterCall(() -> workloadDriver.applyCommand(index, command));
+  }
+
+  private void openWorkload() throws IOException {
+    Workload workload = context.target().getWorkload();
+    if (workload != null) {
+      workloadDriver.openState(workload, getDataDirectory());
+    }
+  }
+
+  private void observeWorkload(WorkloadDriver.Observation observation) {
+    if (alive) {
+      host.observeWorkload(observation);
+    }
   }
 
   /** Calls the node on its protocol executor, unless the incarnation ends first. */

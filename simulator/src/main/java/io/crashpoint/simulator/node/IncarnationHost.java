@@ -2,6 +2,7 @@ package io.crashpoint.simulator.node;
 
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.disk.StorageCall;
+import io.crashpoint.target.workload.WorkloadDriver;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,9 @@ public interface IncarnationHost {
   }
 
   default void writeLog(String text) {}
+
+  /** Sees the state of the target's workload after an operation. */
+  default void observeWorkload(WorkloadDriver.Observation observation) {}
 
   /** The library stopped, threw or hung; the host ends the incarnation. */
   void handleFailure(Event.FailureKind kind, FailureCause cause);

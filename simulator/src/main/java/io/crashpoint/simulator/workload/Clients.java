@@ -11,8 +11,12 @@ import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.Command;
 import io.crashpoint.target.OperationCallback;
+import io.crashpoint.target.workload.Workload;
+import io.crashpoint.target.workload.WorkloadDriver;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
+import java.util.Arrays;
+import java.util.Random;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -116,8 +120,15 @@ public final class Clients {
    */
   public void writeOnce(ClusterNode node, int commandBytes, Consumer<Boolean> completion) {
     long callId = ++callCount;
-    byte[] command =
-        commandBytes == 0 ? createCommand(node, callId) : createSizedCommand(callId, commandBytes);
+    Workload workload = context.target().getWorkload();
+    byte[] command;
+    if (workload != null) {
+      command = createWorkloadCommand(workload, node, callId, commandBytes);
+    } else if (commandBytes == 0) {
+      command = createCommand(node, callId);
+    } else {
+      command = createSizedCommand(callId, commandBytes);
+    }
     submitCall(node, callId, command, completion);
   }
 
@@ -234,6 +245,21 @@ public final class Clients {
         completion.accept(false);
       }
     }
+  }
+
+  /** Pads a command that is shorter than {@code commandBytes}; decoding ignores the padding. */
+  private byte[] createWorkloadCommand(
+      Workload workload, ClusterNode node, long callId, int commandBytes) {
+    int headerBytes = Command.getHeaderBytes(WorkloadDriver.KEY);
+    byte[] value =
+        workload.createCommand(
+            new Random(random.nextLong()),
+            commandBytes == 0
+                ? sizes.drawValueBytes(node, headerBytes)
+                : commandBytes - headerBytes);
+    byte[] command =
+        new Command(callId, Command.Operation.PUT, WorkloadDriver.KEY, new byte[0], value).encode();
+    return Arrays.copyOf(command, Math.max(command.length, commandBytes));
   }
 
   /** All such commands have one key, so that the state holds only the last of them. */

@@ -1,0 +1,110 @@
+package io.crashpoint.simulator.workload;
+
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.simulator.cluster.Cluster;
+import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.node.Incarnation;
+import io.crashpoint.simulator.node.IncarnationHost;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.workload.WorkloadDriver.CommandGiven;
+import io.crashpoint.target.workload.WorkloadDriver.Observation;
+import io.crashpoint.target.workload.WorkloadDriver.StateReached;
+import io.crashpoint.trace.Event;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares each node's workload state with a replay: one more instance of that state, on a disk
+ * without faults, which applies each committed command once and never restores a snapshot.
+ */
+public final class ReplayCheck implements IncarnationHost {
+  private final Cluster cluster;
+  private final RunContext replayContext;
+  private final Incarnation replay;
+  private final Map<Long, Long> digestsByIndex = new HashMap<>();
+  private long replayedIndex;
+  private @Nullable FailureCause replayFailure;
+
+  /** Starts to check the nodes of {@code cluster}, whose target must have a workload. */
+  public ReplayCheck(RunContext context, Cluster cluster) {
+    this.cluster = cluster;
+    replayContext = context.withNewQueue();
+    replay = new Incarnation(replayContext, this, 0, 0, DiskImage.EMPTY);
+    replay.startWorkload();
+    waitForReplay();
+    // An observation is made inside a node's task, and the replay needs a task of its own.
+    cluster.setWorkloadListener(
+        (node, observation) ->
+            context.queue().scheduleAfter(0, () -> handleObservation(node, observation)));
+  }
+
+  public void releaseResources() {
+    replay.end();
+    replay.releaseResources();
+  }
+
+  /** The replay has its own virtual time, so the cluster does not run meanwhile. */
+  private void waitForReplay() {
+    replayContext
+        .queue()
+        .runUntil(
+            () -> digestsByIndex.containsKey(replayedIndex) || replayFailure != null,
+            replayContext.getLivenessBoundMicros());
+  }
+
+  private void handleObservation(ClusterNode node, Observation observation) {
+    if (observation instanceof StateReached state) {
+      checkState(node, state);
+    } else if (observation instanceof CommandGiven given && given.index() > replayedIndex) {
+      replayedIndex = given.index();
+      replay.applyToWorkload(given.index(), given.command());
+      waitForReplay();
+    }
+  }
+
+  private void checkState(ClusterNode node, StateReached observation) {
+    String problem = describeProblem(observation);
+    // A workload does not claim to detect damage to synced data, and a snapshot spreads it.
+    if (problem != null && !cluster.isAnyNodeCorrupted()) {
+      String site = "after " + ValueType.formatName(observation.operation());
+      FailureCause cause = new FailureCause(site + ", " + problem, "workload state " + site);
+      node.start();
+      node.withIncarnation(current -> node.handleFailure(Event.FailureKind.DIVERGED, cause));
+    }
+  }
+
+  private @Nullable String describeProblem(StateReached observation) {
+    long index = observation.expectedIndex();
+    Long expectedDigest = digestsByIndex.get(index);
+    if (replayFailure != null) {
+      return "the replay of the committed commands failed: " + replayFailure.reason();
+    } else if (observation.appliedIndex() != index) {
+      return "the applied index is %d, expected %d".formatted(observation.appliedIndex(), index);
+    } else if (expectedDigest == null) {
+      return "the applied index is " + index + ", at which no command was applied";
+    } else if (expectedDigest != observation.digest()) {
+      return "the state at applied index %d has digest %016x, but a replay of the committed commands has %016x"
+          .formatted(index, observation.digest(), expectedDigest);
+    }
+    return null;
+  }
+
+  @Override
+  public void observeWorkload(Observation observation) {
+    if (observation instanceof StateReached state) {
+      digestsByIndex.put(state.expectedIndex(), state.digest());
+    }
+  }
+
+  @Override
+  public void recordEvent(Event event) {}
+
+  @Override
+  public void handleFailure(Event.FailureKind kind, FailureCause cause) {
+    replay.end();
+    replayFailure = cause;
+  }
+}

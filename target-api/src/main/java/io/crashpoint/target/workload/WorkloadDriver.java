@@ -1,0 +1,122 @@
+package io.crashpoint.target.workload;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives one {@link WorkloadState} the commands and snapshots that it does not include yet, and
+ * observes it after each. The harness uses this class; adapters and workloads do not.
+ */
+public final class WorkloadDriver {
+  /** The key of the commands, and of the part of a snapshot, that belong to the workload. */
+  public static final String KEY = "workload";
+
+  /** What a state has just done. */
+  public enum Operation {
+    OPEN,
+    APPLY,
+    RESTORE
+  }
+
+  /** What the driver reports. */
+  public sealed interface Observation {}
+
+  /** A command is about to be applied. A crash in the apply may leave it in the state. */
+  public record CommandGiven(long index, byte[] command) implements Observation {}
+
+  /**
+   * The state after an operation.
+   *
+   * @param expectedIndex the index of the command or the snapshot; {@code appliedIndex} for an open
+   */
+  public record StateReached(
+      Operation operation, long expectedIndex, long appliedIndex, long digest)
+      implements Observation {}
+
+  private interface StateCall {
+    void run(WorkloadState current) throws IOException;
+  }
+
+  private final Consumer<Observation> observer;
+  private final Consumer<Throwable> failureHandler;
+
+  /** Null before the state is open, and after it has failed. */
+  private @Nullable WorkloadState state;
+
+  /** The {@code failureHandler} must end the incarnation, because a library could hide a throw. */
+  public WorkloadDriver(Consumer<Observation> observer, Consumer<Throwable> failureHandler) {
+    this.observer = observer;
+    this.failureHandler = failureHandler;
+  }
+
+  /** Opens the state of {@code workload} in its own directory below {@code dataDirectory}. */
+  public void openState(Workload workload, Path dataDirectory) throws IOException {
+    Path directory = Files.createDirectories(dataDirectory.resolve(KEY));
+    try (FileChannel parent = FileChannel.open(dataDirectory)) {
+      parent.force(true);
+    }
+    state = workload.openState(directory);
+    callState(current -> observeState(Operation.OPEN, current.getAppliedIndex(), current));
+  }
+
+  /** Applies {@code command}, unless the state includes {@code index}. */
+  public void applyCommand(long index, byte[] command) {
+    callState(
+        current -> {
+          if (index > current.getAppliedIndex()) {
+            observer.accept(new CommandGiven(index, command));
+            current.applyCommand(index, command.clone());
+            observeState(Operation.APPLY, index, current);
+          }
+        });
+  }
+
+  /** Returns the applied index, which may be ahead of the library's, and the state's snapshot. */
+  public byte[] captureSnapshot() {
+    ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+    callState(
+        current -> {
+          new DataOutputStream(snapshot).writeLong(current.getAppliedIndex());
+          current.writeSnapshot(snapshot);
+        });
+    return snapshot.toByteArray();
+  }
+
+  /** Restores a result of {@link #captureSnapshot}, unless the state includes its index. */
+  public void restoreSnapshot(byte[] snapshot) {
+    callState(
+        current -> {
+          long index = ByteBuffer.wrap(snapshot).getLong();
+          if (index > current.getAppliedIndex()) {
+            current.restoreSnapshot(
+                index, new ByteArrayInputStream(snapshot, Long.BYTES, snapshot.length));
+            observeState(Operation.RESTORE, index, current);
+          }
+        });
+  }
+
+  private void observeState(Operation operation, long index, WorkloadState current)
+      throws IOException {
+    observer.accept(
+        new StateReached(operation, index, current.getAppliedIndex(), current.computeDigest()));
+  }
+
+  private void callState(StateCall call) {
+    try {
+      if (state != null) {
+        call.run(state);
+      }
+    } catch (IOException | RuntimeException exception) {
+      state = null;
+      failureHandler.accept(exception);
+    }
+  }
+}
