@@ -51,6 +51,25 @@ steps:
     assertThat(firstRun.get("event_count").asInt()).isGreaterThan(3_600);
   }
 
+  @Test
+  void aMessageStormIsAStallAndNotInconclusive() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path script =
+        launcher.writeFile(
+            "script.yaml",
+            """
+            library: {retained_entries: 0, segment_bytes: 128}
+            steps:
+              - [{elect: A}, {isolate: B}, {write: 20}, {snapshot: A}, {heal: B}, {catch_up: B}]
+              - lose_disk: B
+            """);
+    Path mutant = Launcher.buildMutant("reported/snapshot-not-resent-after-disk-loss");
+
+    launcher.runCommand("replay", script).assertStatus(0);
+    assertThat(launcher.runCommand("replay", script, "--library", mutant).assertStatus(1).output())
+        .contains("no-progress");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -9,6 +9,8 @@ import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.recording.Recorder;
+import io.crashpoint.simulator.recording.RunStatistics;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
 import io.crashpoint.trace.Configuration;
@@ -30,9 +32,18 @@ public final class LivenessCheck {
   private static final int SYNCS_PER_ENTRY = 10;
   private static final int MAX_RETRY_INTERVAL_HEARTBEATS = 64;
 
+  /**
+   * A wait ends early, as a livelock, after this many events beyond the allowance for heartbeats.
+   */
+  private static final long MAX_EVENT_COUNT = 1_000_000;
+
+  private static final long EVENTS_PER_HEARTBEAT = 1_000;
+  private static final long EVENTS_PER_OPERATION = 500;
+
   private final RunContext context;
   private final Cluster cluster;
   private final Clients clients;
+  private final Recorder recorder;
   private final TraceValidator validator;
   private final long startMicros;
   private long previousIndex;
@@ -40,12 +51,12 @@ public final class LivenessCheck {
   private long retryCount;
   private boolean restartRequired;
 
-  public LivenessCheck(
-      RunContext context, Cluster cluster, Clients clients, TraceValidator validator) {
+  public LivenessCheck(RunContext context, Cluster cluster, Clients clients, Recorder recorder) {
     this.context = context;
     this.cluster = cluster;
     this.clients = clients;
-    this.validator = validator;
+    this.recorder = recorder;
+    validator = recorder.getValidator();
     startMicros = context.queue().getNowMicros();
     previousIndex = validator.getSavedIndex();
   }
@@ -75,7 +86,7 @@ public final class LivenessCheck {
     }
     cluster.setSettling(false);
     if (restartRequired) {
-      new LivenessCheck(context, cluster, clients, validator).checkLiveness();
+      new LivenessCheck(context, cluster, clients, recorder).checkLiveness();
     }
   }
 
@@ -115,18 +126,37 @@ public final class LivenessCheck {
     return SYNCS_PER_ENTRY * validator.getSavedIndex() * context.getMicros(Setting.DISK_LATENCY);
   }
 
-  /** Restarts nodes that are down and runs {@code action}, each heartbeat interval. */
+  /**
+   * Restarts nodes that are down and runs {@code action}, each heartbeat interval. A message storm
+   * ends the wait like a timeout, before it exhausts the run's events.
+   */
   private boolean waitUntil(BooleanSupplier condition, Runnable action, long timeoutMicros) {
-    return context
+    RunStatistics statistics = recorder.getStatistics();
+    long waitStartMicros = context.queue().getNowMicros();
+    long heartbeatMicros = context.getMicros(Setting.HEARTBEAT_INTERVAL);
+    long eventLimit =
+        statistics.getEventCount()
+            + MAX_EVENT_COUNT
+            + EVENTS_PER_OPERATION
+                * (context.scenario().countOperations()
+                    + context.scenario().settings().getSnapshotChunkCount());
+    BooleanSupplier storm =
+        () ->
+            statistics.getEventCount() > eventLimit
+                && statistics.getEventCount() - eventLimit
+                    > EVENTS_PER_HEARTBEAT
+                        * ((context.queue().getNowMicros() - waitStartMicros) / heartbeatMicros);
+    context
         .queue()
         .repeatUntil(
             () -> {
               cluster.selectNodes(Nodes.ALL).forEach(ClusterNode::start);
               action.run();
             },
-            context.getMicros(Setting.HEARTBEAT_INTERVAL),
-            condition,
+            heartbeatMicros,
+            () -> condition.getAsBoolean() || storm.getAsBoolean(),
             timeoutMicros);
+    return condition.getAsBoolean();
   }
 
   private void requireRead(long timeoutMicros) {

@@ -64,7 +64,7 @@ public final class LoadCheck {
     if (cluster.isAnyNodeCorrupted()) {
       return; // Damaged data may legally keep a node down, and with it a quorum.
     }
-    LivenessCheck liveness = new LivenessCheck(context, cluster, clients, validator);
+    LivenessCheck liveness = new LivenessCheck(context, cluster, clients, recorder);
     liveness.endFaults();
     cluster.startNewNodes(voters);
     long timeoutMicros = liveness.getBoundMicros();

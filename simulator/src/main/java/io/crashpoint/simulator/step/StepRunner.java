@@ -108,7 +108,7 @@ public final class StepRunner {
           .fillRun();
     } else if (step instanceof Step.Settle) {
       checkOverlappingWrites();
-      new LivenessCheck(context, cluster, clients, recorder.getValidator()).checkLiveness();
+      new LivenessCheck(context, cluster, clients, recorder).checkLiveness();
     } else {
       throw new IllegalArgumentException("no case for step " + step.format());
     }
