@@ -3,7 +3,9 @@ package io.crashpoint.campaign;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.WatchedTask;
+import io.crashpoint.explorer.attribution.SuspectRanker;
 import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.finding.CodeLocation;
 import io.crashpoint.explorer.finding.Finding;
 import io.crashpoint.explorer.finding.FindingGroup;
 import io.crashpoint.explorer.shrink.Shrinker;
@@ -75,14 +77,16 @@ final class FindingConfirmer {
     }
   }
 
-  private record ShrunkFinding(Finding finding, double cpuSeconds) {}
+  private record ShrunkFinding(
+      Finding finding, List<CodeLocation> suspectedLocations, double cpuSeconds) {}
 
   private ShrunkFinding shrinkGroup(PendingGroup pending) {
     long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    Finding finding =
-        Shrinker.shrinkGroup(new RunExecutor(pending.campaign(), build.target()), pending.group());
+    RunExecutor executor = new RunExecutor(pending.campaign(), build.target());
+    Finding finding = Shrinker.shrinkGroup(executor, pending.group());
     return new ShrunkFinding(
         finding,
+        SuspectRanker.rankLocations(build.target(), executor.getScenarioFactory(), finding),
         (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos) / 1e9);
   }
 
@@ -104,6 +108,7 @@ final class FindingConfirmer {
       Files.move(unconfirmed, file, StandardCopyOption.ATOMIC_MOVE);
       return new ReportedFinding(
           finding,
+          shrunk.suspectedLocations(),
           evidence,
           file,
           pending.isMain() ? commands.configFile() : file,

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crashpoint.explorer.CrashPointCounts;
 import io.crashpoint.explorer.RunFinding;
 import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.finding.CodeLocation;
 import io.crashpoint.explorer.finding.Finding;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
@@ -136,6 +137,14 @@ public final class SummaryWriter {
         .put("shrink_cpu_seconds", reported.shrinkCpuSeconds())
         .put("replay", reported.replayCommand());
     object.put("cause", finding.cause().summary()).put("repair", finding.cause().repair());
+    ArrayNode locations = object.putArray("suspected_locations");
+    for (CodeLocation location : reported.suspectedLocations()) {
+      locations
+          .addObject()
+          .put("class", location.className())
+          .put("method", location.method())
+          .put("line", location.line());
+    }
     finding.group().symptomIds().forEach(object.putArray("symptoms")::add);
     finding.group().profiles().forEach(object.putArray("profiles")::add);
   }

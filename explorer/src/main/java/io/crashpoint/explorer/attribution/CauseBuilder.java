@@ -4,6 +4,7 @@ import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.LostEffect;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.finding.Cause;
+import io.crashpoint.model.Rule;
 import io.crashpoint.sandbox.LibraryCode;
 import io.crashpoint.scenario.step.ValueType;
 import java.util.ArrayList;
@@ -51,8 +52,15 @@ final class CauseBuilder {
       addCall("unsynced", origin);
     }
     classNames.clear();
+    NodeAction lastWrite = reliance == null ? null : history.findLastWrite(role, reliance);
+    if (callKind == CallKind.WRITE
+        && lastWrite != null
+        && origin != null
+        && !lastWrite.formatSite().equals(origin.formatSite())) {
+      stacks.add(lastWrite.createStack("last before that", 1));
+    }
     if (reliance != null) {
-      stacks.add(reliance.createStack("relies on it"));
+      stacks.add(reliance.createStack("relies on it", 0.5));
     }
     String sync =
         callKind == CallKind.WRITE || callKind == CallKind.TRUNCATE
@@ -78,7 +86,7 @@ final class CauseBuilder {
       boolean anyError =
           ioError.isInRecovery() && action.isCall(CallKind.DELETE, CallKind.TRUNCATE);
       keyParts.add(anyError ? "error in recovery" : "error on " + ioError.getRole());
-      stacks.add(ioError.createStack("failed"));
+      stacks.add(ioError.createStack("failed", 1));
       addAction("then", action);
       return createCause(
           "mishandled-error",
@@ -133,8 +141,12 @@ final class CauseBuilder {
         && symptom.failureSite().isEmpty()) {
       keyParts.add(offender.formatSite());
       addClasses(offender);
-      stacks.add(offender.createStack("offending"));
+      stacks.add(offender.createStack("offending", 0.4));
       summary = "The " + offender.getName() + " breaks %s; no loss of data explains it.";
+    }
+    NodeAction change = history.getLastHistoryChange();
+    if (change != null && symptom.violation().rule() == Rule.WRONG_VOTERS) {
+      stacks.add(change.createStack("last change of its history", 0.8));
     }
     if (classNames.isEmpty()) {
       // A stall names no code, so any edit may have changed its cause.
@@ -159,11 +171,11 @@ final class CauseBuilder {
     NodeAction creation = history.findCreation(action);
     keyParts.add(action.formatSite());
     addClasses(action);
-    stacks.add(action.createStack(label));
+    stacks.add(action.createStack(label, 1));
     if (creation != null) {
       keyParts.add(creation.formatSite());
       addClasses(creation);
-      stacks.add(creation.createStack("its file"));
+      stacks.add(creation.createStack("its file", 1));
     }
   }
 
@@ -175,7 +187,7 @@ final class CauseBuilder {
     classNames.forEach(
         name -> keyParts.add(name + "@" + RunResult.formatDigest(code.hashClass(name))));
     if (!history.getFailureFrames().isEmpty()) {
-      stacks.add(new Cause.Stack("exception", history.getFailureFrames()));
+      stacks.add(new Cause.Stack("exception", 0.8, history.getFailureFrames()));
     }
     return Cause.create(kind, String.join("; ", keyParts), summary, repair, List.copyOf(stacks));
   }

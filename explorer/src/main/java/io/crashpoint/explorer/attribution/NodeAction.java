@@ -113,7 +113,7 @@ final class NodeAction {
         .collect(Collectors.joining(" < ", "[", "]"));
   }
 
-  Cause.Stack createStack(String label) {
-    return new Cause.Stack(label + ": " + name, listFrames());
+  Cause.Stack createStack(String label, double weight) {
+    return new Cause.Stack(label + ": " + name, weight, listFrames());
   }
 }

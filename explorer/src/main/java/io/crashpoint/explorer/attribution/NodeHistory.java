@@ -49,6 +49,7 @@ final class NodeHistory implements RunListener {
   private final Map<Class<?>, NodeAction> firstClaims = new HashMap<>();
   private List<CodeLocation> failureFrames = List.of();
   private @Nullable NodeAction request;
+  private @Nullable NodeAction lastHistoryChange;
   private boolean recovered;
   private boolean violatedInRecovery;
   private Map<String, NodeAction> firstWrites = Map.of();
@@ -154,6 +155,11 @@ final class NodeHistory implements RunListener {
           || event instanceof Event.InstallStarted
           || event instanceof Event.SnapshotSaved) {
         request = action;
+      }
+      if (event instanceof Event.LogTruncated
+          || event instanceof Event.InstallFinished
+          || event instanceof Event.Recovered) {
+        lastHistoryChange = action;
       }
       addCheckpoint(action, point.disk().captureState(), null);
       if (event instanceof Event.SnapshotSaved || event instanceof Event.InstallFinished) {
@@ -274,6 +280,22 @@ final class NodeHistory implements RunListener {
     return effect.operation() == null
         ? writes.getOrDefault(effect.path(), writes.get(REPLACED_PREFIX + effect.path()))
         : operations.get(effect.operation());
+  }
+
+  /** Returns the last write to a file with {@code role} before {@code end}, or null. */
+  @Nullable NodeAction findLastWrite(String role, NodeAction end) {
+    return checkpoints.stream()
+        .map(Checkpoint::action)
+        .filter(Objects::nonNull)
+        .takeWhile(action -> !action.equals(end))
+        .filter(action -> action.isCall(CallKind.WRITE) && action.getRole().equals(role))
+        .reduce((first, second) -> second)
+        .orElse(null);
+  }
+
+  /** Returns the last truncation, finished install or recovery, or null. */
+  @Nullable NodeAction getLastHistoryChange() {
+    return lastHistoryChange;
   }
 
   /** Returns the call that created the file that {@code action} renames, or null. */

@@ -19,9 +19,10 @@ public record Cause(String id, String key, String summary, String repair, List<S
   /**
    * The library code that made a call or an event.
    *
+   * @param weight how suspect its innermost frame is, at most 1
    * @param frames innermost first
    */
-  public record Stack(String label, List<CodeLocation> frames) {}
+  public record Stack(String label, double weight, List<CodeLocation> frames) {}
 
   /** Returns a cause whose id starts with {@code kind}. */
   public static Cause create(
