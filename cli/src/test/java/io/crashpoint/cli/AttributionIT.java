@@ -96,6 +96,22 @@ class AttributionIT {
   }
 
   @Test
+  void aMissingDirectorySyncNamesTheMethodThatLacksIt() throws IOException {
+    List<JsonNode> findings =
+        runCampaign(CAMPAIGN, Launcher.buildMutant("segment-rename-without-dir-sync"), "out", 1);
+
+    assertThat(findings)
+        .anySatisfy(
+            finding -> {
+              assertThat(finding.get("repair").asText())
+                  .isEqualTo("a directory sync after this rename");
+              assertThat(finding.get("suspected_locations").valueStream().limit(3))
+                  .extracting(location -> location.get("method").asText())
+                  .contains("createSegment");
+            });
+  }
+
+  @Test
   void bugsWithOneSymptomAndOneStackHaveDifferentIds() throws IOException {
     List<JsonNode> known =
         runCampaign(

@@ -27,6 +27,8 @@ final class CauseBuilder {
   private final SortedSet<String> classNames = new TreeSet<>();
   private final List<Cause.Stack> stacks = new ArrayList<>();
 
+  private double exceptionWeight = 0.8;
+
   CauseBuilder(LibraryCode code, NodeHistory history) {
     this.code = code;
     this.history = history;
@@ -52,6 +54,8 @@ final class CauseBuilder {
       addCall("unsynced", origin);
     }
     classNames.clear();
+    // An exception in the recovery only detects the loss.
+    exceptionWeight = 0.1;
     NodeAction lastWrite = reliance == null ? null : history.findLastWrite(role, reliance);
     if (callKind == CallKind.WRITE
         && lastWrite != null
@@ -187,7 +191,7 @@ final class CauseBuilder {
     classNames.forEach(
         name -> keyParts.add(name + "@" + RunResult.formatDigest(code.hashClass(name))));
     if (!history.getFailureFrames().isEmpty()) {
-      stacks.add(new Cause.Stack("exception", 0.8, history.getFailureFrames()));
+      stacks.add(new Cause.Stack("exception", exceptionWeight, history.getFailureFrames()));
     }
     return Cause.create(kind, String.join("; ", keyParts), summary, repair, List.copyOf(stacks));
   }

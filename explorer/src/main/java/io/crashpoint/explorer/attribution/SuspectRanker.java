@@ -43,6 +43,7 @@ public final class SuspectRanker {
 
   private static final int HELPER_SUBJECT_COUNT = 4;
   private static final double CALLER_FACTOR = 0.7;
+  private static final double MIN_STACK_CLASS_SCORE = 0.15;
   private static final double HANDLER_FACTOR = 3;
   private static final double RARITY_EXPONENT = 4;
   private static final double HALF_SCORE_AGE = 200;
@@ -126,6 +127,7 @@ public final class SuspectRanker {
       Map<String, Suspect> stackSuspects, Map<String, Suspect> branchSuspects) {
     Set<String> stackClasses =
         stackSuspects.values().stream()
+            .filter(suspect -> suspect.score() >= MIN_STACK_CLASS_SCORE)
             .map(suspect -> suspect.location().className())
             .collect(Collectors.toSet());
     double maxScore = branchSuspects.values().stream().mapToDouble(Suspect::score).max().orElse(1);

@@ -1,5 +1,7 @@
 package io.crashpoint.report.terminal;
 
+import io.crashpoint.explorer.finding.Cause;
+import io.crashpoint.explorer.finding.CodeLocation;
 import io.crashpoint.explorer.finding.FindingGroup;
 import io.crashpoint.model.Answer;
 import io.crashpoint.model.Violation;
@@ -15,6 +17,7 @@ import io.crashpoint.simulator.recording.ThreadSwitch;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Formats a violation like a compiler error: a headline, then labelled lines. */
@@ -23,6 +26,8 @@ public final class ViolationText {
   private static final int MAX_FAULT_COUNT = 3;
   private static final int MAX_LOSS_COUNT = 6;
   private static final int MAX_LOG_LINE_COUNT = 3;
+  private static final int MAX_SUSPECT_COUNT = 3;
+  private static final int MAX_FRAME_COUNT = 20;
   private static final int MAX_STEP_COUNT = 30;
 
   private final StringBuilder text = new StringBuilder();
@@ -36,7 +41,7 @@ public final class ViolationText {
 
   /** Explains the violation in {@code evidence}. */
   public static String formatViolation(Evidence evidence, String replayCommand) {
-    return describeEvidence(evidence).appendField("replay", replayCommand).getText();
+    return describeEvidence(evidence, text -> {}).appendField("replay", replayCommand).getText();
   }
 
   /** Explains {@code reported}, with the runs that showed it. */
@@ -58,7 +63,9 @@ public final class ViolationText {
     if (!report.describeMute(reported).isEmpty()) {
       lines.add(report.describeMute(reported));
     }
-    ViolationText result = describeEvidence(reported.evidence());
+    ViolationText result =
+        describeEvidence(reported.evidence(), text -> text.appendCause(reported));
+    result.appendList("symptoms", List.copyOf(group.symptomIds()), MAX_LOSS_COUNT);
     result.appendList("finding", lines, lines.size());
     return result
         .appendField("seed", reported.finding().seed())
@@ -66,10 +73,35 @@ public final class ViolationText {
         .getText();
   }
 
-  private static ViolationText describeEvidence(Evidence evidence) {
+  private void appendCause(ReportedFinding reported) {
+    Cause cause = reported.finding().cause();
+    appendField("cause", cause.summary());
+    appendList(
+        "suspect",
+        reported.suspectedLocations().stream()
+            .limit(MAX_SUSPECT_COUNT)
+            .map(CodeLocation::formatFrame)
+            .toList(),
+        MAX_SUSPECT_COUNT);
+    if (!cause.repair().isEmpty()) {
+      appendField("passes with", cause.repair());
+    }
+    for (Cause.Stack stack : cause.stacks()) {
+      appendField("stack", stack.label());
+      appendList(
+          "",
+          stack.frames().stream().map(frame -> "  at " + frame.formatFrame()).toList(),
+          MAX_FRAME_COUNT);
+    }
+  }
+
+  /** {@code introduction} appends what follows the headline. */
+  private static ViolationText describeEvidence(
+      Evidence evidence, Consumer<ViolationText> introduction) {
     Violation violation = evidence.getViolation();
     ViolationText result = new ViolationText();
     result.text.append(formatHeadline(violation)).append('\n');
+    introduction.accept(result);
     result.appendField("promise", violation.rule().getPromise());
     result.appendField(
         "node", NodeSet.formatNode(violation.node()) + ", incarnation " + violation.incarnation());
