@@ -45,6 +45,7 @@
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <!-- The runnable installation: lib/ and targets/NAME/{adapter,library,dependencies}/. -->
     <crashpoint.home>${maven.multiModuleProjectDirectory}/build</crashpoint.home>
+    <jte.version>3.2.5</jte.version>
   </properties>
 
   <dependencyManagement>
@@ -192,6 +193,23 @@
   <build>
     <pluginManagement>
       <plugins>
+        <plugin>
+          <groupId>gg.jte</groupId>
+          <artifactId>jte-maven-plugin</artifactId>
+          <version>${jte.version}</version>
+          <executions>
+            <execution>
+              <goals>
+                <goal>generate</goal>
+              </goals>
+              <configuration>
+                <sourceDirectory>${project.basedir}/src/main/jte</sourceDirectory>
+                <contentType>Html</contentType>
+                <trimControlStructures>true</trimControlStructures>
+              </configuration>
+            </execution>
+          </executions>
+        </plugin>
         <plugin>
           <artifactId>maven-clean-plugin</artifactId>
           <version>3.5.0</version>

@@ -1,4 +1,3 @@
-@import io.crashpoint.explorer.finding.FindingGroup
 @import io.crashpoint.explorer.plan.CampaignTotals
 @import io.crashpoint.explorer.RunResult
 @import io.crashpoint.model.Verdict
@@ -6,16 +5,14 @@
 @import static io.crashpoint.report.Formats.*
 @import static io.crashpoint.scenario.step.ValueType.formatName
 @param CampaignReport report
-@param boolean live
 !{CampaignTotals totals = report.totals();}
-!{String verdict = live ? (totals.isFinished() ? "finished" : "running") : formatName(report.getVerdict());}
+!{String verdict = formatName(report.getVerdict());}
 <!DOCTYPE html>
 <html lang="en">
 <head>
 <meta charset="utf-8">
 <meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
 <meta name="viewport" content="width=device-width, initial-scale=1">
-@if(live)<meta http-equiv="refresh" content="10">@endif
 <title>Crashpoint: ${verdict}</title>
 @template.style()
 </head>
@@ -24,12 +21,12 @@
   <p class="context">Crashpoint · target <b>${report.campaign().target()}</b> · build <code>${report.campaign().buildId()}</code>
     · ${report.time().toString().substring(0, 16).replace('T', ' ')} UTC</p>
   <h1><span id="verdict">${verdict}</span>
-    <span class="headline">@if(live)${formatCount(totals.getFindingGroups().size(), "unconfirmed group")} of violations in ${formatCount(totals.getCompletedCount(), "run")}@else${report.formatHeadline()}@endif</span></h1>
+    <span class="headline">${report.formatHeadline()}</span></h1>
   <dl class="counts">
     @template.count("planned", report.getPlannedCount(), false)
     @template.count("run", totals.getCompletedCount(), false)
     @template.count("full-size", totals.getFullSizeCount(), false)
-    @template.count(live ? "outstanding" : "skipped", report.getSkippedCount(), !live)
+    @template.count("skipped", report.getSkippedCount(), true)
     @template.count("retried", report.usage().retriedRunCount(), false)
     @template.count("violated", totals.getRunCount(Verdict.VIOLATION), true)
     @template.count("inconclusive", totals.getRunCount(Verdict.INCONCLUSIVE), true)
@@ -42,19 +39,6 @@
   </table>
 </header>
 <main>
-@if(live && !totals.getFindingGroups().isEmpty())
-  <h2>Violations so far</h2>
-  <section class="card">
-    <p class="note">The check command shrinks these and replays them in a fresh JVM before it reports them as findings.</p>
-    <table class="rows">
-      <tr><th>group</th><th>example</th><th class="number">runs</th><th>profiles</th></tr>
-      @for(FindingGroup group : totals.getFindingGroups())
-        <tr><td><code>${group.id()}</code></td><td>${group.violation().message()}<br><code class="note">${group.example().seed()}</code></td>
-          <td class="number">${formatNumber(group.runCount())}</td><td>${String.join(", ", group.profiles())}</td></tr>
-      @endfor
-    </table>
-  </section>
-@endif
 @if(report.findings().size() + report.listAbsentFindings().size() > 0)
   <h2>Findings</h2>
   @if(report.findings().size() > 1 || !report.listAbsentFindings().isEmpty())
@@ -82,7 +66,7 @@
   <section class="card"><table class="rows">
     @for(RunResult run : totals.getUndecidedExamples())
       <tr><td><span class="badge ${formatName(run.verdict())}">${formatName(run.verdict())}</span></td>
-        <td>${run.message()}<br><code class="note">${live ? run.seed() : report.commands().formatSeedCommand(run.seed())}</code></td></tr>
+        <td>${run.message()}<br><code class="note">${report.commands().formatSeedCommand(run.seed())}</code></td></tr>
     @endfor
   </table></section>
 @endif
@@ -90,6 +74,6 @@
 </main>
 <footer>Campaign digest <code>${RunResult.formatDigest(totals.getCampaignDigest())}</code> · ${formatCount(totals.getEventCount(), "event")}
   · ${formatDecimal(totals.getRunCpuNanos() / 1e9)} CPU seconds in runs
-  @if(!live) · ${formatDecimal(report.usage().elapsedSeconds())} s elapsed@endif</footer>
+  · ${formatDecimal(report.usage().elapsedSeconds())} s elapsed</footer>
 </body>
 </html>

@@ -30,7 +30,6 @@ header, .card { margin-bottom: 12px; padding: 14px 20px; border: 1px solid var(-
 header { --accent: var(--amber); border-top: 6px solid var(--accent); }
 .verdict-pass { --accent: var(--green); }
 .verdict-violation { --accent: var(--red); }
-.verdict-running, .verdict-finished { --accent: var(--blue); }
 #verdict { margin-right: 10px; color: var(--accent); text-transform: capitalize; }
 .headline { font-size: 19px; font-weight: normal; }
 .counts { display: flex; flex-wrap: wrap; gap: 10px 40px; margin: 0 0 12px; padding-bottom: 12px; border-bottom: 1px solid var(--rule); }

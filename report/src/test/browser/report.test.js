@@ -1,22 +1,14 @@
 // Runs real campaigns and opens their reports in headless Chromium. Screenshots go to build/browser.
 import assert from "node:assert/strict";
-import { execFileSync, spawnSync } from "node:child_process";
+import { spawnSync } from "node:child_process";
 import fs from "node:fs";
 import path from "node:path";
-import { after, test } from "node:test";
-import { fileURLToPath, pathToFileURL } from "node:url";
-import { chromium } from "playwright-core";
+import { test } from "node:test";
+import { pathToFileURL } from "node:url";
+import { createOutputDirectory, launchBrowser, readOutput, root } from "./support.js";
 
-const root = fileURLToPath(new URL("../../../..", import.meta.url));
-const outputRoot = path.join(root, "build/browser");
-const readOutput = (program, ...args) => execFileSync(program, args, { cwd: root, encoding: "utf8" }).trim();
-const browser = await chromium.launch({
-  executablePath: process.env.CHROMIUM ?? readOutput("which", "chromium"),
-  args: ["--disable-quic", "--disable-background-networking", "--disable-component-update"],
-});
-after(() => browser.close());
-fs.rmSync(outputRoot, { recursive: true, force: true });
-fs.mkdirSync(outputRoot, { recursive: true });
+const outputRoot = createOutputDirectory("browser");
+const browser = await launchBrowser();
 
 function writeConfig(name, config) {
   const file = path.join(outputRoot, `${name}.yaml`);
@@ -82,6 +74,8 @@ test("markup in an exception and a profile name stays text", async () => {
     fs.readFileSync(path.join(directory, "junit.xml"), "utf8"),
   );
   assert.ok(failure?.includes(name), "junit.xml is not well-formed");
+  const [suiteSeconds, ...caseSeconds] = [...fs.readFileSync(path.join(directory, "junit.xml"), "utf8").matchAll(/ time="([\d.]+)"/g)].map((match) => Number(match[1]));
+  assert.ok(suiteSeconds > 0 && Math.abs(caseSeconds.reduce((sum, seconds) => sum + seconds) - suiteSeconds) < 0.01);
 });
 
 test("an incomplete campaign shows its growth and the situation that it missed", async () => {

@@ -5,6 +5,7 @@ import io.crashpoint.campaign.CampaignPipeline;
 import io.crashpoint.campaign.CampaignRequest;
 import io.crashpoint.campaign.OutputDirectory;
 import io.crashpoint.explorer.execution.CampaignRunner;
+import io.crashpoint.fleet.client.RemoteRunner;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.terminal.Progress;
 import io.crashpoint.report.terminal.TerminalReport;
@@ -112,6 +113,9 @@ final class CheckCommand implements Callable<Integer> {
                   });
         }
         output.writeReports(report);
+        if (runner instanceof RemoteRunner remote) {
+          remote.uploadReport(report);
+        }
         runner.markReported();
         specification
             .commandLine()

@@ -1,11 +1,14 @@
 package io.crashpoint.cli;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
+import io.crashpoint.fleet.worker.MemoryBudget;
 import io.crashpoint.fleet.worker.Worker;
 import io.crashpoint.fleet.worker.WorkerSettings;
 import io.crashpoint.launcher.ProcessSupervisor;
 import io.crashpoint.scenario.step.ValueType;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -59,21 +62,29 @@ final class WorkerCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ProcessSupervisor.exitWithSupervisor();
     CoordinatorClient client = coordinators.createClient();
-    List<String> jvmOptions = new ArrayList<>(List.of("-XX:MaxRAMPercentage=60"));
+    // Like availableProcessors, this is the container's limit if there is one.
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    List<String> jvmOptions =
+        new ArrayList<>(
+            List.of("-XX:MaxRAMPercentage=" + MemoryBudget.computeHeapPercent(memoryBytes)));
     if (!(javaOptions + System.getenv("JAVA_OPTS") + System.getenv("JAVA_TOOL_OPTIONS"))
         .matches("(?s).*\\+Use\\w+GC.*")) {
       jvmOptions.add("-XX:+UseParallelGC");
     }
     jvmOptions.addAll(javaOptions);
-    Worker.runWorker(
-        new WorkerSettings(
-            directory,
-            chooseThreadCount(),
-            CoordinatorOptions.parseDuration("--run-timeout", runTimeout),
-            jvmOptions,
-            acknowledgementLog),
-        client,
-        this::announceReadiness);
+    try (StopSignal stopSignal = new StopSignal()) {
+      Worker.runWorker(
+          new WorkerSettings(
+              directory,
+              chooseThreadCount(),
+              CoordinatorOptions.parseDuration("--run-timeout", runTimeout),
+              jvmOptions,
+              acknowledgementLog),
+          client,
+          this::announceReadiness,
+          stopSignal::isReceived);
+    }
     return ExitStatus.PASS;
   }
 

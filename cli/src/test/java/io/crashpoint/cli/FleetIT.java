@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crashpoint.ledger.Ledger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,6 +89,46 @@ final class FleetIT {
                 .get("repeated_run_count")
                 .asLong())
         .isPositive();
+  }
+
+  @Test
+  void workerSendsItsResultsAndReleasesItsLeasesOnSigterm() throws Exception {
+    fleet.startFleet("sqlite", 1, 0);
+    List<FaultProxy> route = fleet.createProxies();
+    Process stopped = fleet.startWorker("stopped", route);
+    Process check = fleet.startCampaign(100);
+    fleet.waitForProgress();
+    List<ProcessHandle> processes = TestFleet.listTree(stopped.toHandle());
+
+    stopped.destroy();
+
+    assertThat(stopped.waitFor(25, TimeUnit.SECONDS)).isTrue();
+    assertThat(stopped.exitValue()).as(fleet.readLog("stopped")).isZero();
+    TestFleet.waitUntil(
+        "the executor has ended",
+        () -> processes.stream().allMatch(process -> process.info().command().isEmpty()));
+    try (Stream<Path> files = Files.walk(directory.resolve("stopped/0/spool"))) {
+      assertThat(files.filter(Files::isRegularFile)).isEmpty();
+    }
+    try (Ledger ledger =
+        Ledger.openUrl(Ledger.createSqliteUrl(directory.resolve("fleet/config/coordinator")))) {
+      List<Long> leasedRunIds =
+          ledger
+              .database()
+              .runTransaction(
+                  transaction ->
+                      transaction.queryRows(
+                          "SELECT first_run_id FROM pending_batch WHERE leased_at > 0",
+                          row -> row.getLong(1)));
+      assertThat(leasedRunIds).isEmpty();
+    }
+    fleet.startWorker("successor", route);
+    assertThat(
+            fleet
+                .finishAndAuditCampaign(check, "stopped", "successor")
+                .get("acknowledged_run_count")
+                .asLong())
+        .isEqualTo(100);
   }
 
   @Test

@@ -94,11 +94,12 @@ public final class FleetLauncher {
                   .allMatch(index -> Files.exists(locateWorker(index).resolve("ready"))));
       Path tokenFile = coordinatorDirectory.resolve(CoordinatorSettings.SUBMITTER_TOKEN_FILE);
       log.accept(
-          "The fleet is ready. In another terminal:\n  export %s=$(cat '%s')\n  crashpoint check --coordinator %s"
+          "The fleet is ready. In another terminal:\n  export %s=$(cat '%s')\n  crashpoint check --coordinator %s\nThe campaigns are at %s/ (any user name; the token is the password)"
               .formatted(
                   AccessToken.ENVIRONMENT_VARIABLE,
                   tokenFile.toString().replace("'", "'\\''"),
-                  String.join(" --coordinator ", urls)));
+                  String.join(" --coordinator ", urls),
+                  urls.get(0)));
       supervisor.superviseProcesses(urls, tokenFile, log);
     }
   }

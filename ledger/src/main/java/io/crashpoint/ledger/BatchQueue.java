@@ -82,6 +82,54 @@ public final class BatchQueue {
   }
 
   /**
+   * Ends the leases of {@code batches}, so that the next worker gets them and no retry is counted.
+   */
+  public void releaseBatches(List<Batch> batches) {
+    updateBatches("leased_at = 0, lease_count = lease_count - 1", "leased_at > 0", batches);
+  }
+
+  /** Records the leases that a coordinator granted while it had no access to the ledger. */
+  public void recordLeases(List<Batch> batches) {
+    updateBatches(
+        "leased_at = " + database.getDialect().currentMillis() + ", lease_count = 1",
+        "lease_count = 0",
+        batches);
+  }
+
+  private void updateBatches(String assignments, String condition, List<Batch> batches) {
+    database.runTransaction(
+        transaction ->
+            transaction.executeBatch(
+                "UPDATE pending_batch SET "
+                    + assignments
+                    + " WHERE "
+                    + Batch.CONDITION
+                    + " AND "
+                    + condition,
+                batches.stream()
+                    .sorted(Batch.LOCK_ORDER)
+                    .map(batch -> batch.toParameters())
+                    .toList()));
+  }
+
+  /**
+   * Returns the oldest batches before {@code endRoundIndex} that were never leased, at most {@code
+   * maxCount}.
+   */
+  public List<Batch> listUnleasedBatches(
+      String campaignId, int firstRoundIndex, int endRoundIndex, int maxCount) {
+    return database.runTransaction(
+        transaction ->
+            transaction.queryRows(
+                "SELECT round_index, first_run_id, run_count FROM pending_batch WHERE campaign_id = ? AND round_index >= ? AND round_index < ? AND lease_count = 0 ORDER BY round_index, first_run_id LIMIT ?",
+                row -> new Batch(campaignId, row.getInt(1), row.getLong(2), row.getInt(3)),
+                campaignId,
+                firstRoundIndex,
+                endRoundIndex,
+                maxCount));
+  }
+
+  /**
    * Leases up to {@code batchCount} of the oldest batches in the rounds from {@code
    * firstRoundIndex} to before {@code endRoundIndex}. If too few are free, it fills up to {@code
    * idleCount} with batches whose lease has just expired, so that a straggler does not hold its

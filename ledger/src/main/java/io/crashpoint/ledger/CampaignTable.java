@@ -55,6 +55,8 @@ public final class CampaignTable {
                   .distinct()
                   .map(hash -> new Object[] {campaign.id(), hash})
                   .toList());
+          transaction.executeUpdate(
+              "INSERT INTO campaign_page (campaign_id) VALUES (?)", campaign.id());
           return campaign.id();
         });
   }
@@ -145,6 +147,7 @@ public final class CampaignTable {
     }
     database.runTransaction(
         transaction -> {
+          transaction.executeUpdate("DELETE FROM campaign_page WHERE campaign_id = ?", id);
           transaction.executeUpdate("DELETE FROM conflict WHERE campaign_id = ?", id);
           transaction.executeUpdate("DELETE FROM campaign_artifact WHERE campaign_id = ?", id);
           transaction.executeUpdate(

@@ -12,7 +12,9 @@ public record Ledger(
     CampaignTable campaigns,
     BatchQueue queue,
     ResultTable results,
-    ArtifactTable artifacts)
+    ArtifactTable artifacts,
+    MemberTable members,
+    PageTable pages)
     implements AutoCloseable {
   /**
    * Opens and migrates the database at {@code url}.
@@ -32,7 +34,9 @@ public record Ledger(
         new CampaignTable(database),
         new BatchQueue(database),
         new ResultTable(database),
-        new ArtifactTable(database));
+        new ArtifactTable(database),
+        new MemberTable(database),
+        new PageTable(database));
   }
 
   /** Returns the URL of the SQLite ledger in {@code directory}. */

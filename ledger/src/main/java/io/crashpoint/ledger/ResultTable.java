@@ -209,6 +209,23 @@ public final class ResultTable {
         });
   }
 
+  /**
+   * Returns the number of stored results from {@code firstRoundIndex} to before {@code
+   * endRoundIndex}.
+   */
+  public long countResults(String campaignId, int firstRoundIndex, int endRoundIndex) {
+    return database.runTransaction(
+        transaction ->
+            transaction
+                .queryFirst(
+                    "SELECT coalesce(sum(run_count), 0) FROM finished_batch WHERE campaign_id = ? AND round_index >= ? AND round_index < ?",
+                    row -> row.getLong(1),
+                    campaignId,
+                    firstRoundIndex,
+                    endRoundIndex)
+                .orElseThrow());
+  }
+
   /** Returns the first runs that gave two different results. */
   public List<Conflict> listConflicts(String campaignId) {
     return database.runTransaction(

@@ -30,6 +30,14 @@ final class Schema {
       CREATE TABLE conflict (campaign_id TEXT, run_id BIGINT, seed TEXT NOT NULL, PRIMARY KEY (campaign_id, run_id));
       CREATE TABLE worker_contact (contacted_at BIGINT NOT NULL);
       INSERT INTO worker_contact VALUES (0)
+      """,
+          """
+      CREATE TABLE member (id TEXT PRIMARY KEY, kind TEXT NOT NULL, campaign_id TEXT NOT NULL, seen_at BIGINT NOT NULL);
+      CREATE TABLE campaign_page (
+        campaign_id TEXT PRIMARY KEY, closed_round_count INTEGER NOT NULL DEFAULT 0,
+        run_count BIGINT NOT NULL DEFAULT 0, snapshot_at BIGINT NOT NULL DEFAULT 0,
+        result_at BIGINT NOT NULL DEFAULT 0, snapshot BYTEA, outcome BYTEA, report BYTEA);
+      INSERT INTO campaign_page (campaign_id) SELECT id FROM campaign
       """);
 
   private Schema() {}

@@ -32,6 +32,8 @@ final class ReleaseLedgerTest {
       Files.copy(input, directory.resolve("ledger.db"));
     }
     try (Ledger ledger = Ledger.openUrl(Ledger.createSqliteUrl(directory))) {
+      assertThat(ledger.campaigns().listCampaigns())
+          .allMatch(campaign -> ledger.pages().findEntry(campaign.id()).isPresent());
       return ledger.campaigns().listCampaigns().stream()
           .map(
               campaign ->

@@ -14,6 +14,7 @@ import io.crashpoint.fleet.protocol.Messages;
 import io.crashpoint.ledger.CampaignState;
 import io.crashpoint.ledger.Fingerprints;
 import io.crashpoint.ledger.ResultTable;
+import io.crashpoint.report.CampaignReport;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Option;
@@ -99,6 +100,12 @@ public final class RemoteRunner implements CampaignRunner {
             "campaign "
                 + campaignId
                 + "; interrupting this command leaves it running, and the same command attaches again");
+    settings
+        .log()
+        .accept(
+            "watch it at "
+                + client.locatePage(campaignId)
+                + " (any user name; the token is the password)");
     Planner planner = new Planner(campaign);
     try {
       if (followCampaign(campaignId, planner, listener, timeLimit)) {
@@ -283,6 +290,26 @@ public final class RemoteRunner implements CampaignRunner {
       throws IOException, InterruptedException {
     CoordinatorClient.retryRequest(
         settings.contactTimeout(), () -> client.changeCampaign(campaignId, action));
+  }
+
+  /** Stores {@code report} for the campaign's page, unless the campaign is still running. */
+  public void uploadReport(CampaignReport report) throws InterruptedException {
+    String campaignId = stoppedCampaignId;
+    if (campaignId != null) {
+      Messages.ReportUpload upload = ReportUploads.createUpload(report);
+      try {
+        CoordinatorClient.retryRequest(
+            settings.contactTimeout(), () -> client.uploadReport(campaignId, upload));
+      } catch (IOException | IllegalArgumentException exception) {
+        settings
+            .log()
+            .accept(
+                "the page of campaign "
+                    + campaignId
+                    + " will lack its report: "
+                    + exception.getMessage());
+      }
+    }
   }
 
   @Override

@@ -12,7 +12,6 @@ import io.crashpoint.ledger.CampaignState;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.ResultTable;
 import io.crashpoint.model.Verdict;
-import io.crashpoint.report.html.HtmlReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,24 +32,34 @@ final class CampaignPlan {
   /** A campaign stops when it has this many errors and they are most of its runs. */
   private static final int MAX_ERROR_COUNT = 16;
 
+  private static final long SNAPSHOT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Half a minute of work for 1,000 workers. */
+  private static final int MAX_RESERVE_BATCH_COUNT = 30_000;
+
   private final String campaignId;
-  private final Campaign campaign;
+
   private final Ledger ledger;
   private final Planner planner;
   private final BatchSizer sizer;
+  private final SnapshotWriter snapshots;
+  private final BatchReserve reserve = new BatchReserve();
   private final Map<Integer, Round> openRounds = new ConcurrentHashMap<>();
   private final Map<Integer, byte[]> encodedKeys = new ConcurrentHashMap<>();
   private volatile int closedRoundCount;
   private volatile int plannedRoundCount;
   private int publishedRoundCount;
   private long nextRecountNanos = System.nanoTime();
+  private long nextSnapshotNanos = System.nanoTime();
+  private boolean rebuilding = true;
 
   CampaignPlan(String campaignId, Campaign campaign, Ledger ledger) {
     this.campaignId = campaignId;
-    this.campaign = campaign;
+
     this.ledger = ledger;
     planner = new Planner(campaign);
     sizer = new BatchSizer(campaign.config());
+    snapshots = new SnapshotWriter(campaignId, campaign, ledger);
     planner.getOpenRounds().forEach(this::addRound);
   }
 
@@ -63,7 +72,7 @@ final class CampaignPlan {
         ledger.results().readClosedRounds(campaignId, closedRoundCount, ROUNDS_PER_READ);
     for (ResultTable.ClosedRound closed : closedRounds) {
       List<RunResult> results = closed.unpackResults();
-      Round planned = closeRound(results);
+      Round planned = planner.closeRound(results);
       List<RunTask> tasks = Objects.requireNonNull(openRounds.remove(closedRoundCount)).tasks();
       for (int index = 0; index < tasks.size(); index++) {
         sizer.recordCost(tasks.get(index), results.get(index));
@@ -71,25 +80,31 @@ final class CampaignPlan {
       addRound(planned);
       closedRoundCount = planned.index() + 1 - openRounds.size();
     }
+    if (rebuilding) {
+      snapshots.resetRate();
+      rebuilding = closedRounds.size() == ROUNDS_PER_READ;
+    }
     long errorCount = planner.getTotals().getRunCount(Verdict.ERROR);
-    if (planner.isFinished()) {
-      ledger.campaigns().stopCampaign(campaignId, CampaignState.FINISHED);
+    boolean failed =
+        errorCount >= MAX_ERROR_COUNT && 2 * errorCount > planner.getTotals().getCompletedCount();
+    if (planner.isFinished() || failed) {
+      snapshots.saveSnapshot(planner.getTotals(), closedRoundCount, plannedRoundCount);
+      ledger
+          .campaigns()
+          .stopCampaign(
+              campaignId, planner.isFinished() ? CampaignState.FINISHED : CampaignState.FAILED);
       return false;
     }
-    if (errorCount >= MAX_ERROR_COUNT && 2 * errorCount > planner.getTotals().getCompletedCount()) {
-      ledger.campaigns().stopCampaign(campaignId, CampaignState.FAILED);
-      return false;
+    if (System.nanoTime() - nextSnapshotNanos >= 0) {
+      snapshots.saveSnapshot(planner.getTotals(), closedRoundCount, plannedRoundCount);
+      reserve.replaceBatches(
+          ledger
+              .queue()
+              .listUnleasedBatches(
+                  campaignId, closedRoundCount, plannedRoundCount, MAX_RESERVE_BATCH_COUNT));
+      nextSnapshotNanos = System.nanoTime() + SNAPSHOT_INTERVAL_NANOS;
     }
     return !closedRounds.isEmpty();
-  }
-
-  private synchronized Round closeRound(List<RunResult> results) {
-    return planner.closeRound(results);
-  }
-
-  /** Returns the HTML report of the closed rounds. */
-  synchronized String renderPage(long retriedRunCount) {
-    return HtmlReport.renderLive(campaign, planner.getTotals(), retriedRunCount);
   }
 
   private void addRound(Round round) {
@@ -120,11 +135,25 @@ final class CampaignPlan {
 
   /** See {@link BatchQueue#leaseBatches}. */
   List<Messages.Assignment> leaseAssignments(int batchCount, int idleCount) {
-    List<Messages.Assignment> assignments = new ArrayList<>();
-    for (Batch batch :
+    reserve.recordLeases(ledger.queue());
+    List<Batch> batches =
         ledger
             .queue()
-            .leaseBatches(campaignId, closedRoundCount, plannedRoundCount, batchCount, idleCount)) {
+            .leaseBatches(campaignId, closedRoundCount, plannedRoundCount, batchCount, idleCount);
+    batches.forEach(reserve::skipBatches);
+    // The reserve may have granted the same batches while a slow ledger answered.
+    batches.removeIf(reserve::isUnrecorded);
+    return createAssignments(batches);
+  }
+
+  /** Leases without the ledger; see {@link BatchReserve}. */
+  List<Messages.Assignment> leaseFromReserve(int batchCount, FleetMembers.Rank rank) {
+    return createAssignments(reserve.leaseBatches(batchCount, rank));
+  }
+
+  private List<Messages.Assignment> createAssignments(List<Batch> batches) {
+    List<Messages.Assignment> assignments = new ArrayList<>();
+    for (Batch batch : batches) {
       Round round = openRounds.get(batch.roundIndex());
       if (round != null) {
         int offset = (int) (batch.firstRunId() - round.tasks().get(0).runId());

@@ -107,6 +107,12 @@ final class CampaignRoutes {
     ledger.campaigns().stopCampaign(findCampaign(context).id(), state);
   }
 
+  void saveReport(Context context) {
+    Messages.ReportUpload upload =
+        Codec.decodeValue(context.bodyAsBytes(), Messages.ReportUpload.class);
+    ledger.pages().saveReport(findCampaign(context).id(), upload.outcome(), upload.html());
+  }
+
   void markReported(Context context) {
     ledger.campaigns().markReported(context.pathParam("id"));
   }

@@ -1,9 +1,9 @@
 package io.crashpoint.fleet.coordinator;
 
+import io.crashpoint.fleet.page.PageRoutes;
 import io.crashpoint.fleet.protocol.Messages;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.ledger.CampaignState;
-import io.crashpoint.ledger.CampaignStatus;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.database.LedgerException;
 import io.crashpoint.ledger.database.NotDurableException;
@@ -14,7 +14,6 @@ import io.javalin.http.ConflictResponse;
 import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;
 import io.javalin.http.Handler;
-import io.javalin.http.NotFoundResponse;
 import io.javalin.http.UnauthorizedResponse;
 import io.javalin.security.BasicAuthCredentials;
 import io.javalin.util.JavalinBindException;
@@ -23,7 +22,6 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.URI;
-import java.util.Optional;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -89,7 +87,12 @@ public final class Coordinator implements AutoCloseable {
     CampaignRoutes campaigns = new CampaignRoutes(ledger, checkerId);
     config.routes.get("/health", this::checkHealth);
     config.routes.get("/metrics", requireToken(context -> context.result(metrics.scrape())));
-    config.routes.post("/v1/work/exchange", requireToken(requireChecker(work::exchangeBatches)));
+    config.routes.post("/v1/work/leases", requireToken(requireChecker(work::leaseBatches)));
+    config.routes.post("/v1/work/results", requireToken(requireChecker(work::completeBatches)));
+    config.routes.post("/v1/work/departures", requireToken(requireChecker(work::releaseBatches)));
+    // A worker of release 0.1.0 sends only this request, and must learn why it is refused.
+    config.routes.post(
+        "/v1/work/exchange", requireToken(requireChecker(context -> context.status(404))));
     config.routes.get("/v1/work/campaigns/{id}", requireToken(work::sendSpecification));
     config.routes.get("/v1/work/campaigns/{id}/keys/{round}", requireToken(work::sendKeys));
     config.routes.get("/v1/work/artifacts/{hash}", requireToken(work::sendArtifact));
@@ -107,7 +110,11 @@ public final class Coordinator implements AutoCloseable {
     config.routes.post(
         "/v1/campaigns/{id}/expire",
         requireSubmitter(context -> campaigns.stopCampaign(context, CampaignState.EXPIRED)));
-    config.routes.get("/campaigns/{id}", requirePassword(this::sendLivePage));
+    PageRoutes pages = new PageRoutes(ledger);
+    config.routes.get("/", requirePassword(pages::sendCampaignList));
+    config.routes.get("/campaigns/{id}", requirePassword(pages::sendCampaign));
+    config.routes.get("/campaigns/{id}/report", requirePassword(pages::sendReport));
+    config.routes.post("/v1/campaigns/{id}/page", requireSubmitter(campaigns::saveReport));
     config.routes.post("/v1/campaigns/{id}/report", requireSubmitter(campaigns::markReported));
     config.routes.post("/v1/campaigns/{id}/delete", requireSubmitter(campaigns::deleteCampaign));
     config.routes.exception(
@@ -187,21 +194,6 @@ public final class Coordinator implements AutoCloseable {
       }
       handler.handle(context);
     };
-  }
-
-  private void sendLivePage(Context context) {
-    Optional<CampaignStatus> status = ledger.campaigns().findCampaign(context.pathParam("id"));
-    context.html(
-        status
-            .flatMap(
-                found ->
-                    plans
-                        .findPlan(found.id())
-                        .map(plan -> plan.renderPage(found.retriedRunCount())))
-            .orElseThrow(
-                () ->
-                    new NotFoundResponse(
-                        "no such campaign is running; check --attach ID reports one that has stopped")));
   }
 
   private Handler requireChecker(Handler handler) {

@@ -3,19 +3,38 @@ package io.crashpoint.fleet.coordinator;
 import io.crashpoint.fleet.protocol.Messages;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Leases batches for all waiting workers with one statement for each campaign, idle workers first.
+ * While the ledger fails or is slow, it leases from each campaign's {@link BatchReserve}.
  */
 final class LeaseDispatcher implements AutoCloseable {
   private static final long MAX_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long POLL_MILLIS = 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(LeaseDispatcher.class);
+
+  /** Shorter than the batch that a worker executes while it waits for the next. */
+  private static final long LEDGER_TIMEOUT_NANOS = Duration.ofMillis(400).toNanos();
+
+  /** Longer than a failover. Afterwards the other coordinators have probably leased the reserve. */
+  private static final long MAX_OUTAGE_NANOS = Duration.ofSeconds(60).toNanos();
 
   private record Request(
       int batchCount,
@@ -27,10 +46,20 @@ final class LeaseDispatcher implements AutoCloseable {
   private final PlanCache plans;
   private final BlockingQueue<Request> arrivals = new LinkedBlockingQueue<>();
   private final List<Request> waiting = new ArrayList<>();
-  private final BackgroundLoop loop;
+  private final FleetMembers members;
+  private final ExecutorService ledgerThread = Executors.newSingleThreadExecutor();
 
-  LeaseDispatcher(PlanCache plans) {
+  /** The batches that the ledger has leased and no request has taken. */
+  private final Queue<Messages.Assignment> leased = new ConcurrentLinkedQueue<>();
+
+  private final BackgroundLoop loop;
+  private @Nullable Future<?> ledgerCall;
+  private boolean ledgerAvailable = true;
+  private long outageStartNanos;
+
+  LeaseDispatcher(PlanCache plans, FleetMembers members) {
     this.plans = plans;
+    this.members = members;
     loop = new BackgroundLoop("lease", POLL_MILLIS, this::dispatchBatches);
   }
 
@@ -57,13 +86,14 @@ final class LeaseDispatcher implements AutoCloseable {
     }
     arrivals.drainTo(waiting);
     try {
-      for (CampaignPlan plan : plans.listPlans()) {
-        int batchCount = countMissing(Request::batchCount);
-        if (batchCount > 0) {
-          Iterator<Messages.Assignment> leased =
-              plan.leaseAssignments(batchCount, countMissing(Request::idleCount)).iterator();
-          distributeAssignments(leased, Request::idleCount);
-          distributeAssignments(leased, Request::batchCount);
+      distributeAssignments();
+      callLedger();
+      distributeAssignments();
+      if (!ledgerAvailable && System.nanoTime() - outageStartNanos < MAX_OUTAGE_NANOS) {
+        for (CampaignPlan plan : plans.listPlans()) {
+          leased.addAll(
+              plan.leaseFromReserve(countMissing(Request::batchCount), members.getRank()));
+          distributeAssignments();
         }
       }
     } finally {
@@ -75,17 +105,59 @@ final class LeaseDispatcher implements AutoCloseable {
     return waiting.isEmpty();
   }
 
+  /** Keeps one call in progress, and waits for it only while the ledger is available. */
+  private void callLedger() throws InterruptedException {
+    if (ledgerCall == null) {
+      int batchCount = countMissing(Request::batchCount);
+      int idleCount = countMissing(Request::idleCount);
+      if (batchCount == 0) {
+        return;
+      }
+      ledgerCall = ledgerThread.submit(() -> leaseFromLedger(batchCount, idleCount));
+    }
+    try {
+      ledgerCall.get(ledgerAvailable ? LEDGER_TIMEOUT_NANOS : 0, TimeUnit.NANOSECONDS);
+      ledgerCall = null;
+      ledgerAvailable = true;
+    } catch (ExecutionException | TimeoutException exception) {
+      if (exception instanceof ExecutionException) {
+        ledgerCall = null;
+      }
+      if (ledgerAvailable) {
+        LOG.warn("leasing without the ledger: {}", exception.toString());
+        ledgerAvailable = false;
+        outageStartNanos = System.nanoTime();
+      }
+    }
+  }
+
+  private void leaseFromLedger(int batchCount, int idleCount) {
+    int leasedCount = 0;
+    for (CampaignPlan plan : plans.listPlans()) {
+      if (leasedCount < batchCount) {
+        List<Messages.Assignment> assignments =
+            plan.leaseAssignments(batchCount - leasedCount, Math.max(0, idleCount - leasedCount));
+        leased.addAll(assignments);
+        leasedCount += assignments.size();
+      }
+    }
+  }
+
   private int countMissing(ToIntFunction<Request> limit) {
     return waiting.stream()
         .mapToInt(request -> Math.max(0, limit.applyAsInt(request) - request.assignments().size()))
         .sum();
   }
 
-  private void distributeAssignments(
-      Iterator<Messages.Assignment> leased, ToIntFunction<Request> limit) {
+  private void distributeAssignments() {
+    fillRequests(Request::idleCount);
+    fillRequests(Request::batchCount);
+  }
+
+  private void fillRequests(ToIntFunction<Request> limit) {
     for (Request request : waiting) {
-      while (leased.hasNext() && request.assignments().size() < limit.applyAsInt(request)) {
-        request.assignments().add(leased.next());
+      while (!leased.isEmpty() && request.assignments().size() < limit.applyAsInt(request)) {
+        request.assignments().add(leased.remove());
       }
     }
   }
@@ -93,5 +165,6 @@ final class LeaseDispatcher implements AutoCloseable {
   @Override
   public void close() {
     loop.close();
+    ledgerThread.shutdownNow();
   }
 }

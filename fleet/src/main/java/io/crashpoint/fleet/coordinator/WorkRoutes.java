@@ -9,9 +9,11 @@ import io.crashpoint.scenario.step.ValueType;
 import io.javalin.http.Context;
 import io.javalin.http.NotFoundResponse;
 import io.javalin.http.ServiceUnavailableResponse;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.lang.ref.SoftReference;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 
 /** The requests of workers. */
 final class WorkRoutes implements AutoCloseable {
@@ -36,7 +38,7 @@ final class WorkRoutes implements AutoCloseable {
   private final LeaseDispatcher dispatcher;
   private final Timer commitTimer;
   private final Semaphore capacity;
-  private final AtomicBoolean contacted = new AtomicBoolean();
+  private final FleetMembers members;
   private final BackgroundLoop maintenanceLoop;
   private final ExecutorService responsePool = Executors.newCachedThreadPool();
 
@@ -50,7 +52,13 @@ final class WorkRoutes implements AutoCloseable {
     this.plans = plans;
     capacity = new Semaphore(maxPendingKib);
     committer = new GroupCommitter(ledger.results());
-    dispatcher = new LeaseDispatcher(plans);
+    members = new FleetMembers(ledger);
+    dispatcher = new LeaseDispatcher(plans, members);
+    // An alert on the increase of a counter misses its first event unless the series exists at 0.
+    for (CompletionOutcome outcome : CompletionOutcome.values()) {
+      getResultCounter(outcome);
+    }
+    metrics.gauge("crashpoint.workers", members, FleetMembers::getWorkerCount);
     commitTimer =
         Timer.builder("crashpoint.commit").publishPercentiles(0.5, 0.99).register(metrics);
     metrics.gauge("crashpoint.campaigns.running", plans, cache -> cache.listPlans().size());
@@ -63,48 +71,88 @@ final class WorkRoutes implements AutoCloseable {
 
   private boolean maintainLedger() {
     ledger.database().abortStalledTransactions();
-    if (contacted.getAndSet(false)) {
-      ledger.campaigns().recordWorkerContact();
-    }
+    members.saveContacts();
     return false;
   }
 
-  void exchangeBatches(Context context) {
-    contacted.set(true);
-    byte[] body = context.bodyAsBytes();
-    Messages.ExchangeRequest request = Codec.decodeValue(body, Messages.ExchangeRequest.class);
-    if (request.completed().size() > Messages.MAX_BATCH_COUNT
-        || request.batchCount() > Messages.MAX_BATCH_COUNT
-        || request.idleCount() < 0
-        || request.idleCount() > request.batchCount()) {
+  void leaseBatches(Context context) {
+    Messages.LeaseRequest request =
+        Codec.decodeValue(context.bodyAsBytes(), Messages.LeaseRequest.class);
+    checkBatchCount(request.batchCount());
+    if (request.idleCount() < 0 || request.idleCount() > request.batchCount()) {
       throw new IllegalArgumentException(
-          "an exchange completes and leases at most "
-              + Messages.MAX_BATCH_COUNT
-              + " batches, and idleCount is from 0 to batchCount");
+          "idleCount is " + request.idleCount() + ", expected 0 to " + request.batchCount());
     }
+    members.addContact(request.workerId(), request.campaignId());
+    sendResponse(
+        context,
+        () ->
+            dispatcher
+                .requestBatches(request.batchCount(), request.idleCount(), request.mayWait())
+                .thenApply(
+                    assignments -> {
+                      if (!assignments.isEmpty()) {
+                        members.addContact(
+                            request.workerId(), assignments.get(0).batch().campaignId());
+                      }
+                      return new Messages.LeaseResponse(
+                          assignments, collectKeys(request, assignments));
+                    }));
+  }
+
+  void completeBatches(Context context) {
+    Messages.BatchResults[] batches =
+        Codec.decodeValue(context.bodyAsBytes(), Messages.BatchResults[].class);
+    checkBatchCount(batches.length);
     List<Completion> completions =
-        request.completed().stream()
+        Arrays.stream(batches)
             .map(completed -> Completion.packResults(completed.batch(), completed.results()))
             .toList();
-    int permitCount = Math.max(MIN_EXCHANGE_KIB, body.length >> 10);
+    Timer.Sample sample = Timer.start();
+    sendResponse(
+        context,
+        () ->
+            committer
+                .commitCompletions(completions)
+                .thenApply(
+                    outcomes -> {
+                      sample.stop(commitTimer);
+                      for (int index = 0; index < outcomes.size(); index++) {
+                        getResultCounter(outcomes.get(index))
+                            .increment(completions.get(index).batch().runCount());
+                      }
+                      return outcomes.toArray(CompletionOutcome[]::new);
+                    }));
+  }
+
+  void releaseBatches(Context context) {
+    Messages.Departure departure =
+        Codec.decodeValue(context.bodyAsBytes(), Messages.Departure.class);
+    checkBatchCount(departure.batches().size());
+    ledger.queue().releaseBatches(departure.batches());
+    members.removeWorker(departure.workerId());
+  }
+
+  private static void checkBatchCount(int batchCount) {
+    if (batchCount > Messages.MAX_BATCH_COUNT) {
+      throw new IllegalArgumentException(
+          "the request names "
+              + batchCount
+              + " batches, expected at most "
+              + Messages.MAX_BATCH_COUNT);
+    }
+  }
+
+  /**
+   * Answers with the value of {@code operation}, or with 503 if it fails or there is no capacity.
+   */
+  private <T> void sendResponse(Context context, Supplier<CompletableFuture<T>> operation) {
+    int permitCount = Math.max(MIN_EXCHANGE_KIB, context.bodyAsBytes().length >> 10);
     if (!capacity.tryAcquire(permitCount)) {
       throw new ServiceUnavailableResponse("too many exchanges are in progress");
     }
-    Timer.Sample sample = Timer.start();
-    CompletableFuture<Messages.ExchangeResponse> response =
-        committer
-            .commitCompletions(completions)
-            .thenCompose(
-                outcomes -> {
-                  recordOutcomes(completions, outcomes, sample);
-                  return dispatcher
-                      .requestBatches(request.batchCount(), request.idleCount(), request.mayWait())
-                      .thenApply(
-                          assignments ->
-                              new Messages.ExchangeResponse(
-                                  outcomes, assignments, collectKeys(request, assignments)));
-                })
-            .whenComplete((value, failure) -> capacity.release(permitCount));
+    CompletableFuture<T> response =
+        operation.get().whenComplete((value, failure) -> capacity.release(permitCount));
     // Writing the response blocks on a slow worker, so it must not run on the dispatcher's thread.
     context.future(
         () ->
@@ -116,20 +164,12 @@ final class WorkRoutes implements AutoCloseable {
                 responsePool));
   }
 
-  private void recordOutcomes(
-      List<Completion> completions, List<CompletionOutcome> outcomes, Timer.Sample sample) {
-    for (int index = 0; index < outcomes.size(); index++) {
-      metrics
-          .counter("crashpoint.results", "outcome", ValueType.formatName(outcomes.get(index)))
-          .increment(completions.get(index).batch().runCount());
-    }
-    if (!outcomes.isEmpty()) {
-      sample.stop(commitTimer);
-    }
+  private Counter getResultCounter(CompletionOutcome outcome) {
+    return metrics.counter("crashpoint.results", "outcome", ValueType.formatName(outcome));
   }
 
   private List<Messages.KeyDelta> collectKeys(
-      Messages.ExchangeRequest request, List<Messages.Assignment> assignments) {
+      Messages.LeaseRequest request, List<Messages.Assignment> assignments) {
     SortedMap<String, Integer> lastRounds = new TreeMap<>();
     assignments.forEach(
         assignment ->

@@ -4,6 +4,7 @@ import io.crashpoint.explorer.RunResult;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.ledger.CampaignStatus;
 import io.crashpoint.ledger.Codec;
+import io.crashpoint.ledger.CompletionOutcome;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -101,16 +102,37 @@ public final class CoordinatorClient {
     return checkerId;
   }
 
+  /** Returns the address of a campaign's page on the coordinator that is in use. */
+  public URI locatePage(String campaignId) {
+    return urls.get(Math.floorMod(urlIndex.get(), urls.size()))
+        .resolve("/" + formatCampaignPath(campaignId));
+  }
+
   /** Sends the following requests to the next coordinator. */
   public void switchCoordinator() {
     urlIndex.incrementAndGet();
   }
 
-  public Messages.ExchangeResponse exchangeBatches(Messages.ExchangeRequest request)
+  public Messages.LeaseResponse leaseBatches(Messages.LeaseRequest request)
       throws IOException, InterruptedException {
     return Codec.decodeValue(
-        sendRequest("POST", "work/exchange", Codec.encodeValue(request), EXCHANGE_TIMEOUT),
-        Messages.ExchangeResponse.class);
+        sendRequest("POST", "work/leases", Codec.encodeValue(request), EXCHANGE_TIMEOUT),
+        Messages.LeaseResponse.class);
+  }
+
+  /** Returns the ledger's answer to each of {@code batches}, once it is durable. */
+  public List<CompletionOutcome> completeBatches(List<Messages.BatchResults> batches)
+      throws IOException, InterruptedException {
+    byte[] body = Codec.encodeValue(batches.toArray(Messages.BatchResults[]::new));
+    return List.of(
+        Codec.decodeValue(
+            sendRequest("POST", "work/results", body, EXCHANGE_TIMEOUT),
+            CompletionOutcome[].class));
+  }
+
+  public void releaseBatches(Messages.Departure departure)
+      throws IOException, InterruptedException {
+    sendRequest("POST", "work/departures", Codec.encodeValue(departure), EXCHANGE_TIMEOUT);
   }
 
   public CampaignSpecification fetchSpecification(String campaignId)
@@ -173,6 +195,17 @@ public final class CoordinatorClient {
       throws IOException, InterruptedException {
     sendRequest(
         "POST", formatCampaignPath(campaignId) + "/" + action, new byte[0], TRANSFER_TIMEOUT);
+    return campaignId;
+  }
+
+  /** Stores the report that the campaign's page shows, and returns {@code campaignId}. */
+  public String uploadReport(String campaignId, Messages.ReportUpload upload)
+      throws IOException, InterruptedException {
+    sendRequest(
+        "POST",
+        formatCampaignPath(campaignId) + "/page",
+        Codec.encodeValue(upload),
+        TRANSFER_TIMEOUT);
     return campaignId;
   }
 

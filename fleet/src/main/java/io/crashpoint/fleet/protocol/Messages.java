@@ -4,8 +4,8 @@ import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.ledger.Batch;
+import io.crashpoint.ledger.CampaignOutcome;
 import io.crashpoint.ledger.CampaignStatus;
-import io.crashpoint.ledger.CompletionOutcome;
 import io.crashpoint.ledger.ResultTable;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -18,7 +18,7 @@ public final class Messages {
 
   public static final int MAX_REQUEST_BYTES = 64 << 20;
 
-  /** The most batches that one exchange may complete or lease. */
+  /** The most batches that one request may complete, lease or release. */
   public static final int MAX_BATCH_COUNT = 512;
 
   private Messages() {}
@@ -43,29 +43,31 @@ public final class Messages {
       List<ResultTable.Conflict> conflicts,
       long workerContactStamp) {}
 
+  /** The verdict and the HTML report of a campaign that has stopped. */
+  public record ReportUpload(CampaignOutcome outcome, byte[] html) {}
+
   public record BatchResults(Batch batch, List<RunResult> results) {}
 
   /**
-   * Completes batches and asks for more.
+   * Asks for batches. A worker sends one at least once a second.
    *
+   * @param campaignId the campaign that the worker is executing; empty if it is idle
    * @param idleCount how many of the {@code batchCount} requested batches would start at once
    * @param mayWait whether the coordinator may hold the request until it has a batch
    * @param knownRoundCounts by campaign id, the number of rounds whose keys the worker has
    */
-  public record ExchangeRequest(
-      List<BatchResults> completed,
+  public record LeaseRequest(
+      String workerId,
+      String campaignId,
       int batchCount,
       int idleCount,
       boolean mayWait,
       Map<String, Integer> knownRoundCounts) {}
 
-  /**
-   * The answer to an {@link ExchangeRequest}.
-   *
-   * @param outcomes one for each completed batch of the request
-   */
-  public record ExchangeResponse(
-      List<CompletionOutcome> outcomes, List<Assignment> assignments, List<KeyDelta> keyDeltas) {}
+  public record LeaseResponse(List<Assignment> assignments, List<KeyDelta> keyDeltas) {}
+
+  /** The last request of a worker that stops, with the leased batches that it did not execute. */
+  public record Departure(String workerId, List<Batch> batches) {}
 
   public record Assignment(Batch batch, List<RunTask> tasks) {}
 

@@ -2,12 +2,11 @@ package io.crashpoint.fleet.worker;
 
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
-import io.crashpoint.fleet.protocol.Acknowledgement;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.fleet.protocol.Messages;
 import io.crashpoint.launcher.PrivateDirectories;
 import io.crashpoint.ledger.Batch;
-import io.crashpoint.ledger.CompletionOutcome;
+import io.crashpoint.model.Verdict;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,59 +16,73 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Leases batches and returns their results. One thread talks to coordinators while the others
- * execute, and one more batch is always prefetched, so that a round trip idles no core.
+ * Leases batches and executes them. One more batch is always prefetched, so that a round trip idles
+ * no core, and results are sent apart from leases, so that a slow commit idles none.
  */
 public final class Worker {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
   private static final long CONTACT_INTERVAL_MILLIS = 1_000;
   private static final long LOG_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
-  private static final int MAX_COMPLETED_BATCH_COUNT = 32;
 
+  /** Bounds memory while the ledger is unavailable: about two minutes of results. */
+  private static final int MAX_UNSENT_BATCHES_PER_THREAD = 128;
+
+  /** After a stop request, the time that the batches in progress get. */
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(12);
+
+  private final String id = UUID.randomUUID().toString();
   private final WorkerSettings settings;
   private final CoordinatorClient client;
-  private final Spool spool;
+  private final BooleanSupplier stopRequested;
+  private final Path spoolDirectory;
   private final Path artifactDirectory;
   private final CampaignCache campaigns;
 
-  /** The leased batches, each with the thread count of its campaign. */
+  /** The leased batches that have no results, each with the thread count of its campaign. */
   private final Map<Batch, Integer> leasedBatches = new ConcurrentHashMap<>();
 
-  private final Queue<ExecutedBatch> unacknowledgedBatches = new LinkedBlockingQueue<>();
   private final Semaphore completionSignals = new Semaphore(0);
-  private long nextLogNanos = System.nanoTime();
+  private volatile long nextLogNanos = System.nanoTime();
 
-  private Worker(WorkerSettings settings, CoordinatorClient client, Path directory)
+  private Worker(
+      WorkerSettings settings,
+      CoordinatorClient client,
+      BooleanSupplier stopRequested,
+      Path directory)
       throws IOException {
     this.settings = settings;
     this.client = client;
-    spool = new Spool(directory.resolve("spool").resolve(client.getCheckerId()));
+    this.stopRequested = stopRequested;
+    spoolDirectory = directory.resolve("spool").resolve(client.getCheckerId());
     artifactDirectory = Files.createDirectories(directory.resolve("artifacts"));
     campaigns = new CampaignCache(client, artifactDirectory);
-    unacknowledgedBatches.addAll(spool.loadBatches());
   }
 
   /**
-   * Works until it is interrupted, in the first numbered subdirectory that no other worker has
-   * locked. Calls {@code onFirstContact} when a coordinator first answers.
+   * Works in the first numbered subdirectory that no other worker has locked. Calls {@code
+   * onFirstContact} when a coordinator first answers. Once {@code stopRequested} holds, it finishes
+   * the batches in progress, releases the leases of the others, sends its results and returns.
    *
    * @throws IllegalArgumentException if every coordinator refuses its token or checker build
    */
   public static void runWorker(
-      WorkerSettings settings, CoordinatorClient client, Runnable onFirstContact)
+      WorkerSettings settings,
+      CoordinatorClient client,
+      Runnable onFirstContact,
+      BooleanSupplier stopRequested)
       throws IOException, InterruptedException {
     for (int index = 0; ; index++) {
       Path directory =
@@ -78,40 +91,47 @@ public final class Worker {
           FileChannel.open(
               directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
         if (lock.tryLock() != null) {
-          new Worker(settings, client, directory).runExchangeLoop(onFirstContact);
+          new Worker(settings, client, stopRequested, directory).runUntilStopped(onFirstContact);
+          return;
         }
       }
     }
   }
 
-  private void runExchangeLoop(Runnable onFirstContact) throws IOException, InterruptedException {
+  private void runUntilStopped(Runnable onFirstContact) throws IOException, InterruptedException {
     ExecutorService pool = Executors.newFixedThreadPool(settings.threadCount());
-    try (IsolatedExecutor executor = new IsolatedExecutor(settings, artifactDirectory)) {
+    try (IsolatedExecutor executor = new IsolatedExecutor(settings, artifactDirectory);
+        ResultSender sender =
+            new ResultSender(
+                client,
+                new Spool(spoolDirectory),
+                settings.acknowledgementLog(),
+                this::logFailure)) {
       boolean contacted = false;
-      while (true) {
+      while (!stopRequested.getAsBoolean()) {
         try {
           completionSignals.drainPermits();
-          boolean idle = leasedBatches.isEmpty();
-          Messages.ExchangeResponse response = exchangeBatches(idle && contacted);
+          Messages.LeaseRequest request = createLeaseRequest(sender, contacted);
+          Messages.LeaseResponse response = client.leaseBatches(request);
           if (!contacted) {
             contacted = true;
             onFirstContact.run();
           }
-          startBatches(response, executor, pool);
-          if (idle && response.assignments().isEmpty()) {
-            // This coordinator may still be rebuilding its plans from the ledger.
-            client.switchCoordinator();
-            Thread.sleep(10);
-          } else if (unacknowledgedBatches.isEmpty()) {
-            boolean unusedSignalled =
-                completionSignals.tryAcquire(
-                    leasedBatches.size() < getThreadCount() ? 50 : CONTACT_INTERVAL_MILLIS,
-                    TimeUnit.MILLISECONDS);
-          }
+          startBatches(response, executor, sender, pool);
+          waitForCapacity(request, response);
         } catch (IOException exception) {
           logFailure(exception);
           Thread.sleep(ThreadLocalRandom.current().nextInt(50, 500));
         }
+      }
+      pool.shutdown();
+      if (!pool.awaitTermination(DRAIN_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+        pool.shutdownNow();
+      }
+      releaseLeases();
+      sender.waitUntilSent();
+      if (sender.getBatchCount() > 0) {
+        LOG.warn("{} unacknowledged batches stay in {}", sender.getBatchCount(), spoolDirectory);
       }
     } finally {
       pool.shutdownNow();
@@ -125,44 +145,37 @@ public final class Worker {
     return leasedBatches.values().stream().min(Integer::compare).orElse(1);
   }
 
-  private Messages.ExchangeResponse exchangeBatches(boolean mayWait)
-      throws IOException, InterruptedException {
-    int heldCount = leasedBatches.size();
-    List<ExecutedBatch> sent =
-        unacknowledgedBatches.stream().limit(MAX_COMPLETED_BATCH_COUNT).toList();
+  private int countFreeSlots() {
     int threadCount = getThreadCount();
-    int capacity = threadCount + 1 + threadCount / 4;
-    int batchCount = Math.min(Messages.MAX_BATCH_COUNT, Math.max(0, capacity - heldCount));
-    int idleCount = Math.min(batchCount, Math.max(0, threadCount - heldCount));
-    Messages.ExchangeResponse response =
-        client.exchangeBatches(
-            new Messages.ExchangeRequest(
-                sent.stream().map(ExecutedBatch::completed).toList(),
-                batchCount,
-                idleCount,
-                mayWait && sent.size() == unacknowledgedBatches.size(),
-                campaigns.getRoundCounts()));
-    for (CompletionOutcome outcome : response.outcomes()) {
-      ExecutedBatch executed = unacknowledgedBatches.remove();
-      if (settings.acknowledgementLog() != null) {
-        try {
-          Acknowledgement.createEntry(
-                  executed.completed(),
-                  outcome,
-                  executed.startedAtMillis(),
-                  executed.elapsedMillis())
-              .appendLine(settings.acknowledgementLog());
-        } catch (IOException exception) {
-          logFailure(exception);
-        }
-      }
-      spool.deleteBatch(executed.getBatch());
+    return Math.max(0, threadCount + 1 + threadCount / 4 - leasedBatches.size());
+  }
+
+  private Messages.LeaseRequest createLeaseRequest(ResultSender sender, boolean mayWait) {
+    boolean full = sender.getBatchCount() >= MAX_UNSENT_BATCHES_PER_THREAD * settings.threadCount();
+    int batchCount = full ? 0 : Math.min(Messages.MAX_BATCH_COUNT, countFreeSlots());
+    int idleCount = Math.min(batchCount, Math.max(0, getThreadCount() - leasedBatches.size()));
+    String campaignId = leasedBatches.keySet().stream().map(Batch::campaignId).findAny().orElse("");
+    return new Messages.LeaseRequest(
+        id, campaignId, batchCount, idleCount, mayWait, campaigns.getRoundCounts());
+  }
+
+  private void waitForCapacity(Messages.LeaseRequest request, Messages.LeaseResponse response)
+      throws InterruptedException {
+    if (request.batchCount() == 0 || countFreeSlots() == 0) {
+      boolean unusedSignalled =
+          completionSignals.tryAcquire(CONTACT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    } else if (response.assignments().isEmpty()) {
+      // This coordinator may still be rebuilding its plans, or have no access to the ledger.
+      client.switchCoordinator();
+      Thread.sleep(10);
     }
-    return response;
   }
 
   private void startBatches(
-      Messages.ExchangeResponse response, IsolatedExecutor executor, Executor pool)
+      Messages.LeaseResponse response,
+      IsolatedExecutor executor,
+      ResultSender sender,
+      Executor pool)
       throws IOException, InterruptedException {
     for (Messages.Assignment assignment : response.assignments()) {
       CampaignCache.Entry campaign;
@@ -173,36 +186,60 @@ public final class Worker {
       }
       if (leasedBatches.putIfAbsent(assignment.batch(), executor.getThreadCount(campaign))
           == null) {
-        pool.execute(() -> executeBatch(assignment, campaign, executor));
+        pool.execute(() -> executeBatch(assignment, campaign, executor, sender));
       }
     }
   }
 
+  /** A batch that a stop request skips or interrupts stays in {@link #leasedBatches}. */
   private void executeBatch(
-      Messages.Assignment assignment, CampaignCache.Entry campaign, IsolatedExecutor executor) {
+      Messages.Assignment assignment,
+      CampaignCache.Entry campaign,
+      IsolatedExecutor executor,
+      ResultSender sender) {
+    if (stopRequested.getAsBoolean()) {
+      return;
+    }
     try {
       long startedAtMillis = System.currentTimeMillis();
       long startNanos = System.nanoTime();
       List<RunResult> results = new ArrayList<>();
       for (RunTask task : assignment.tasks()) {
-        results.add(executor.executeRun(campaign, task));
+        RunResult result = executor.executeRun(campaign, task);
+        if (result.verdict() == Verdict.ERROR && stopRequested.getAsBoolean()) {
+          // The signal may have reached the executor JVM too, which says nothing about the run.
+          return;
+        }
+        results.add(result);
       }
-      ExecutedBatch executed =
+      sender.addBatch(
           new ExecutedBatch(
               new Messages.BatchResults(assignment.batch(), results),
               startedAtMillis,
-              Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
-      spool.saveBatch(executed);
-      unacknowledgedBatches.add(executed);
+              Duration.ofNanos(System.nanoTime() - startNanos).toMillis()));
+      leasedBatches.remove(assignment.batch());
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
-    } finally {
+    } catch (RuntimeException exception) {
       leasedBatches.remove(assignment.batch());
+      throw exception;
+    } finally {
       completionSignals.release();
     }
   }
 
-  private void logFailure(IOException exception) {
+  /** If the request fails, the leases expire instead. */
+  private void releaseLeases() throws InterruptedException {
+    try {
+      client.releaseBatches(
+          new Messages.Departure(
+              id, leasedBatches.keySet().stream().limit(Messages.MAX_BATCH_COUNT).toList()));
+    } catch (IOException exception) {
+      logFailure(exception);
+    }
+  }
+
+  private void logFailure(Exception exception) {
     if (System.nanoTime() - nextLogNanos >= 0) {
       LOG.warn("{}", exception.toString());
       nextLogNanos = System.nanoTime() + LOG_INTERVAL_NANOS;

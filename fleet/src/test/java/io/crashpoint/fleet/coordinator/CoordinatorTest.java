@@ -18,6 +18,7 @@ import io.crashpoint.ledger.CampaignState;
 import io.crashpoint.ledger.Codec;
 import io.crashpoint.ledger.CompletionOutcome;
 import io.crashpoint.ledger.Ledger;
+import io.crashpoint.ledger.PageTable;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.seed.SeedToken;
@@ -82,13 +83,12 @@ final class CoordinatorTest {
   @Test
   void refusesWrongTokenRoleAndBuild() throws Exception {
     AccessToken wrongToken = AccessToken.readOrCreateFile(directory.resolve("wrong.token"));
-    assertThatThrownBy(() -> exchangeBatches(createClient(wrongToken, CHECKER_ID), List.of(), 1))
+    assertThatThrownBy(() -> leaseBatches(createClient(wrongToken, CHECKER_ID), 1))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("401");
     assertThatThrownBy(() -> submitCampaign(createClient(settings.workerToken(), CHECKER_ID), 1, 0))
         .hasMessageContaining("403");
-    assertThatThrownBy(
-            () -> exchangeBatches(createClient(settings.workerToken(), "other"), List.of(), 1))
+    assertThatThrownBy(() -> leaseBatches(createClient(settings.workerToken(), "other"), 1))
         .hasMessageContaining("use one build everywhere");
   }
 
@@ -119,14 +119,12 @@ final class CoordinatorTest {
   @Test
   void refusesOversizedAndMismatchedRequests() {
     CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
-    assertThatThrownBy(() -> exchangeBatches(client, List.of(), Messages.MAX_BATCH_COUNT + 1))
+    assertThatThrownBy(() -> leaseBatches(client, Messages.MAX_BATCH_COUNT + 1))
         .hasMessageContaining("at most");
     assertThatThrownBy(
             () ->
-                exchangeBatches(
-                    client,
-                    List.of(new Messages.BatchResults(new Batch("a", 0, 0, 1), List.of())),
-                    0))
+                client.completeBatches(
+                    List.of(new Messages.BatchResults(new Batch("a", 0, 0, 1), List.of()))))
         .hasMessageContaining("are not those of");
     byte[] oversized = new byte[Messages.MAX_REQUEST_BYTES + 1];
     assertThatThrownBy(() -> client.uploadArtifact(oversized));
@@ -139,7 +137,10 @@ final class CoordinatorTest {
     assertThat(fetchPage("/health", "none").statusCode()).isEqualTo(200);
     assertThat(fetchPage("/metrics", "none").statusCode()).isEqualTo(401);
     assertThat(fetchPage("/metrics", settings.workerToken().formatHeader()).body())
-        .contains("crashpoint_campaigns_running");
+        .contains(
+            "crashpoint_campaigns_running",
+            "crashpoint_workers",
+            "crashpoint_results_total{outcome=\"conflict\"} 0.0");
     String campaignId = submitCampaign(createClient(settings.submitterToken(), CHECKER_ID), 100, 0);
     leaseAssignment(createClient(settings.workerToken(), CHECKER_ID));
     assertThat(
@@ -156,8 +157,14 @@ final class CoordinatorTest {
                                     .getBytes(StandardCharsets.UTF_8)))
                 .body())
         .contains("<html");
+    for (String path : List.of("/", "/campaigns/" + campaignId + "/report")) {
+      assertThat(fetchPage(path, settings.workerToken().formatHeader()).statusCode())
+          .isEqualTo(401);
+    }
     ledger.close();
     assertThat(fetchPage("/health", "none").statusCode()).isEqualTo(503);
+    assertThat(fetchPage("/", settings.submitterToken().formatHeader()).body())
+        .contains("The ledger is unavailable");
   }
 
   @Test
@@ -200,7 +207,7 @@ final class CoordinatorTest {
                   accepted.stream().map(this::startExchange).toList();
               waitForPendingExchanges(MAX_EXCHANGE_COUNT);
               // An IOException, unlike an IllegalArgumentException, makes a worker retry.
-              assertThatThrownBy(() -> exchangeBatches(client, refused, 0))
+              assertThatThrownBy(() -> client.completeBatches(refused))
                   .isInstanceOf(IOException.class)
                   .hasMessageContaining("503: too many exchanges");
               assertThat(responses).noneMatch(Future::isDone);
@@ -216,13 +223,53 @@ final class CoordinatorTest {
             });
 
     for (Future<HttpResponse<byte[]>> response : overload.get()) {
-      assertThat(
-              Codec.decodeValue(response.get().body(), Messages.ExchangeResponse.class).outcomes())
+      assertThat(Codec.decodeValue(response.get().body(), CompletionOutcome[].class))
           .containsExactly(CompletionOutcome.STORED);
     }
-    assertThat(exchangeBatches(client, refused, 0).outcomes())
-        .containsExactly(CompletionOutcome.STORED);
+    assertThat(client.completeBatches(refused)).containsExactly(CompletionOutcome.STORED);
     waitForPendingExchanges(0);
+  }
+
+  @Test
+  void leasesEachBatchOnceWhileLedgerIsBlocked() throws Exception {
+    CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
+    String campaignId = submitCampaign(client, 8, 0);
+    List<Batch> batches = new ArrayList<>(List.of(leaseAssignment(client).batch()));
+    // The plan copies the unleased batches just after each snapshot.
+    client.completeBatches(List.of(createResults(leaseAssignment(client))));
+    while (ledger
+        .pages()
+        .findEntry(campaignId)
+        .map(PageTable.Entry::snapshot)
+        .filter(snapshot -> snapshot.runCount() > 0)
+        .isEmpty()) {
+      Thread.sleep(20);
+    }
+    FutureTask<Batch> blockedLease = new FutureTask<>(() -> leaseAssignment(client).batch());
+    ledger
+        .database()
+        .runTransaction(
+            transaction -> {
+              blockedLease.run();
+              return blockedLease;
+            });
+    batches.add(blockedLease.get());
+    batches.add(leaseAssignment(client).batch());
+    batches.add(leaseAssignment(client).batch());
+
+    assertThat(batches).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void leasesReleasedBatchAgainWithoutCountingRetry() throws Exception {
+    CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
+    submitCampaign(client, 100, 0);
+    Batch batch = leaseAssignment(client).batch();
+
+    client.releaseBatches(new Messages.Departure("worker", List.of(batch)));
+
+    assertThat(leaseAssignment(client).batch()).isEqualTo(batch);
+    assertThat(client.listCampaigns().get(0).retriedRunCount()).isZero();
   }
 
   @Test
@@ -233,7 +280,7 @@ final class CoordinatorTest {
     List<Messages.BatchResults> completed = List.of(createResults(leaseAssignment(client)));
     ledger.close();
     for (int index = 0; index <= MAX_EXCHANGE_COUNT; index++) {
-      assertThatThrownBy(() -> exchangeBatches(client, completed, 0))
+      assertThatThrownBy(() -> client.completeBatches(completed))
           .hasMessageContaining("503")
           .hasMessageNotContaining("too many exchanges");
     }
@@ -248,7 +295,7 @@ final class CoordinatorTest {
     Path log = directory.resolve("log");
     Acknowledgement stored =
         Acknowledgement.createEntry(
-            completed, exchangeBatches(client, List.of(completed), 0).outcomes().get(0), 0, 0);
+            completed, client.completeBatches(List.of(completed)).get(0), 0, 0);
     stored.appendLine(log);
     while (client.listCampaigns().get(0).state() == CampaignState.RUNNING) {
       Thread.sleep(20);
@@ -307,7 +354,7 @@ final class CoordinatorTest {
     // The first batch is never completed, so no round closes.
     leaseAssignment(client);
     Messages.BatchResults completed = createResults(leaseAssignment(client));
-    exchangeBatches(client, List.of(completed), 0);
+    client.completeBatches(List.of(completed));
     client.changeCampaign(campaignId, "expire");
     List<Long> reportedRunIds = new ArrayList<>();
     RemoteRunner runner =
@@ -354,11 +401,10 @@ final class CoordinatorTest {
 
   /** Unlike a {@link CoordinatorClient}'s, this exchange has no timeout. */
   private Future<HttpResponse<byte[]>> startExchange(Messages.BatchResults completed) {
-    byte[] body =
-        Codec.encodeValue(new Messages.ExchangeRequest(List.of(completed), 0, 0, false, Map.of()));
+    byte[] body = Codec.encodeValue(new Messages.BatchResults[] {completed});
     return HttpClient.newHttpClient()
         .sendAsync(
-            HttpRequest.newBuilder(coordinator.getUrl().resolve("/v1/work/exchange"))
+            HttpRequest.newBuilder(coordinator.getUrl().resolve("/v1/work/results"))
                 .header("Authorization", settings.workerToken().formatHeader())
                 .header(Messages.CHECKER_HEADER, CHECKER_ID)
                 .POST(HttpRequest.BodyPublishers.ofByteArray(body))
@@ -412,15 +458,16 @@ final class CoordinatorTest {
   private static Messages.Assignment leaseAssignment(CoordinatorClient client) throws Exception {
     List<Messages.Assignment> assignments = List.of();
     while (assignments.isEmpty()) {
-      assignments = exchangeBatches(client, List.of(), 1).assignments();
+      assignments = leaseBatches(client, 1);
     }
     return assignments.get(0);
   }
 
-  private static Messages.ExchangeResponse exchangeBatches(
-      CoordinatorClient client, List<Messages.BatchResults> completed, int batchCount)
+  private static List<Messages.Assignment> leaseBatches(CoordinatorClient client, int batchCount)
       throws Exception {
-    return client.exchangeBatches(
-        new Messages.ExchangeRequest(completed, batchCount, batchCount, true, Map.of()));
+    return client
+        .leaseBatches(
+            new Messages.LeaseRequest("worker", "", batchCount, batchCount, true, Map.of()))
+        .assignments();
   }
 }

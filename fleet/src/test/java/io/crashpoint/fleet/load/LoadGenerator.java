@@ -15,6 +15,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -25,6 +28,8 @@ import java.util.concurrent.atomic.LongAdder;
  * <p>Arguments: URLS CERTIFICATE CLIENT_COUNT RESULTS_PER_SECOND ACKNOWLEDGEMENT_LOG
  */
 public final class LoadGenerator {
+  private static final Duration RETRY_TIMEOUT = Duration.ofHours(1);
+
   private final CoverageMap coverage = new CoverageMap();
   private final LongAdder keyByteCount = new LongAdder();
   private final long runNanos;
@@ -67,11 +72,11 @@ public final class LoadGenerator {
     }
   }
 
-  /**
-   * Serves one campaign. Like a worker's, its exchange overlaps the execution of its next batch.
-   */
+  /** Serves one campaign. Like a worker's, its requests overlap the execution of a batch. */
   private final class Client implements Runnable {
     private final CoordinatorClient client;
+    private final String id = UUID.randomUUID().toString();
+    private final Executor sender = Executors.newSingleThreadExecutor();
     private Map<String, Integer> knownRoundCounts = Map.of();
     private CampaignSpecification specification;
 
@@ -82,45 +87,50 @@ public final class LoadGenerator {
     @Override
     public void run() {
       try {
-        List<Messages.BatchResults> completed = List.of();
-        long startedAtMillis = 0;
-        long elapsedMillis = 0;
+        long busyUntilMillis = 0;
         while (true) {
-          long sentAtMillis = startedAtMillis + elapsedMillis;
-          Messages.ExchangeRequest request =
-              new Messages.ExchangeRequest(
-                  completed, 1, completed.isEmpty() ? 1 : 0, completed.isEmpty(), knownRoundCounts);
-          Messages.ExchangeResponse response =
-              CoordinatorClient.retryRequest(
-                  Duration.ofHours(1), () -> client.exchangeBatches(request));
-          for (CompletionOutcome outcome : response.outcomes()) {
-            Acknowledgement.createEntry(completed.get(0), outcome, startedAtMillis, elapsedMillis)
-                .appendLine(log);
+          Messages.LeaseRequest request =
+              new Messages.LeaseRequest(
+                  id,
+                  "",
+                  1,
+                  System.currentTimeMillis() > busyUntilMillis ? 1 : 0,
+                  true,
+                  knownRoundCounts);
+          Messages.LeaseResponse response =
+              CoordinatorClient.retryRequest(RETRY_TIMEOUT, () -> client.leaseBatches(request));
+          if (response.assignments().isEmpty()) {
+            client.switchCoordinator();
+            continue;
           }
-          startedAtMillis = System.currentTimeMillis();
-          long overlapMillis = completed.isEmpty() ? 0 : startedAtMillis - sentAtMillis;
-          completed =
-              response.assignments().isEmpty()
-                  ? List.of()
-                  : List.of(
-                      CoordinatorClient.retryRequest(
-                          Duration.ofHours(1), () -> executeBatch(response)));
-          for (Messages.BatchResults results : completed) {
-            Thread.sleep(
-                Math.max(
-                    0,
-                    results.batch().runCount() * runNanos / 1_000_000
-                        - overlapMillis
-                        - (System.currentTimeMillis() - startedAtMillis)));
-          }
-          elapsedMillis = System.currentTimeMillis() - startedAtMillis;
+          Messages.BatchResults results =
+              CoordinatorClient.retryRequest(RETRY_TIMEOUT, () -> executeBatch(response));
+          Thread.sleep(Math.max(0, busyUntilMillis - System.currentTimeMillis()));
+          long startedAtMillis = System.currentTimeMillis();
+          long elapsedMillis = results.batch().runCount() * runNanos / 1_000_000;
+          busyUntilMillis = startedAtMillis + elapsedMillis;
+          sender.execute(() -> sendResults(results, startedAtMillis, elapsedMillis));
         }
       } catch (IOException | InterruptedException exception) {
         throw new IllegalStateException(exception);
       }
     }
 
-    private Messages.BatchResults executeBatch(Messages.ExchangeResponse response)
+    private void sendResults(
+        Messages.BatchResults results, long startedAtMillis, long elapsedMillis) {
+      try {
+        Thread.sleep(Math.max(0, startedAtMillis + elapsedMillis - System.currentTimeMillis()));
+        List<CompletionOutcome> outcomes =
+            CoordinatorClient.retryRequest(
+                RETRY_TIMEOUT, () -> client.completeBatches(List.of(results)));
+        Acknowledgement.createEntry(results, outcomes.get(0), startedAtMillis, elapsedMillis)
+            .appendLine(log);
+      } catch (IOException | InterruptedException exception) {
+        throw new IllegalStateException(exception);
+      }
+    }
+
+    private Messages.BatchResults executeBatch(Messages.LeaseResponse response)
         throws IOException, InterruptedException {
       Messages.Assignment assignment = response.assignments().get(0);
       String campaignId = assignment.batch().campaignId();

@@ -11,6 +11,7 @@ import io.crashpoint.report.terminal.ViolationText;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
@@ -19,9 +20,10 @@ import javax.xml.stream.XMLStreamWriter;
 public final class JUnitWriter {
   /**
    * {@code outcome} is the name of the child element: failure, error or skipped; empty for a pass.
+   * The {@code seconds} of all cases add up to the campaign's elapsed time.
    */
   private record TestCase(
-      String className, String name, String outcome, String message, String text) {}
+      String className, String name, String outcome, String message, String text, double seconds) {}
 
   private JUnitWriter() {}
 
@@ -37,7 +39,7 @@ public final class JUnitWriter {
       xml.writeAttribute("failures", countCases(cases, "failure"));
       xml.writeAttribute("errors", countCases(cases, "error"));
       xml.writeAttribute("skipped", countCases(cases, "skipped"));
-      xml.writeAttribute("time", String.valueOf(Math.round(report.usage().elapsedSeconds())));
+      xml.writeAttribute("time", formatSeconds(report.usage().elapsedSeconds()));
       for (TestCase testCase : cases) {
         writeCase(xml, testCase);
       }
@@ -59,7 +61,10 @@ public final class JUnitWriter {
               finding.getId(),
               muted ? "skipped" : "failure",
               muted ? report.describeMute(finding) : finding.finding().violation().message(),
-              ViolationText.formatFinding(report, finding)));
+              ViolationText.formatFinding(report, finding),
+              Math.min(
+                  finding.shrinkCpuSeconds(),
+                  report.usage().elapsedSeconds() / report.findings().size())));
     }
     for (EarlierFinding earlier : report.listAbsentFindings()) {
       cases.add(
@@ -68,8 +73,12 @@ public final class JUnitWriter {
               earlier.id(),
               earlier.status() == FindingStatus.FIXED ? "" : "skipped",
               earlier.detail(),
-              ""));
+              "",
+              0));
     }
+    // The first check is that of the runs, so it gets the time that no finding took.
+    double remainingSeconds =
+        report.usage().elapsedSeconds() - cases.stream().mapToDouble(TestCase::seconds).sum();
     for (Check check : report.checks()) {
       cases.add(
           new TestCase(
@@ -77,7 +86,9 @@ public final class JUnitWriter {
               check.name(),
               check.verdict() == Verdict.PASS ? "" : "error",
               check.detail(),
-              ""));
+              "",
+              remainingSeconds));
+      remainingSeconds = 0;
     }
     return cases;
   }
@@ -87,6 +98,7 @@ public final class JUnitWriter {
     xml.writeStartElement("testcase");
     xml.writeAttribute("classname", testCase.className());
     xml.writeAttribute("name", Formats.replaceControlCharacters(testCase.name()));
+    xml.writeAttribute("time", formatSeconds(testCase.seconds()));
     if (!testCase.outcome().isEmpty()) {
       xml.writeStartElement(testCase.outcome());
       xml.writeAttribute("message", Formats.replaceControlCharacters(testCase.message()));
@@ -94,6 +106,10 @@ public final class JUnitWriter {
       xml.writeEndElement();
     }
     xml.writeEndElement();
+  }
+
+  private static String formatSeconds(double seconds) {
+    return String.format(Locale.ROOT, "%.3f", Math.max(0, seconds));
   }
 
   private static String countCases(List<TestCase> cases, String outcome) {

@@ -1,0 +1,130 @@
+package io.crashpoint.fleet.page;
+
+import gg.jte.ContentType;
+import gg.jte.TemplateEngine;
+import gg.jte.output.StringOutput;
+import io.crashpoint.ledger.CampaignState;
+import io.crashpoint.ledger.CampaignStatus;
+import io.crashpoint.ledger.Ledger;
+import io.crashpoint.ledger.database.LedgerException;
+import io.crashpoint.ledger.database.NotDurableException;
+import io.javalin.http.Context;
+import io.javalin.http.NotFoundResponse;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * The requests of browsers. The template engine escapes every value, and no page holds a script.
+ */
+public final class PageRoutes {
+  private static final int MAX_STOPPED_CAMPAIGN_COUNT = 100;
+  private static final String POLICY_HEADER = "Content-Security-Policy";
+
+  private final Ledger ledger;
+  private final TemplateEngine templates =
+      TemplateEngine.createPrecompiled(
+          null, ContentType.Html, null, "io.crashpoint.fleet.templates");
+
+  public PageRoutes(Ledger ledger) {
+    this.ledger = ledger;
+  }
+
+  /** Lists the running campaigns, and then the newest that have stopped. */
+  public void sendCampaignList(Context context) {
+    sendPage(
+        context,
+        "campaigns.jte",
+        () -> {
+          Map<String, Integer> workerCounts = ledger.members().countWorkers();
+          List<CampaignStatus> campaigns = ledger.campaigns().listCampaigns();
+          long runningCount =
+              campaigns.stream().filter(status -> status.state() == CampaignState.RUNNING).count();
+          List<CampaignView> views =
+              campaigns.stream()
+                  .sorted(
+                      Comparator.comparing(
+                              (CampaignStatus status) -> status.state() != CampaignState.RUNNING)
+                          .thenComparingLong(CampaignStatus::ageMillis))
+                  .limit(runningCount + MAX_STOPPED_CAMPAIGN_COUNT)
+                  .flatMap(status -> loadView(status, workerCounts).stream())
+                  .toList();
+          return Map.of(
+              "views",
+              views,
+              "omittedCount",
+              campaigns.size() - views.size(),
+              "workerCount",
+              workerCounts.values().stream().mapToInt(Integer::intValue).sum());
+        });
+  }
+
+  public void sendCampaign(Context context) {
+    String campaignId = context.pathParam("id");
+    sendPage(
+        context,
+        "campaign.jte",
+        () ->
+            Map.of(
+                "view",
+                ledger
+                    .campaigns()
+                    .findCampaign(campaignId)
+                    .flatMap(status -> loadView(status, ledger.members().countWorkers()))
+                    .orElseThrow(
+                        () ->
+                            new NotFoundResponse(
+                                "No campaign has the id "
+                                    + campaignId
+                                    + ". If one had, it was pruned."))));
+  }
+
+  /** The report is a submitter's file, so it gets an origin of its own. */
+  public void sendReport(Context context) {
+    byte[] html =
+        ledger
+            .pages()
+            .findReport(context.pathParam("id"))
+            .orElseThrow(() -> new NotFoundResponse("the ledger has no report of this campaign"));
+    context.header(POLICY_HEADER, "sandbox; default-src 'none'; style-src 'unsafe-inline'");
+    context.contentType("text/html; charset=utf-8").result(html);
+  }
+
+  private Optional<CampaignView> loadView(
+      CampaignStatus status, Map<String, Integer> workerCounts) {
+    return ledger
+        .pages()
+        .findEntry(status.id())
+        .map(entry -> new CampaignView(status, entry, workerCounts));
+  }
+
+  private void sendPage(
+      Context context, String template, Supplier<Map<String, Object>> parameters) {
+    StringOutput output = new StringOutput();
+    try {
+      templates.render(template, parameters.get(), output);
+    } catch (NotFoundResponse exception) {
+      context.status(404);
+      templates.render(
+          "failure.jte",
+          Map.of("title", "No such campaign", "message", String.valueOf(exception.getMessage())),
+          output);
+    } catch (LedgerException | NotDurableException exception) {
+      context.status(503);
+      templates.render(
+          "failure.jte",
+          Map.of(
+              "title",
+              "The ledger is unavailable",
+              "message",
+              String.valueOf(exception.getMessage())),
+          output);
+    }
+    context
+        .header(POLICY_HEADER, "default-src 'none'; style-src 'unsafe-inline'")
+        .header("Cache-Control", "no-store");
+    context.contentType("text/html; charset=utf-8").result(output.toString());
+  }
+}
