@@ -12,8 +12,8 @@ import java.util.List;
 
 /**
  * The Raft target, except in a JVM with the system property failure.log that names an existing
- * file. There each run exits, hangs or exhausts memory, in turn, and prints which. The file is the
- * log of those lines, because a target may write no real file.
+ * file. There each run exits, hangs or exhausts memory, in turn. The file is the worker's log,
+ * which has a line for each failure, because a target may write no real file.
  */
 public final class FailingTarget extends ForwardingTarget {
   public FailingTarget() throws ReflectiveOperationException {
@@ -33,11 +33,11 @@ public final class FailingTarget extends ForwardingTarget {
                   Math.min(
                           (int)
                               Files.readAllLines(log).stream()
-                                  .filter(line -> line.startsWith("failure "))
+                                  .filter(line -> line.contains("the executor JVM"))
                                   .count(),
                           3)
                       % 3);
-      System.err.println("failure " + failure);
+
       List<byte[]> garbage = new ArrayList<>();
       while (true) {
         switch (failure) {

@@ -174,8 +174,10 @@ final class FleetIT {
             "check", "--target", target, "--runs", 1, "--output", "failing", "--coordinator", urls)
         .assertStatus(3);
     assertThat(Files.readAllLines(failureLog))
-        .filteredOn(line -> line.startsWith("failure "))
-        .contains("failure exit", "failure memory", "failure hang")
+        .filteredOn(line -> line.contains("the executor JVM"))
+        .anyMatch(line -> line.contains("exit status 42"))
+        .anyMatch(line -> line.contains("exit status 3 "))
+        .anyMatch(line -> line.contains("did not finish the run"))
         .hasSizeLessThanOrEqualTo(6);
     JsonNode run = new ObjectMapper().readTree(directory.resolve("failing/runs.ndjson").toFile());
     assertThat(run.get("verdict").asText()).isEqualTo("error");
