@@ -29,40 +29,46 @@ require:
 
 profiles:
   - name: default # Everything that the built-in campaign varies.
-    weight: 100
+    weight: 10000
 
   - name: metadata-store # Small values, many reads, a few hot keys.
-    weight: 25
+    weight: 2500
     cluster: {voters: 5}
     traffic: {read_percent: [30, 50], keys: 1000, hot_key_percent: 80, value_bytes: [16, 100]}
 
   - name: lock-service # Compare-and-set on few keys; leaders change often.
-    weight: 10
+    weight: 1000
     cluster: {voters: [3, 5]}
     traffic: {compare_and_set_percent: 60, delete_percent: 20, keys: 100, value_bytes: 16}
     faults: {leader_changes: [1, 2], pauses: [0, 1, 2]}
 
   - name: event-log # Large batches of writes on slow disks.
-    weight: 15
+    weight: 1500
     cluster: {voters: 3}
     traffic: {clients: [8, 16], read_percent: 0, value_bytes: [1000, 4000]}
     disk: {latency: [3ms, 8ms], stall_percent: [0, 2]}
     faults: {io_errors: [0, 1]}
 
   - name: multi-region # Slow, lossy links and skewed clocks.
-    weight: 10
+    weight: 1000
     cluster: {voters: 5}
     network: {delay: [5ms, 15ms], loss_percent: [0, 2], reorder_percent: [0, 3]}
     clock: {election_timeout: 500ms, heartbeat_interval: 100ms, skew_percent: [5, 25]}
     faults: {partitions: [1, 2]}
 
   - name: host-replacement # Voters are replaced while others lag and crash.
-    weight: 20
+    weight: 2000
     cluster: {voters: 5}
     faults: {installs: 1, voter_changes: [2, 3], install_crash_percent: 100, crashes: [0, 1]}
 
+  - name: large-snapshots # Snapshots beyond 2 GiB; such a run takes seconds.
+    weight: 1
+    full_size: true
+    cluster: {voters: 5}
+    snapshot: {bytes: 2.3GB, chunk_bytes: 16MiB}
+
   - name: retained-voter # F replaces E while B is cut off; B then crashes in its install.
-    weight: 5
+    weight: 500
     full_size: true
     cluster: {voters: 5}
     # The chunk size decides which storage call of the install is the 15th.

@@ -14,8 +14,6 @@ import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.recording.RunListener;
@@ -29,11 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Observes one run on the calling thread, and the probes after it, for its {@link RunFeedback}. */
 public final class RunObserver implements RunListener, AutoCloseable {
-  /** Each takes 20 MB at full size, and a captured crash point may keep it in memory. */
-  private static final int MAX_ENLARGED_SNAPSHOT_COUNT = 10;
-
-  private static final long MAX_ENLARGED_VALUE_BYTES = 4_000;
-
   private final CoverageRecorder recorder = CoverageRecorder.getCurrent();
   private final LibraryCoverage coverage;
   private final Schedule schedule;
@@ -60,7 +53,7 @@ public final class RunObserver implements RunListener, AutoCloseable {
     coverage = target.getCoverage();
     schedule = task.schedule();
     this.scenario = scenario;
-    this.mutable = mutable;
+    this.mutable = mutable && RunCost.isPlain(scenario);
     siteFeatures = new KnownFeatures(knownBefore);
     hits = new HitCollector(knownBefore, task.runId());
     modelStates = new ModelStates(hash -> addHit(FeatureHit.Signal.MODEL_STATE, hash));
@@ -169,14 +162,9 @@ public final class RunObserver implements RunListener, AutoCloseable {
 
   /** Returns the feedback of a small generated run that passed with {@code faults}. */
   public RunFeedback createFeedback(List<Fault> faults, RunStatistics statistics) {
-    Settings settings = scenario.settings();
-    long[] encodedHits = hits.encodeHits();
+    long[] encodedHits = RunCost.isCheap(statistics) ? hits.encodeHits() : new long[0];
     return new RunFeedback(
-        settings.getLong(Setting.SNAPSHOT_INTERVAL) == 0
-            && settings.getLong(Setting.VALUE_BYTES) <= MAX_ENLARGED_VALUE_BYTES
-            && statistics.getSavedSnapshotCount() + statistics.getInstallCount()
-                <= MAX_ENLARGED_SNAPSHOT_COUNT
-            && settings.getInt(Setting.VOTERS) >= 3,
+        RunCost.isEnlargeable(scenario, statistics),
         encodedHits,
         encodedHits.length == 0 ? new int[0] : faults.stream().mapToInt(this::findStep).toArray(),
         listSiteKeys());

@@ -68,6 +68,9 @@ final class MutationCorpus {
     }
     record.mutationCount++;
     records.add(record);
-    return random.drawElement(record.parents);
+    // A shorter prefix costs less to repeat.
+    Parent first = random.drawElement(record.parents);
+    Parent second = random.drawElement(record.parents);
+    return first.hit().stepIndex() <= second.hit().stepIndex() ? first : second;
   }
 }

@@ -30,6 +30,9 @@ import java.util.stream.Stream;
 public final class ScenarioFactory {
   private static final Step SETTLE = new Step.Settle();
 
+  /** The steps that run after an insertion or a redraw begins; later ones seldom depend on it. */
+  private static final int MUTATED_STEP_COUNT = 20;
+
   private final List<ResolvedProfile> profiles;
 
   /** Each profile with the claims that hold for each value of {@link Setting#UPGRADE_FROM}. */
@@ -110,6 +113,9 @@ public final class ScenarioFactory {
             script == null
                 ? new StepGenerator(plan, seed, redraws).generateSteps(resolved)
                 : script);
+    if (!redraws.isEmpty()) {
+      truncateSteps(steps, redraws.get(redraws.size() - 1).stepCount() + MUTATED_STEP_COUNT);
+    }
     finishSteps(steps, profile);
     int scriptedCount = profile.script().stepCount();
     if (script != null && profile.script().strict()) {
@@ -118,13 +124,15 @@ public final class ScenarioFactory {
     for (Branch branch : schedule.branches()) {
       scriptedCount = Math.min(scriptedCount, branch.stepCount());
       if (branch.kind() == Branch.Kind.FOLLOW_UP) {
-        steps.subList(Math.min(branch.stepCount(), steps.size()), steps.size()).clear();
+        truncateSteps(steps, branch.stepCount());
         steps.addAll(new FollowUpGenerator(settings, seed, branch).generateSteps());
         finishSteps(steps, profile);
       } else if (branch.kind() == Branch.Kind.INSERTION) {
         steps.addAll(
             Math.min(branch.stepCount(), steps.size() - 1),
             new InsertionGenerator(settings, seed, branch).generateSteps());
+        truncateSteps(steps, branch.stepCount() + MUTATED_STEP_COUNT);
+        finishSteps(steps, profile);
       }
     }
     if (schedule.enlarged()) {
@@ -148,6 +156,10 @@ public final class ScenarioFactory {
         new Scenario(
             seed, settings, plan.library(), steps, new Script(scriptedCount, strict), faults);
     return schedule.reduction() == null ? scenario : reduceScenario(scenario, schedule.reduction());
+  }
+
+  private static void truncateSteps(List<Step> steps, int stepCount) {
+    steps.subList(Math.min(stepCount, steps.size()), steps.size()).clear();
   }
 
   private static void finishSteps(List<Step> steps, Profile profile) {

@@ -71,6 +71,6 @@ public final class Swarm {
   }
 
   private static boolean hasOffValue(Setting<?> setting) {
-    return !setting.equals(Setting.WRITES) && Settings.SIMPLEST.getValue(setting).equals(0L);
+    return Settings.SIMPLEST.getValue(setting).equals(0L);
   }
 }

@@ -78,7 +78,8 @@ public final class SimulatedProvider extends FileSystemProvider {
   private static @Nullable Set<PosixFilePermission> findPermissions(FileAttribute<?>[] attributes) {
     Set<PosixFilePermission> permissions = null;
     for (FileAttribute<?> attribute : attributes) {
-      if (!attribute.name().matches("(posix|unix):permissions")) {
+      if (!attribute.name().equals("posix:permissions")
+          && !attribute.name().equals("unix:permissions")) {
         throw Unsupported.createException("the initial attribute '" + attribute.name() + "'");
       }
       permissions = SimulatedAttributeView.copyPermissions(attribute.value());

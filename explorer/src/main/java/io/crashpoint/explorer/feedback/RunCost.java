@@ -1,0 +1,50 @@
+package io.crashpoint.explorer.feedback;
+
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Settings;
+import io.crashpoint.scenario.step.Step;
+import io.crashpoint.simulator.recording.RunStatistics;
+
+/** Decides which small runs are cheap enough to derive other runs from. */
+final class RunCost {
+  private static final long MAX_EVENT_COUNT = 30_000;
+  private static final long MAX_SNAPSHOT_BYTES = 200_000;
+  private static final long MAX_ENLARGED_CHUNK_COUNT = 100;
+  private static final long MAX_ENLARGED_VALUE_BYTES = 4_000;
+
+  /** Each takes 20 MB at full size, and a captured crash point may keep it in memory. */
+  private static final int MAX_ENLARGED_SNAPSHOT_COUNT = 10;
+
+  private RunCost() {}
+
+  /** Returns whether {@code scenario} has no large size, and no check that spans several steps. */
+  static boolean isPlain(Scenario scenario) {
+    return scenario.settings().getLong(Setting.SNAPSHOT_BYTES) <= MAX_SNAPSHOT_BYTES
+        && scenario.settings().getLong(Setting.BANDWIDTH) == 0
+        && scenario.countSizedBytes() == 0
+        && scenario.steps().stream()
+            .noneMatch(
+                step -> step instanceof Step.StartCycle || step instanceof Step.SettleUnderLoad);
+  }
+
+  static boolean isCheap(RunStatistics statistics) {
+    return statistics.getEventCount() <= MAX_EVENT_COUNT;
+  }
+
+  /** Returns whether the run can become full-size, with a bounded number of snapshots. */
+  static boolean isEnlargeable(Scenario scenario, RunStatistics statistics) {
+    Settings settings = scenario.settings();
+    return isPlain(scenario)
+        && isCheap(statistics)
+        && settings.getInt(Setting.VOTERS) >= 3
+        && settings.getDiskModel() != DiskModel.CORRUPT
+        && settings.getLong(Setting.SNAPSHOT_INTERVAL) == 0
+        && settings.getLong(Setting.RECONFIGURATIONS) == 0
+        && settings.getLong(Setting.VALUE_BYTES) <= MAX_ENLARGED_VALUE_BYTES
+        && settings.getSnapshotChunkCount() <= MAX_ENLARGED_CHUNK_COUNT
+        && statistics.getSavedSnapshotCount() + statistics.getInstallCount()
+            <= MAX_ENLARGED_SNAPSHOT_COUNT;
+  }
+}
