@@ -1,4 +1,5 @@
 @import io.crashpoint.explorer.*
+@import io.crashpoint.explorer.feedback.CoverageGaps
 @import io.crashpoint.explorer.plan.*
 @import io.crashpoint.report.*
 @import io.crashpoint.report.html.GrowthPlot
@@ -47,6 +48,19 @@
       @if(count > 0)<span class="share" style="width: ${100 * count / totals.getCompletedCount()}%"></span>@endif</div>
   @endfor
 </section>
+@if(report.coverageGaps() != null)
+  <h2>Library coverage</h2>
+  <section class="card" id="library-coverage">
+    @for(Map.Entry<String, CoverageGaps.Group> group : report.coverageGaps().listGroups().entrySet())
+      <details><summary>${formatNumber(group.getValue().gaps().size())} of ${formatNumber(group.getValue().siteCount())} ${group.getKey()}</summary>
+        <div class="scroll"><table class="rows">
+          @for(CoverageGaps.Gap gap : group.getValue().gaps())
+            <tr><td><code>${gap.formatSite()}</code></td><td class="note">${gap.executed() ? "reached" : "never reached"}</td></tr>
+          @endfor
+        </table></div></details>
+    @endfor
+  </section>
+@endif
 <h2>Profiles</h2>
 <section class="card"><table class="rows" id="profiles">
   <tr><th>profile</th><th class="number">weight</th><th class="number">runs</th><th>findings</th></tr>

@@ -4,6 +4,7 @@ import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.feedback.CoverageGaps;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.CampaignReport;
@@ -111,7 +112,10 @@ final class CampaignReview {
         Stream.concat(checks.stream(), confirmer.getFailures().stream()).toList(),
         commands,
         usage,
-        time);
+        time,
+        isStopped()
+            ? null
+            : CoverageGaps.findGaps(build.target().listLibrarySites(), totals::hasFeature));
   }
 
   private void runInclude(String name, CampaignConfig config) throws InterruptedException {

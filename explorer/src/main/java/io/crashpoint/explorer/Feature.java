@@ -24,8 +24,7 @@ public record Feature(Kind kind, long hash) {
     DEFERRED_VIOLATION,
     /** The finding id of a probe's violation that its run repeated in the whole cluster. */
     REPEATED_VIOLATION,
-    /** A level of a {@link FeatureHit}. */
-    HIT_LEVEL,
+
     /** What was done at a branch, handler or storage call of the library. */
     LIBRARY_SITE
   }
@@ -41,6 +40,11 @@ public record Feature(Kind kind, long hash) {
   /** Returns the feature of {@code key}, or null if it is not of {@code kind}. */
   public static @Nullable Feature parseKey(long key, Kind kind) {
     return key >>> KIND_SHIFT == kind.ordinal() ? new Feature(kind, key) : null;
+  }
+
+  /** Returns whether {@code key} is of a kind of which a long campaign keeps finding new ones. */
+  public static boolean isUnbounded(long key) {
+    return parseKey(key, Kind.CRASH_CONTEXT) != null || parseKey(key, Kind.SIGNATURE) != null;
   }
 
   public Feature withKind(Kind otherKind) {

@@ -105,8 +105,7 @@ public record RunResult(
             findings.stream()
                 .map(RunFinding::id)
                 .filter(id -> !id.equals(findingId))
-                .mapToLong(String::hashCode),
-            Arrays.stream(feedback.hits()))
+                .mapToLong(String::hashCode))
         .flatMapToLong(values -> values)
         .reduce(0, Digests::combine);
   }

@@ -1,6 +1,7 @@
 package io.crashpoint.report;
 
 import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.feedback.CoverageGaps;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.CampaignConfig;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param earlierFindings those of the baseline and the saved ones; null if there is nothing to
  *     compare with
  * @param time when the report was made, which decides whether a mute has expired
+ * @param coverageGaps null while the campaign runs, or if it stopped at its first finding
  */
 public record CampaignReport(
     Campaign campaign,
@@ -34,7 +36,21 @@ public record CampaignReport(
     List<Check> checks,
     ReplayCommands commands,
     Usage usage,
-    Instant time) {
+    Instant time,
+    @Nullable CoverageGaps coverageGaps) {
+  /** Creates a report without the library's coverage. */
+  public CampaignReport(
+      Campaign campaign,
+      CampaignTotals totals,
+      List<ReportedFinding> findings,
+      @Nullable List<EarlierFinding> earlierFindings,
+      List<Check> checks,
+      ReplayCommands commands,
+      Usage usage,
+      Instant time) {
+    this(campaign, totals, findings, earlierFindings, checks, commands, usage, time, null);
+  }
+
   /** Returns the verdict. A violation that does not replay is a failed check, not an alarm. */
   public Verdict getVerdict() {
     if (findings.stream().anyMatch(finding -> !isMuted(finding))) {

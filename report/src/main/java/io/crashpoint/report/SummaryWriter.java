@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crashpoint.explorer.CrashPointCounts;
 import io.crashpoint.explorer.RunFinding;
 import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.feedback.CoverageGaps;
 import io.crashpoint.explorer.finding.CodeLocation;
 import io.crashpoint.explorer.finding.Finding;
 import io.crashpoint.explorer.plan.CampaignTotals;
@@ -80,6 +81,13 @@ public final class SummaryWriter {
     for (Situation situation : Situation.values()) {
       reached.put(ValueType.formatName(situation), totals.getReachCount(situation));
     }
+    CoverageGaps gaps = report.coverageGaps();
+    if (gaps != null) {
+      ObjectNode coverage = summary.putObject("library_coverage");
+      writeGaps(coverage.putObject("storage_calls"), gaps.storageCalls());
+      writeGaps(coverage.putObject("error_handlers"), gaps.handlers());
+      writeGaps(coverage.putObject("recovery_branches"), gaps.recoveryBranches());
+    }
     ArrayNode growth = summary.putArray("growth");
     for (CampaignTotals.GrowthPoint point : totals.getGrowth()) {
       growth
@@ -110,6 +118,19 @@ public final class SummaryWriter {
       }
     }
     return Formats.formatJson(summary, true) + "\n";
+  }
+
+  private static void writeGaps(ObjectNode object, CoverageGaps.Group group) {
+    ArrayNode array = object.put("total", group.siteCount()).putArray("uncovered");
+    for (CoverageGaps.Gap gap : group.gaps()) {
+      array
+          .addObject()
+          .put("class", gap.site().className())
+          .put("method", gap.site().methodName())
+          .put("line", gap.site().line())
+          .put("detail", gap.site().detail())
+          .put("executed", gap.executed());
+    }
   }
 
   private static void writeFinding(

@@ -5,9 +5,11 @@ import io.crashpoint.explorer.BlockedRunException;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.Feature;
+import io.crashpoint.explorer.RunFeedback;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.WatchedTask;
+import io.crashpoint.explorer.feedback.RunCost;
 import io.crashpoint.explorer.feedback.RunObserver;
 import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.explorer.strategy.SearchReport;
@@ -17,9 +19,7 @@ import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.threads.SimulationThreads;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
-import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Profile;
-import io.crashpoint.scenario.config.Strategy;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.Fault;
@@ -126,15 +126,7 @@ public final class RunExecutor {
     Profile profile = config.profiles().get(schedule.profileIndex());
     boolean derivable =
         profile.isGenerated() && !profile.isFullSize() && !schedule.enlarged() && !config.isSweep();
-    RunObserver observer =
-        new RunObserver(
-            target,
-            task,
-            scenario,
-            isKnown,
-            derivable
-                && config.getStrategy() == Strategy.RECOVERED_STATE
-                && config.isEnabled(Option.MUTATED_PERCENT));
+    RunObserver observer = new RunObserver(target, isKnown);
     StrategyDriver driver = new StrategyDriver(strategy, observer);
     RunOutcome outcome;
     SearchReport report;
@@ -153,7 +145,7 @@ public final class RunExecutor {
             pagePool,
             startNanos);
       }
-      observer.startProbes();
+
       report = strategy.finishRun();
       report.probedSiteIndexes().forEach(observer::addCrashedSite);
     }
@@ -190,8 +182,10 @@ public final class RunExecutor {
         report.corpusCandidates(),
         report.recovery(),
         SimulationThreads.getCpuNanos() - startNanos,
-        derivable && verdict == Verdict.PASS
-            ? observer.createFeedback(schedule.faults(), outcome.statistics())
-            : observer.createCoverageFeedback());
+        new RunFeedback(
+            derivable
+                && verdict == Verdict.PASS
+                && RunCost.isEnlargeable(scenario, outcome.statistics()),
+            observer.listSiteKeys()));
   }
 }

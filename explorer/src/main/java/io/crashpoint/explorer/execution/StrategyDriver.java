@@ -9,7 +9,6 @@ import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.recording.RunListener;
-import io.crashpoint.trace.Event;
 import io.crashpoint.trace.RecoveredState;
 import org.jspecify.annotations.Nullable;
 
@@ -33,18 +32,12 @@ final class StrategyDriver implements RunListener {
   @Override
   public void onStep(int index, long timeMicros) {
     stepIndex = index;
-    observer.onStep(index, timeMicros);
-  }
-
-  @Override
-  public void onEvent(long timeMicros, int node, int incarnation, long sequence, Event event) {
-    observer.onEvent(timeMicros, node, incarnation, sequence, event);
   }
 
   @Override
   public void onCrashPoint(CrashPoint point) {
     crashPointCount++;
-    observer.onCrashPoint(point);
+
     if (point.allFaultsInjected()) {
       strategy.onCrashPoint(point, faultPolicy.getPosition(stepIndex));
     }

@@ -7,8 +7,8 @@ import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.recording.RunStatistics;
 
-/** Decides which small runs are cheap enough to derive other runs from. */
-final class RunCost {
+/** Decides which small runs are cheap enough to repeat at full size. */
+public final class RunCost {
   private static final long MAX_EVENT_COUNT = 30_000;
   private static final long MAX_SNAPSHOT_BYTES = 200_000;
   private static final long MAX_ENLARGED_CHUNK_COUNT = 100;
@@ -20,7 +20,7 @@ final class RunCost {
   private RunCost() {}
 
   /** Returns whether {@code scenario} has no large size, and no check that spans several steps. */
-  static boolean isPlain(Scenario scenario) {
+  private static boolean isPlain(Scenario scenario) {
     return scenario.settings().getLong(Setting.SNAPSHOT_BYTES) <= MAX_SNAPSHOT_BYTES
         && scenario.settings().getLong(Setting.BANDWIDTH) == 0
         && scenario.countSizedBytes() == 0
@@ -29,15 +29,11 @@ final class RunCost {
                 step -> step instanceof Step.StartCycle || step instanceof Step.SettleUnderLoad);
   }
 
-  static boolean isCheap(RunStatistics statistics) {
-    return statistics.getEventCount() <= MAX_EVENT_COUNT;
-  }
-
   /** Returns whether the run can become full-size, with a bounded number of snapshots. */
-  static boolean isEnlargeable(Scenario scenario, RunStatistics statistics) {
+  public static boolean isEnlargeable(Scenario scenario, RunStatistics statistics) {
     Settings settings = scenario.settings();
     return isPlain(scenario)
-        && isCheap(statistics)
+        && statistics.getEventCount() <= MAX_EVENT_COUNT
         && settings.getInt(Setting.VOTERS) >= 3
         && settings.getDiskModel() != DiskModel.CORRUPT
         && settings.getLong(Setting.SNAPSHOT_INTERVAL) == 0

@@ -7,7 +7,6 @@ import io.crashpoint.trace.Digests;
 /** The features that say what a campaign has executed of its library. */
 public final class SiteFeatures {
   private static final int CRASHED = 2;
-  private static final int IN_RECOVERY = 3;
 
   private SiteFeatures() {}
 
@@ -19,11 +18,6 @@ public final class SiteFeatures {
   /** A run or a probe crashed a node at the storage call {@code site}. */
   public static Feature createCrashed(CoverageSite site) {
     return createFeature(site.hash(), CRASHED);
-  }
-
-  /** A probe's recovery executed the method of {@code site}. */
-  public static Feature createInRecovery(CoverageSite site) {
-    return createFeature(site.methodHash(), IN_RECOVERY);
   }
 
   private static Feature createFeature(long hash, int variant) {

@@ -32,6 +32,7 @@ public final class CampaignTotals {
 
   private final CampaignConfig config;
   private final CoverageMap coverage;
+  private final Corpus corpus;
   private final long[] verdictCounts = new long[Verdict.values().length];
   private final long[] situationCounts = new long[Situation.values().length];
   private final long[] profileRunCounts;
@@ -56,6 +57,7 @@ public final class CampaignTotals {
 
   CampaignTotals(CampaignConfig config, CoverageMap coverage) {
     this.coverage = coverage;
+    corpus = new Corpus(config);
     this.config = config;
     sweep = new SweepTotals(config);
     profileRunCounts = new long[config.profiles().size()];
@@ -174,6 +176,10 @@ public final class CampaignTotals {
   /** Returns whether any run of the closed rounds has shown {@code feature}. */
   public boolean hasFeature(Feature feature) {
     return coverage.isKnown(feature.toKey(), Integer.MAX_VALUE - 1);
+  }
+
+  public Corpus getCorpus() {
+    return corpus;
   }
 
   public long getCampaignDigest() {

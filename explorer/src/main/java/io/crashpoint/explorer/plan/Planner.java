@@ -3,13 +3,14 @@ package io.crashpoint.explorer.plan;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.CoverageMap;
-import io.crashpoint.explorer.FeatureHit;
+import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.seed.SeedToken;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class Planner {
   /** Rounds grow so that this fraction of the runs planned so far is open at once. */
   private static final int OPEN_FRACTION_DIVISOR = 3;
+
+  /** Beyond this, a campaign records no further context or signature, so its memory is bounded. */
+  private static final int MAX_KEY_COUNT = 4_000_000;
 
   private final CampaignConfig config;
   private final CoverageMap coverage = new CoverageMap();
@@ -121,22 +125,21 @@ public final class Planner {
       for (CorpusCandidate candidate : result.corpusCandidates()) {
         newStateCount += addCorpusCandidate(task.schedule(), candidate, newKeys) ? 1 : 0;
       }
+      boolean newSite = false;
       for (long key : result.feedback().siteKeys()) {
-        addKey(key, newKeys);
-      }
-      for (long encoded : result.feedback().hits()) {
-        FeatureHit hit = FeatureHit.decode(encoded);
-        if (addKey(hit.toLevelFeature().toKey(), newKeys)) {
-          queues.get(task.schedule().profileIndex()).getMutator().addHit(result, hit);
-        }
+        newSite |= addKey(key, newKeys);
       }
       enlargements.addResult(result, newStateCount > 0 || task.originSignature() != 0);
+      totals.getCorpus().addResult(task, result, newSite);
       totals.addResult(task, result, newStateCount);
     }
     return newKeys.build().toArray();
   }
 
   private boolean addKey(long key, LongConsumer newKeys) {
+    if (coverage.getKeyCount() >= MAX_KEY_COUNT && Feature.isUnbounded(key)) {
+      return false;
+    }
     boolean added = coverage.addKey(roundCount, key);
     if (added) {
       newKeys.accept(key);
@@ -181,6 +184,10 @@ public final class Planner {
   }
 
   private Frontier.@Nullable Entry chooseRun() {
+    if (plannedCount < config.corpus().size()) {
+      Schedule schedule = SeedToken.parse(config.corpus().get((int) plannedCount)).schedule();
+      return new Frontier.Entry(schedule.withOptionalFaults(), ProfileQueue.DERIVED_CLASS_HASH);
+    }
     Schedule enlarged = enlargements.pollSchedule(plannedCount);
     if (enlarged != null) {
       return new Frontier.Entry(enlarged, ProfileQueue.DERIVED_CLASS_HASH);

@@ -16,8 +16,8 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the next run of one profile: a required run, a guided crash, a guided I/O error, a
- * mutation or a fresh seed.
+ * Chooses the next run of one profile: a required run, a guided crash, a guided I/O error, or a
+ * fresh seed.
  */
 final class ProfileQueue {
   /** Share of guided runs that inject an I/O error, while any is waiting. */
@@ -32,7 +32,7 @@ final class ProfileQueue {
   /** Any value but 0, which marks a fresh seed. */
   private static final long REQUIRED_CLASS_HASH = 1;
 
-  /** The class of a mutated or enlarged run. */
+  /** The class of an enlarged run, or of one from the baseline. */
   static final long DERIVED_CLASS_HASH = 2;
 
   private final CampaignConfig config;
@@ -41,18 +41,13 @@ final class ProfileQueue {
   private final ArrayDeque<Frontier.Entry> required = new ArrayDeque<>();
   private final Frontier crashes = new Frontier();
   private final Frontier ioErrors = new Frontier();
-  private final Mutator mutator;
+
   private long freshCount;
 
   ProfileQueue(CampaignConfig config, int profileIndex) {
     this.config = config;
     this.profileIndex = profileIndex;
     random = new RandomStream(config.getLong(Option.SEED), "planner", profileIndex);
-    mutator = new Mutator(random);
-  }
-
-  Mutator getMutator() {
-    return mutator;
   }
 
   /** Queues a run that precedes all others. */
@@ -115,13 +110,7 @@ final class ProfileQueue {
     if (entry != null || !freshAllowed) {
       return entry;
     }
-    Schedule mutated =
-        random.drawPercent(config.getLong(Option.MUTATED_PERCENT))
-            ? mutator.createSchedule()
-            : null;
-    return mutated == null
-        ? new Frontier.Entry(Schedule.createFresh(profileIndex, createSeed()), 0)
-        : new Frontier.Entry(mutated, DERIVED_CLASS_HASH);
+    return new Frontier.Entry(Schedule.createFresh(profileIndex, createSeed()), 0);
   }
 
   private long createSeed() {

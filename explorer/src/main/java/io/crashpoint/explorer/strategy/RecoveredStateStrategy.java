@@ -92,13 +92,8 @@ final class RecoveredStateStrategy implements SearchStrategy {
             ? new IoErrorProposer(errorTracker, evaluator::addCorpusCandidate, random)
             : null;
     chooser = drawChooser(scenario.settings().getValue(Setting.ELECTION_TIMEOUT));
-    int repeatedCount =
-        task.schedule().faultsOptional() ? task.schedule().getLastBranchStepCount() : 0;
     // A large run has few chosen faults, which would otherwise all come at its start.
-    firstFaultStepIndex =
-        budget.small()
-            ? repeatedCount
-            : repeatedCount + random.nextInt(Math.max(1, lastStepIndex - repeatedCount));
+    firstFaultStepIndex = budget.small() ? 0 : random.nextInt(Math.max(1, lastStepIndex));
   }
 
   /** No chooser is as likely as each permitted one. */

@@ -3,8 +3,7 @@ package io.crashpoint.sandbox.coverage;
 /**
  * An instruction of the library whose execution is recorded.
  *
- * @param hash identifies the site in every build in which its method's code is the same
- * @param methodHash the same for the method
+ * @param hash identifies the site in every process that loads the same build
  * @param line the source line, or 0 if the class has none
  * @param detail the called method of a storage call, or the exception class of a handler
  * @param takenOutcomes for a branch, a bit for each outcome at which it jumps
@@ -12,7 +11,6 @@ package io.crashpoint.sandbox.coverage;
 public record CoverageSite(
     Kind kind,
     long hash,
-    long methodHash,
     String className,
     String methodName,
     int line,
@@ -20,9 +18,7 @@ public record CoverageSite(
     int takenOutcomes) {
   /** What the instruction does. */
   public enum Kind {
-    /** A conditional jump on the relation of two numbers. */
-    COMPARISON,
-    /** Any other conditional jump. */
+    /** A conditional jump in recovery code. */
     BRANCH,
     /** The start of a catch clause. */
     HANDLER,

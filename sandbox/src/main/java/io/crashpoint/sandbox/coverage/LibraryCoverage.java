@@ -4,7 +4,6 @@ import io.crashpoint.sandbox.runtime.CoverageRecorder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
@@ -16,7 +15,6 @@ import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
-import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Instruments the classes of one library for the {@link CoverageRecorder}, and numbers their sites.
@@ -25,8 +23,6 @@ import org.objectweb.asm.tree.VarInsnNode;
 public final class LibraryCoverage {
   /** The internal name of the class that instrumented code calls. */
   public static final String RECORDER = Type.getInternalName(CoverageRecorder.class);
-
-  private static final String PROBE_SUFFIX = "L" + RECORDER + ";I)";
 
   private volatile CoverageSite[] sites = new CoverageSite[0];
 
@@ -47,16 +43,15 @@ public final class LibraryCoverage {
     ClassNode owner = readClass(classFile);
     List<CoverageSite> allSites = new ArrayList<>(Arrays.asList(sites));
     for (MethodNode method : owner.methods) {
-      Map<AbstractInsnNode, CoverageSite> methodSites = SiteFinder.findSites(owner, method);
-      if (!methodSites.isEmpty()) {
-        int variable = declareRecorder(method);
-        methodSites.forEach(
-            (instruction, site) -> {
-              int slot = allSites.size() << CoverageRecorder.SLOT_SHIFT;
-              insertProbe(method.instructions, instruction, site.kind(), variable, slot);
-              allSites.add(site);
-            });
-      }
+      SiteFinder.findSites(owner, method)
+          .forEach(
+              (instruction, site) -> {
+                insertProbe(method.instructions, instruction, site.kind(), allSites.size());
+                allSites.add(site);
+              });
+    }
+    if (allSites.size() == sites.length) {
+      return classFile;
     }
     sites = allSites.toArray(CoverageSite[]::new);
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
@@ -66,57 +61,39 @@ public final class LibraryCoverage {
 
   private static ClassNode readClass(byte[] classFile) {
     ClassNode owner = new ClassNode();
-    new ClassReader(classFile).accept(owner, ClassReader.EXPAND_FRAMES);
+    new ClassReader(classFile).accept(owner, 0);
     return owner;
   }
 
-  /** Adds a local variable that holds the thread's recorder, and returns its index. */
-  private static int declareRecorder(MethodNode method) {
-    int variable = LocalVariables.declareVariable(method, RECORDER);
-    method.instructions.insert(new VarInsnNode(Opcodes.ASTORE, variable));
-    method.instructions.insert(
-        new MethodInsnNode(Opcodes.INVOKESTATIC, RECORDER, "getCurrent", "()L" + RECORDER + ";"));
-    return variable;
-  }
-
   private static void insertProbe(
-      InsnList code, AbstractInsnNode instruction, CoverageSite.Kind kind, int variable, int slot) {
+      InsnList code, AbstractInsnNode instruction, CoverageSite.Kind kind, int siteIndex) {
     int opcode = instruction.getOpcode();
     InsnList probe = new InsnList();
     MethodInsnNode call;
     if (kind == CoverageSite.Kind.HANDLER) {
-      call = new MethodInsnNode(Opcodes.INVOKEVIRTUAL, RECORDER, "recordSlot", "(I)V");
+      call = createCall("recordHandler", "(I)V");
     } else if (kind == CoverageSite.Kind.STORAGE_CALL) {
-      call = new MethodInsnNode(Opcodes.INVOKEVIRTUAL, RECORDER, "enterStorageCall", "(I)V");
-      code.insert(
-          instruction,
-          new MethodInsnNode(Opcodes.INVOKEVIRTUAL, RECORDER, "exitStorageCall", "()V"));
-      code.insert(instruction, new VarInsnNode(Opcodes.ALOAD, variable));
-    } else if (opcode == Opcodes.LCMP) {
-      call = createStaticCall("compareLongs", "JJ", "I");
-    } else if (kind == CoverageSite.Kind.COMPARISON) {
-      probe.add(new InsnNode(Opcodes.DUP2));
-      call = createStaticCall("recordInts", "II", "V");
-    } else if (opcode <= Opcodes.IFLE) {
-      probe.add(new InsnNode(Opcodes.DUP));
-      call = createStaticCall("recordInt", "I", "V");
+      call = createCall("enterStorageCall", "(I)V");
+      code.insert(instruction, createCall("exitStorageCall", "()V"));
     } else {
-      boolean nullTest = opcode >= Opcodes.IFNULL;
-      probe.add(new InsnNode(nullTest ? Opcodes.DUP : Opcodes.DUP2));
-      probe.add(new InsnNode(nullTest ? Opcodes.ACONST_NULL : Opcodes.NOP));
-      call = createStaticCall("recordReferences", "Ljava/lang/Object;Ljava/lang/Object;", "V");
+      boolean references = opcode >= Opcodes.IF_ACMPEQ;
+      if (opcode <= Opcodes.IFLE || opcode >= Opcodes.IFNULL) {
+        probe.add(new InsnNode(Opcodes.DUP));
+        probe.add(new InsnNode(references ? Opcodes.ACONST_NULL : Opcodes.ICONST_0));
+      } else {
+        probe.add(new InsnNode(Opcodes.DUP2));
+      }
+      call =
+          references
+              ? createCall("recordReferences", "(Ljava/lang/Object;Ljava/lang/Object;I)V")
+              : createCall("recordInts", "(III)V");
     }
-    probe.add(new VarInsnNode(Opcodes.ALOAD, variable));
-    probe.add(new LdcInsnNode(slot));
+    probe.add(new LdcInsnNode(siteIndex));
     probe.add(call);
     code.insertBefore(instruction, probe);
-    if (opcode == Opcodes.LCMP) {
-      code.remove(instruction);
-    }
   }
 
-  private static MethodInsnNode createStaticCall(String name, String operands, String result) {
-    return new MethodInsnNode(
-        Opcodes.INVOKESTATIC, RECORDER, name, "(" + operands + PROBE_SUFFIX + result);
+  private static MethodInsnNode createCall(String name, String descriptor) {
+    return new MethodInsnNode(Opcodes.INVOKESTATIC, RECORDER, name, descriptor);
   }
 }

@@ -11,16 +11,12 @@ import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
-import org.objectweb.asm.tree.FieldInsnNode;
-import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LabelNode;
-import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.LineNumberNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
-import org.objectweb.asm.tree.VarInsnNode;
 
 /** Finds the {@link CoverageSite sites} of one method. */
 final class SiteFinder {
@@ -34,6 +30,11 @@ final class SiteFinder {
               + "|java/io/(RandomAccessFile|FileOutputStream)\\.(write.*|setLength)"
               + "|java/io/File\\.(renameTo|delete|mkdirs?|createNewFile)"
               + "|java/io/FileDescriptor\\.sync|java/nio/MappedByteBuffer\\.force");
+
+  /** Probes at all branches cost a fifth of a campaign's speed: journal/search-feedback.md. */
+  private static final Pattern RECOVERY_NAME =
+      Pattern.compile(
+          "(?i:recover|restor|replay|repair|rebuild|reconcil|truncat)|[.$]load|Load(er|\\b)");
 
   private SiteFinder() {}
 
@@ -50,7 +51,9 @@ final class SiteFinder {
         caughtTypes.putIfAbsent(block.handler, getSimpleName(block.type));
       }
     }
-    long methodHash = hashMethod(owner, method);
+    long methodHash =
+        Digests.combine(owner.name.hashCode(), (method.name + method.desc).hashCode());
+    boolean recovery = RECOVERY_NAME.matcher(getSimpleName(owner.name) + "." + method.name).find();
     String caughtType = null;
     int line = 0;
     for (AbstractInsnNode instruction : method.instructions) {
@@ -60,7 +63,9 @@ final class SiteFinder {
         caughtType = caughtTypes.getOrDefault(label, caughtType);
       } else if (instruction.getOpcode() >= 0) {
         CoverageSite.Kind kind =
-            caughtType == null ? classifyInstruction(instruction) : CoverageSite.Kind.HANDLER;
+            caughtType == null
+                ? classifyInstruction(instruction, recovery)
+                : CoverageSite.Kind.HANDLER;
         if (kind != null) {
           String detail =
               instruction instanceof MethodInsnNode call
@@ -71,7 +76,6 @@ final class SiteFinder {
               new CoverageSite(
                   kind,
                   Digests.combine(methodHash, sites.size()),
-                  methodHash,
                   owner.name.replace('/', '.'),
                   method.name,
                   line,
@@ -84,7 +88,8 @@ final class SiteFinder {
     return sites;
   }
 
-  private static CoverageSite.@Nullable Kind classifyInstruction(AbstractInsnNode instruction) {
+  private static CoverageSite.@Nullable Kind classifyInstruction(
+      AbstractInsnNode instruction, boolean recovery) {
     int opcode = instruction.getOpcode();
     if (instruction instanceof MethodInsnNode call) {
       return call.owner.startsWith("java/")
@@ -92,25 +97,19 @@ final class SiteFinder {
           ? CoverageSite.Kind.STORAGE_CALL
           : null;
     }
-    if (opcode == Opcodes.LCMP || (opcode >= Opcodes.IF_ICMPEQ && opcode <= Opcodes.IF_ICMPLE)) {
-      return CoverageSite.Kind.COMPARISON;
-    }
-    // The site of a jump on two longs is their comparison.
-    return instruction instanceof JumpInsnNode
+    return recovery
+            && instruction instanceof JumpInsnNode
             && opcode != Opcodes.GOTO
             && opcode != Opcodes.JSR
-            && instruction.getPrevious().getOpcode() != Opcodes.LCMP
         ? CoverageSite.Kind.BRANCH
         : null;
   }
 
   private static int computeTakenOutcomes(AbstractInsnNode instruction) {
-    AbstractInsnNode jump =
-        instruction.getOpcode() == Opcodes.LCMP ? instruction.getNext() : instruction;
-    int equal = 1 << CoverageRecorder.EQUAL_OUTCOME;
-    int less = equal - 1;
-    int greater = less << (CoverageRecorder.EQUAL_OUTCOME + 1);
-    return switch (jump.getOpcode()) {
+    int less = 1 << CoverageRecorder.LESS;
+    int equal = 1 << CoverageRecorder.EQUAL;
+    int greater = 1 << CoverageRecorder.GREATER;
+    return switch (instruction.getOpcode()) {
       case Opcodes.IFEQ, Opcodes.IF_ICMPEQ, Opcodes.IF_ACMPEQ, Opcodes.IFNULL -> equal;
       case Opcodes.IFNE, Opcodes.IF_ICMPNE, Opcodes.IF_ACMPNE, Opcodes.IFNONNULL -> less | greater;
       case Opcodes.IFLT, Opcodes.IF_ICMPLT -> less;
@@ -119,29 +118,6 @@ final class SiteFinder {
       case Opcodes.IFGE, Opcodes.IF_ICMPGE -> greater | equal;
       default -> 0;
     };
-  }
-
-  /** Hashes the name and the code, without line numbers. */
-  private static long hashMethod(ClassNode owner, MethodNode method) {
-    long hash = Digests.combine(owner.name.hashCode(), (method.name + method.desc).hashCode());
-    for (AbstractInsnNode instruction : method.instructions) {
-      int operand = 0;
-      if (instruction instanceof MethodInsnNode call) {
-        operand = call.name.hashCode();
-      } else if (instruction instanceof FieldInsnNode field) {
-        operand = field.name.hashCode();
-      } else if (instruction instanceof VarInsnNode variable) {
-        operand = variable.var;
-      } else if (instruction instanceof IntInsnNode constant) {
-        operand = constant.operand;
-      } else if (instruction instanceof LdcInsnNode load && load.cst instanceof Number number) {
-        operand = number.hashCode();
-      }
-      if (instruction.getOpcode() >= 0) {
-        hash = Digests.combine(hash, (long) operand << 8 | instruction.getOpcode());
-      }
-    }
-    return hash;
   }
 
   private static String getSimpleName(String internalName) {

@@ -1,7 +1,6 @@
 package io.crashpoint.sandbox.rewriting;
 
 import io.crashpoint.sandbox.coverage.LibraryCoverage;
-import io.crashpoint.sandbox.coverage.LocalVariables;
 import io.crashpoint.sandbox.runtime.Loops;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +10,7 @@ import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.IntInsnNode;
@@ -57,7 +57,12 @@ final class LoopRewriter extends ClassVisitor {
     if (backEdges.isEmpty()) {
       return;
     }
-    int counterSlot = LocalVariables.declareVariable(method, Opcodes.INTEGER);
+    int counterSlot = method.maxLocals++;
+    for (AbstractInsnNode instruction : instructions) {
+      if (instruction instanceof FrameNode frame) {
+        declareCounter(frame.local, counterSlot);
+      }
+    }
     for (JumpInsnNode jump : backEdges) {
       int cost = estimateIterationCost(jump);
       instructions.insertBefore(jump, new VarInsnNode(Opcodes.ILOAD, counterSlot));
@@ -82,5 +87,16 @@ final class LoopRewriter extends ClassVisitor {
               : 0;
     }
     return Math.min(cost, MAX_ITERATION_COST);
+  }
+
+  private static void declareCounter(List<Object> locals, int counterSlot) {
+    int slotCount = 0;
+    for (Object type : locals) {
+      slotCount += Opcodes.LONG.equals(type) || Opcodes.DOUBLE.equals(type) ? 2 : 1;
+    }
+    for (; slotCount < counterSlot; slotCount++) {
+      locals.add(Opcodes.TOP);
+    }
+    locals.add(Opcodes.INTEGER);
   }
 }

@@ -1,31 +1,29 @@
 package io.crashpoint.sandbox.runtime;
 
-import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records which outcomes of the library's branches, handlers and storage calls one simulation has
- * executed. Instrumented methods fetch it once, and call it at each site.
- *
- * <p>The outcome of a comparison is the difference of its operands, limited to -2 through 2, plus
- * 2.
+ * Records which of the library's handlers, storage calls and recovery branches one simulation has
+ * executed. Instrumented code calls the static methods with the index of its site.
  */
 public final class CoverageRecorder {
-  public static final int EQUAL_OUTCOME = 2;
+  // The outcomes of a branch, by its operands. Unequal references count as greater.
+  public static final int LESS = 0;
+  public static final int EQUAL = 1;
+  public static final int GREATER = 2;
 
-  /** A site's first slot is its index shifted by this; the slot of an outcome follows it. */
-  public static final int SLOT_SHIFT = 3;
-
-  private static final int NO_SLOT = -1;
+  private static final int OUTCOME_COUNT = 3;
+  private static final int NO_SITE = -1;
 
   /** Receives the first execution of each outcome. */
   public interface Listener {
     void onFirstHit(int siteIndex, int outcome);
   }
 
-  private boolean[] seenSlots = new boolean[1 << 14];
+  private final BitSet seenOutcomes = new BitSet();
   private @Nullable Listener listener;
-  private int storageSlot = NO_SLOT;
+  private int storageSiteIndex = NO_SITE;
 
   CoverageRecorder() {}
 
@@ -35,61 +33,47 @@ public final class CoverageRecorder {
 
   /** Forgets what was executed, and reports to {@code newListener} from now on. */
   public void restartRecording(@Nullable Listener newListener) {
-    Arrays.fill(seenSlots, false);
+    seenOutcomes.clear();
+    storageSiteIndex = NO_SITE;
     listener = newListener;
   }
 
   /** Returns the index of the site whose storage call is in progress, or -1. */
   public int getStorageSiteIndex() {
-    return storageSlot >> SLOT_SHIFT;
+    return storageSiteIndex;
   }
 
-  public static int compareLongs(long left, long right, CoverageRecorder recorder, int slot) {
-    int sign = Long.compare(left, right);
-    recorder.recordSlot(slot + EQUAL_OUTCOME + (left - right == sign ? sign : 2 * sign));
-    return sign;
-  }
-
-  public static void recordInts(int left, int right, CoverageRecorder recorder, int slot) {
-    var unused = compareLongs(left, right, recorder, slot);
-  }
-
-  public static void recordInt(int value, CoverageRecorder recorder, int slot) {
-    recorder.recordSlot(slot + EQUAL_OUTCOME + Integer.signum(value));
+  public static void recordInts(int left, int right, int siteIndex) {
+    getCurrent().recordOutcome(siteIndex, EQUAL + Integer.signum(Integer.compare(left, right)));
   }
 
   @SuppressWarnings("ReferenceEquality") // The instrumented instruction compares references.
   public static void recordReferences(
-      @Nullable Object left, @Nullable Object right, CoverageRecorder recorder, int slot) {
-    recorder.recordSlot(slot + EQUAL_OUTCOME + (left == right ? 0 : 1));
+      @Nullable Object left, @Nullable Object right, int siteIndex) {
+    getCurrent().recordOutcome(siteIndex, left == right ? EQUAL : GREATER);
   }
 
-  public void enterStorageCall(int slot) {
-    storageSlot = slot;
-    recordSlot(slot);
+  public static void recordHandler(int siteIndex) {
+    CoverageRecorder recorder = getCurrent();
+    recorder.storageSiteIndex = NO_SITE;
+    recorder.recordOutcome(siteIndex, EQUAL);
   }
 
-  public void exitStorageCall() {
-    storageSlot = NO_SLOT;
+  public static void enterStorageCall(int siteIndex) {
+    CoverageRecorder recorder = getCurrent();
+    recorder.storageSiteIndex = siteIndex;
+    recorder.recordOutcome(siteIndex, EQUAL);
   }
 
-  public void recordSlot(int slot) {
-    if (slot >= seenSlots.length || !seenSlots[slot]) {
-      recordFirstHit(slot);
-    }
+  public static void exitStorageCall() {
+    getCurrent().storageSiteIndex = NO_SITE;
   }
 
-  private void recordFirstHit(int slot) {
-    // A static initializer runs in whichever run first needs its class.
-    if (StaticInitializers.isRunning()) {
-      return;
-    }
-    if (slot >= seenSlots.length) {
-      seenSlots = Arrays.copyOf(seenSlots, 2 * slot);
-    }
-    seenSlots[slot] = true;
-    if (listener != null) {
-      listener.onFirstHit(slot >> SLOT_SHIFT, slot & ((1 << SLOT_SHIFT) - 1));
+  private void recordOutcome(int siteIndex, int outcome) {
+    int bit = siteIndex * OUTCOME_COUNT + outcome;
+    if (listener != null && !seenOutcomes.get(bit)) {
+      seenOutcomes.set(bit);
+      listener.onFirstHit(siteIndex, outcome);
     }
   }
 }

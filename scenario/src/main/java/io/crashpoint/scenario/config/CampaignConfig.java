@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param options the options that the file or the command line gives
  * @param finding in a finding file, the recorded id, rule, seed, build, trace_digest and message;
  *     otherwise empty
+ * @param corpus the seeds that run before any other, from the baseline
  */
 public record CampaignConfig(
     String text,
@@ -23,7 +24,8 @@ public record CampaignConfig(
     SortedMap<Option, Long> options,
     List<Profile> profiles,
     SortedMap<String, String> finding,
-    Policy policy) {
+    Policy policy,
+    List<String> corpus) {
   /** The version of the file format. */
   public static final int FORMAT_VERSION = 1;
 
@@ -83,13 +85,17 @@ public record CampaignConfig(
   public CampaignConfig withOption(Option option, long value) {
     SortedMap<Option, Long> changed = new TreeMap<>(options);
     changed.put(option, value);
-    return new CampaignConfig(text, target, changed, profiles, finding, policy);
+    return new CampaignConfig(text, target, changed, profiles, finding, policy, corpus);
   }
 
   /**
    * Returns this configuration with {@code profile} as its only one; {@link #text} does not change.
    */
   public CampaignConfig withProfile(Profile profile) {
-    return new CampaignConfig(text, target, options, List.of(profile), finding, policy);
+    return new CampaignConfig(text, target, options, List.of(profile), finding, policy, List.of());
+  }
+
+  public CampaignConfig withCorpus(List<String> seeds) {
+    return new CampaignConfig(text, target, options, profiles, finding, policy, seeds);
   }
 }

@@ -129,7 +129,8 @@ public final class ConfigReader {
             options,
             readProfiles(root, inherited, profileValues, !finding.isEmpty()),
             finding,
-            policy.buildPolicy());
+            policy.buildPolicy(),
+            List.of());
     if (strict) {
       IneffectiveKeys.checkCampaign(fileName, config, entries);
       for (int index = 0; index < profileValues.size(); index++) {

@@ -29,7 +29,6 @@ final class IneffectiveKeys {
   private static final Set<Option> SEARCH_OPTIONS =
       Set.of(
           Option.GUIDED_PERCENT,
-          Option.MUTATED_PERCENT,
           Option.PROBES,
           Option.MAX_FAULTS,
           Option.CONTEXTS,

@@ -50,11 +50,6 @@ public enum Option {
       PERCENT,
       "25",
       "Share of runs that continue from a new recovered state; the rest use fresh seeds."),
-  MUTATED_PERCENT(
-      "search.mutated_percent",
-      PERCENT,
-      "40",
-      "Share of the other small generated runs that repeat an earlier run up to a rare state, and then vary it."),
   SWARM_PERCENT(
       "search.swarm_percent",
       PERCENT,

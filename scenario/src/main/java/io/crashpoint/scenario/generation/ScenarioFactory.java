@@ -30,9 +30,6 @@ import java.util.stream.Stream;
 public final class ScenarioFactory {
   private static final Step SETTLE = new Step.Settle();
 
-  /** The steps that run after an insertion or a redraw begins; later ones seldom depend on it. */
-  private static final int MUTATED_STEP_COUNT = 20;
-
   private final List<ResolvedProfile> profiles;
 
   /** Each profile with the claims that hold for each value of {@link Setting#UPGRADE_FROM}. */
@@ -106,16 +103,9 @@ public final class ScenarioFactory {
             ? new SizePlanner(profile, resolved.target(), settings, library, seed).drawPlan()
             : new SizePlan(settings, library, 0, 0, false);
     settings = plan.settings();
-    List<Branch> redraws =
-        schedule.branches().stream().filter(branch -> branch.kind() == Branch.Kind.REDRAW).toList();
     List<Step> steps =
         new ArrayList<>(
-            script == null
-                ? new StepGenerator(plan, seed, redraws).generateSteps(resolved)
-                : script);
-    if (!redraws.isEmpty()) {
-      truncateSteps(steps, redraws.get(redraws.size() - 1).stepCount() + MUTATED_STEP_COUNT);
-    }
+            script == null ? new StepGenerator(plan, seed).generateSteps(resolved) : script);
     finishSteps(steps, profile);
     int scriptedCount = profile.script().stepCount();
     if (script != null && profile.script().strict()) {
@@ -123,17 +113,9 @@ public final class ScenarioFactory {
     }
     for (Branch branch : schedule.branches()) {
       scriptedCount = Math.min(scriptedCount, branch.stepCount());
-      if (branch.kind() == Branch.Kind.FOLLOW_UP) {
-        truncateSteps(steps, branch.stepCount());
-        steps.addAll(new FollowUpGenerator(settings, seed, branch).generateSteps());
-        finishSteps(steps, profile);
-      } else if (branch.kind() == Branch.Kind.INSERTION) {
-        steps.addAll(
-            Math.min(branch.stepCount(), steps.size() - 1),
-            new InsertionGenerator(settings, seed, branch).generateSteps());
-        truncateSteps(steps, branch.stepCount() + MUTATED_STEP_COUNT);
-        finishSteps(steps, profile);
-      }
+      steps.subList(Math.min(branch.stepCount(), steps.size()), steps.size()).clear();
+      steps.addAll(new FollowUpGenerator(settings, seed, branch).generateSteps());
+      finishSteps(steps, profile);
     }
     if (schedule.enlarged()) {
       steps.add(steps.size() - 1, new Step.Fill());
@@ -156,10 +138,6 @@ public final class ScenarioFactory {
         new Scenario(
             seed, settings, plan.library(), steps, new Script(scriptedCount, strict), faults);
     return schedule.reduction() == null ? scenario : reduceScenario(scenario, schedule.reduction());
-  }
-
-  private static void truncateSteps(List<Step> steps, int stepCount) {
-    steps.subList(Math.min(stepCount, steps.size()), steps.size()).clear();
   }
 
   private static void finishSteps(List<Step> steps, Profile profile) {

@@ -3,7 +3,6 @@ package io.crashpoint.scenario.generation;
 import static io.crashpoint.scenario.step.Nodes.ALL;
 import static io.crashpoint.scenario.step.Nodes.LEADER;
 
-import io.crashpoint.scenario.seed.Branch;
 import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
@@ -27,12 +26,12 @@ final class StepGenerator {
   private final boolean fullSize;
   private final VoterChangeGenerator voterChanges;
 
-  StepGenerator(SizePlan plan, long seed, List<Branch> redraws) {
+  StepGenerator(SizePlan plan, long seed) {
     this.plan = plan;
     settings = plan.settings();
     random = new RandomStream(seed, "steps", 0);
     steps = new StepList(settings, random);
-    steps.addRedraws(redraws);
+
     fullSize = settings.getValue(Setting.FULL_SIZE);
     voterChanges = new VoterChangeGenerator(settings, random, steps);
     loads = new LoadGenerator(plan, random, steps, voterChanges);

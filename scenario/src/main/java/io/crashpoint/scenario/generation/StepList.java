@@ -1,7 +1,6 @@
 package io.crashpoint.scenario.generation;
 
 import io.crashpoint.disk.Loss;
-import io.crashpoint.scenario.seed.Branch;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Nodes;
@@ -11,7 +10,6 @@ import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -32,7 +30,6 @@ final class StepList {
   private final Settings settings;
   private final RandomStream random;
   private final boolean rareOptionsBoosted;
-  private final ArrayDeque<Branch> redraws = new ArrayDeque<>();
 
   StepList(Settings settings, RandomStream random) {
     this.settings = settings;
@@ -52,16 +49,8 @@ final class StepList {
     return steps;
   }
 
-  /** Reseeds the generator's random numbers as the list reaches each of {@code branches}. */
-  void addRedraws(List<Branch> branches) {
-    redraws.addAll(branches);
-  }
-
   void addStep(Step step) {
     steps.add(step);
-    while (!redraws.isEmpty() && redraws.element().stepCount() <= steps.size()) {
-      random.reseed(redraws.remove().variant());
-    }
   }
 
   void insertStepAtRandom(Step step) {

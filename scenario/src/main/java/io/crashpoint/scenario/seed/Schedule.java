@@ -48,11 +48,6 @@ public record Schedule(
     return new Schedule(profileIndex, seed, branches, faults, reduction, true, true);
   }
 
-  /** Returns the number of steps that repeat the run from which this schedule was derived. */
-  public int getLastBranchStepCount() {
-    return branches.isEmpty() ? 0 : branches.get(branches.size() - 1).stepCount();
-  }
-
   public Schedule withOptionalFaults() {
     return new Schedule(profileIndex, seed, branches, faults, reduction, enlarged, true);
   }

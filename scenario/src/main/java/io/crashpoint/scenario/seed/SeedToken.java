@@ -62,13 +62,7 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
     schedule
         .branches()
         .forEach(
-            branch ->
-                writeFields(
-                    output,
-                    branch.kind().ordinal(),
-                    branch.stepCount(),
-                    branch.node(),
-                    branch.variant()));
+            branch -> writeFields(output, branch.stepCount(), branch.node(), branch.variant()));
     writeFields(output, schedule.faults().size());
     for (Fault fault : schedule.faults()) {
       CallAddress address = fault.address();
@@ -150,14 +144,8 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
     long seed = readLong(input);
     int flags = readInt(input);
     List<Branch> branches =
-        readList(
-            input,
-            () ->
-                new Branch(
-                    Branch.Kind.values()[readInt(input)],
-                    readInt(input),
-                    readInt(input),
-                    readInt(input)));
+        readList(input, () -> new Branch(readInt(input), readInt(input), readInt(input)));
+
     List<Fault> faults = readList(input, () -> readFault(input));
     Reduction reduction =
         input.hasRemaining()

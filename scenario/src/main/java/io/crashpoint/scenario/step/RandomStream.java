@@ -19,11 +19,6 @@ public final class RandomStream extends SplitMix64 {
     return Digests.combine(Digests.combine(seed, purpose.hashCode()), index);
   }
 
-  /** Continues with numbers that depend on those so far and on {@code variant}. */
-  public void reseed(long variant) {
-    setStateInternal(new RandomStream(nextLong(), "reseed", variant).getStateInternal());
-  }
-
   /** Returns true with a probability of {@code percent} in 100. */
   public boolean drawPercent(long percent) {
     return percent > 0 && nextInt(100) < percent;

@@ -55,7 +55,7 @@ class SeedTokenTest {
   void keepsTheFormatOfItsVersion() {
     assertThat(TOKEN)
         .hasToString(
-            "s275uvBbQkA_n__________wEAAQAJAdIJAQECAfHHAgisAgEEAqCcAYCAgIAgAgACAQACAMcCStM");
+            "s275uvBbQkA_n__________wEAAQkB0gkBAQIB8ccCCKwCAQQCoJwBgICAgCACAAIBAAIAxwL76g");
   }
 
   @ParameterizedTest

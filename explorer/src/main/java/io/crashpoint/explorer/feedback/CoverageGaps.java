@@ -1,0 +1,68 @@
+package io.crashpoint.explorer.feedback;
+
+import io.crashpoint.explorer.Feature;
+import io.crashpoint.sandbox.coverage.CoverageSite;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * What a campaign left untested in the library's code.
+ *
+ * @param storageCalls those before which no run or probe crashed a node
+ * @param handlers the catch clauses that never ran
+ * @param recoveryBranches the branches of recovery code that did not go both ways
+ */
+public record CoverageGaps(Group storageCalls, Group handlers, Group recoveryBranches) {
+  /** {@code gaps} of the library's {@code siteCount} sites of one kind. */
+  public record Group(long siteCount, List<Gap> gaps) {}
+
+  /** {@code executed} tells whether any run reached {@code site} at all. */
+  public record Gap(CoverageSite site, boolean executed) {
+    /** Returns the site as a stack trace names it, with the call or the caught exception. */
+    public String formatSite() {
+      return "%s.%s:%d %s"
+          .formatted(site.className(), site.methodName(), site.line(), site.detail())
+          .strip();
+    }
+  }
+
+  /** {@code shown} tells whether the campaign has shown a feature. */
+  public static CoverageGaps findGaps(List<CoverageSite> sites, Predicate<Feature> shown) {
+    return new CoverageGaps(
+        findGroup(sites, CoverageSite.Kind.STORAGE_CALL, shown),
+        findGroup(sites, CoverageSite.Kind.HANDLER, shown),
+        findGroup(sites, CoverageSite.Kind.BRANCH, shown));
+  }
+
+  private static Group findGroup(
+      List<CoverageSite> sites, CoverageSite.Kind kind, Predicate<Feature> shown) {
+    List<CoverageSite> selected = sites.stream().filter(site -> site.kind() == kind).toList();
+    List<Gap> gaps = new ArrayList<>();
+    for (CoverageSite site : selected) {
+      boolean passed = shown.test(SiteFeatures.createExecuted(site, false));
+      boolean taken = shown.test(SiteFeatures.createExecuted(site, true));
+      boolean covered =
+          switch (kind) {
+            case STORAGE_CALL -> shown.test(SiteFeatures.createCrashed(site));
+            case HANDLER -> passed;
+            case BRANCH -> passed && taken;
+          };
+      if (!covered) {
+        gaps.add(new Gap(site, passed || taken));
+      }
+    }
+    return new Group(selected.size(), gaps);
+  }
+
+  /** Returns the groups by their names in reports. */
+  public Map<String, Group> listGroups() {
+    Map<String, Group> groups = new LinkedHashMap<>();
+    groups.put("storage calls never crashed", storageCalls);
+    groups.put("error handlers never run", handlers);
+    groups.put("recovery branches not taken both ways", recoveryBranches);
+    return groups;
+  }
+}
