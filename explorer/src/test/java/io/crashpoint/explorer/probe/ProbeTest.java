@@ -12,17 +12,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.TestResults;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.explorer.plan.Planner;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.simulator.RunOutcome;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ProbeTest {
@@ -102,9 +105,21 @@ class ProbeTest {
             .formatted(restart);
     Planner planner = new Planner(TestResults.createCampaign(config));
     RunExecutor executor = createExecutor(target, config);
+    // Probing ends at its first violation, which is the run's own for some orders of the contexts.
     RunResult result =
-        executor.executeRun(
-            planner.getOpenRounds().get(0).tasks().get(0), planner.getCoverageMap());
+        LongStream.range(0, 20)
+            .mapToObj(
+                seed ->
+                    executor.executeRun(
+                        new RunTask(0, 0, Schedule.createFresh(0, seed), 0),
+                        planner.getCoverageMap()))
+            .filter(
+                candidate ->
+                    Arrays.stream(candidate.probedKeys())
+                        .anyMatch(
+                            key -> Feature.parseKey(key, Feature.Kind.DEFERRED_VIOLATION) != null))
+            .findFirst()
+            .orElseThrow();
     TestResults.runCampaign(planner, task -> result);
     assertThat(planner.getTotals().getFindingGroups())
         .singleElement()
