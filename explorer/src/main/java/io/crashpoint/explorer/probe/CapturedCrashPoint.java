@@ -7,6 +7,7 @@ import io.crashpoint.sandbox.runtime.CoverageRecorder;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.FileRoles;
+import io.crashpoint.simulator.run.NodeSetup;
 
 /**
  * A crash point, captured so that it can be probed after the run.
@@ -24,7 +25,8 @@ public record CapturedCrashPoint(
     TraceValidator validator,
     RecoveryObligation obligation,
     long peers,
-    int storageSiteIndex) {
+    int storageSiteIndex,
+    NodeSetup nextSetup) {
   public static CapturedCrashPoint capture(CrashPoint point, RunPosition position) {
     int node = point.address().node();
     return new CapturedCrashPoint(
@@ -36,6 +38,7 @@ public record CapturedCrashPoint(
         point.validator(),
         point.validator().captureObligation(node),
         CrashContext.describePeers(point.validator(), node),
-        CoverageRecorder.getCurrent().getStorageSiteIndex());
+        CoverageRecorder.getCurrent().getStorageSiteIndex(),
+        point.nextSetup());
   }
 }

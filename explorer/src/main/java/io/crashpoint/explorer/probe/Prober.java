@@ -6,12 +6,12 @@ import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.model.RecoveryCheck;
-import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.fault.FileRoles;
 import io.crashpoint.simulator.node.IsolatedNode;
+import io.crashpoint.simulator.run.NodeSetup;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
 import java.util.ArrayDeque;
@@ -46,9 +46,12 @@ public final class Prober {
       List<IsolatedNode.RecoveryPoint> points) {}
 
   private record CachedRecovery(
-      int node, FaultKind kind, long fingerprint, IsolatedNode.Recovery recovery) {}
+      int node,
+      NodeSetup setup,
+      FaultKind kind,
+      long fingerprint,
+      IsolatedNode.Recovery recovery) {}
 
-  private final LoadedTarget target;
   private final Scenario scenario;
   private final boolean reuseRecoveries;
   private final boolean capturePoints;
@@ -57,9 +60,8 @@ public final class Prober {
   private long reuseCount;
 
   /** Without {@code capturePoints}, every {@link Probe#points} is empty. */
-  public Prober(
-      LoadedTarget target, Scenario scenario, boolean reuseRecoveries, boolean capturePoints) {
-    this.target = target;
+  public Prober(Scenario scenario, boolean reuseRecoveries, boolean capturePoints) {
+
     this.scenario = scenario;
     this.reuseRecoveries = reuseRecoveries;
     this.capturePoints = capturePoints;
@@ -104,9 +106,11 @@ public final class Prober {
   private IsolatedNode.Recovery recoverImage(
       CapturedCrashPoint point, FaultKind kind, DiskImage image) {
     int node = point.address().node();
+    NodeSetup setup = point.nextSetup();
     for (CachedRecovery cached : cache) {
       // After a process kill, equal reads do not imply equal unsynced leftovers.
       if (cached.node() == node
+          && cached.setup().equals(setup)
           && cached.kind() == kind
           && (cached.fingerprint() == image.getFingerprint()
               || (kind == FaultKind.POWER_LOSS && image.matches(cached.recovery().readSet())))) {
@@ -116,12 +120,13 @@ public final class Prober {
     }
     recoveryCount++;
     IsolatedNode.Recovery recovery =
-        IsolatedNode.probeRecovery(target, scenario, node, image, point.roles(), capturePoints);
+        IsolatedNode.probeRecovery(
+            setup.target(), setup.scenario(), node, image, point.roles(), capturePoints);
     if (reuseRecoveries) {
       if (cache.size() == CACHED_RECOVERY_COUNT) {
         cache.removeLast();
       }
-      cache.addFirst(new CachedRecovery(node, kind, image.getFingerprint(), recovery));
+      cache.addFirst(new CachedRecovery(node, setup, kind, image.getFingerprint(), recovery));
     }
     return recovery;
   }

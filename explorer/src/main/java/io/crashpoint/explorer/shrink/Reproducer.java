@@ -161,12 +161,7 @@ final class Reproducer {
       Scenario scenario, StepRelativeRun run, StepRelativeFault fault, int rerunCount) {
     List<CapturedCrashPoint> points = run.getSitePoints();
     if (fault.isCrash()) {
-      Prober prober =
-          new Prober(
-              executor.getTarget(),
-              scenario,
-              /* reuseRecoveries= */ true,
-              /* capturePoints= */ false);
+      Prober prober = new Prober(scenario, /* reuseRecoveries= */ true, /* capturePoints= */ false);
       for (List<CapturedCrashPoint> group : List.of(run.getPointsAfterFaults(), points)) {
         int stride = group.size() / MAX_PROBED_POINT_COUNT + 1;
         for (int index = 0; index < group.size(); index += stride) {

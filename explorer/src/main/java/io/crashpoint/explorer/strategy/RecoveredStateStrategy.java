@@ -72,10 +72,7 @@ final class RecoveredStateStrategy implements SearchStrategy {
     evaluator =
         new ProbeEvaluator(
             new Prober(
-                target,
-                scenario,
-                config.isEnabled(Option.EXACT_SKIPS),
-                budget.secondCrashBudget() > 0),
+                scenario, config.isEnabled(Option.EXACT_SKIPS), budget.secondCrashBudget() > 0),
             model,
             features,
             new KnownFeatures(knownBefore),

@@ -1,36 +1,43 @@
 package io.crashpoint.simulator.cluster;
 
+import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.SettingChange;
 import io.crashpoint.scenario.step.Step;
+import io.crashpoint.simulator.run.NodeSetup;
 import io.crashpoint.simulator.run.RunContext;
 
 /** The build and the settings with which a node starts next. */
 public final class Deployment {
   private final RunContext runContext;
-  private RunContext nodeContext;
+  private NodeSetup setup;
 
   Deployment(RunContext runContext) {
     this.runContext = runContext;
-    int number = runContext.scenario().settings().getInt(Setting.UPGRADE_FROM);
-    nodeContext =
+    Scenario scenario = runContext.scenario();
+    int number = scenario.settings().getInt(Setting.UPGRADE_FROM);
+    setup =
         number == 0
-            ? runContext
-            : runContext.withDeployment(
-                runContext.target().getEarlierBuilds().get(number - 1), runContext.scenario());
+            ? new NodeSetup(runContext.target(), scenario)
+            : new NodeSetup(
+                runContext.target().getEarlierBuilds().get(number - 1),
+                scenario.withSettings(scenario.settings().withValue(Setting.UPGRADE_FROM, 0L)));
   }
 
   public void upgradeBuild() {
-    nodeContext = runContext.withDeployment(runContext.target(), nodeContext.scenario());
+    setup = new NodeSetup(runContext.target(), setup.scenario());
   }
 
   public void changeSetting(Step.Reconfigure step) {
-    nodeContext =
-        runContext.withDeployment(
-            nodeContext.target(), SettingChange.applyChange(nodeContext.scenario(), step));
+    setup = new NodeSetup(setup.target(), SettingChange.applyChange(setup.scenario(), step));
   }
 
-  public RunContext getContext() {
-    return nodeContext;
+  /** Returns the same instance until the build or a setting changes. */
+  NodeSetup getSetup() {
+    return setup;
+  }
+
+  RunContext getContext() {
+    return runContext.withDeployment(setup.target(), setup.scenario());
   }
 }

@@ -80,7 +80,8 @@ final class StorageInterceptor {
                 allFaultsInjected && injection == null,
                 incarnation.getDisk(),
                 roles,
-                recorder.getValidator()),
+                recorder.getValidator(),
+                cluster.getNode(nodeId).getDeployment().getSetup()),
             injection != null);
     if (chosen != null) {
       injection = new FaultInjector.Injection(chosen, -1);

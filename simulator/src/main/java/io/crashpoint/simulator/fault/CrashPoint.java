@@ -5,6 +5,7 @@ import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.simulator.run.NodeSetup;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param previousFault what ended the node's previous incarnation, or was injected into this one;
  *     null for nothing
  * @param allFaultsInjected whether every addressed fault of the scenario lies before this point
+ * @param nextSetup what the node would restart with
  */
 public record CrashPoint(
     CallAddress address,
@@ -26,4 +28,5 @@ public record CrashPoint(
     boolean allFaultsInjected,
     SimulatedDisk disk,
     FileRoles roles,
-    TraceValidator validator) {}
+    TraceValidator validator,
+    NodeSetup nextSetup) {}
