@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reproducer {
   /** Events, plus one for every 500 snapshot bytes, that shrinking one finding may execute. */
-  private static final long WORK_BUDGET = 2_000_000;
+  private static final long WORK_BUDGET = 4_000_000;
 
   /** That of 20 MB, so that a run with larger snapshots leaves budget to try smaller ones. */
   private static final long MAX_SNAPSHOT_WORK = 40_000;
@@ -103,7 +103,7 @@ final class Reproducer {
    * kind.
    */
   @Nullable Trial reproduceFinding(Schedule schedule, List<StepRelativeFault> faults) {
-    if (work > WORK_BUDGET) {
+    if (!hasBudget()) {
       return null;
     }
     Trial trial = runSchedule(schedule, faults);
@@ -130,7 +130,7 @@ final class Reproducer {
       List<StepRelativeFault> earlierFaults,
       StepRelativeFault fault,
       int rerunCount) {
-    if (work > WORK_BUDGET) {
+    if (!hasBudget()) {
       return null;
     }
     StepRelativeRun run = new StepRelativeRun(getReduction(schedule), earlierFaults, fault);
@@ -220,6 +220,10 @@ final class Reproducer {
         faults,
         run.getInjectedEffects(),
         run.getStepIndex());
+  }
+
+  boolean hasBudget() {
+    return work <= WORK_BUDGET;
   }
 
   static Reduction getReduction(Schedule schedule) {

@@ -38,6 +38,9 @@ public final class Shrinker {
   /** Bounds the length of a seed. */
   private static final int MAX_KEPT_SWITCH_COUNT = 256;
 
+  private static final int MAX_ROUND_COUNT = 2_000;
+  private static final int SMALL_STEP_COUNT = 15;
+  private static final int SMALL_FAULT_COUNT = 4;
   private static final int KILL_LEVEL = 3;
   private static final int FEW_FAULT_COUNT = 3;
   private static final int RELOCATION_ATTEMPT_COUNT = 16;
@@ -96,6 +99,41 @@ public final class Shrinker {
     removeSwitches(ThreadSwitch::methodId);
     advanceLastFault();
     trySettings(List.of(Setting.SNAPSHOT_BYTES, Setting.SNAPSHOT_CHUNK_BYTES), List.of());
+    shrinkGreedily();
+    for (int round = 0; round < MAX_ROUND_COUNT && isLarge() && reproducer.hasBudget(); round++) {
+      if (removeRandomly()) {
+        shrinkGreedily();
+      }
+    }
+    simplifyFaults();
+    removeSwitches(ThreadSwitch::id);
+    return best;
+  }
+
+  private boolean isLarge() {
+    return best.scenario().steps().size() > SMALL_STEP_COUNT
+        || best.effects().size() > SMALL_FAULT_COUNT;
+  }
+
+  /**
+   * A finding that depends on timing survives no removal of one chunk, because each shifts the
+   * schedule. Each random subset is a new chance that the shifted schedule shows it too.
+   */
+  private boolean removeRandomly() {
+    int keptPercent = 30 + random.nextInt(65);
+    List<Reduction.KeptStep> steps =
+        getSteps().stream().filter(step -> random.drawPercent(keptPercent)).toList();
+    List<StepRelativeFault> faults = new ArrayList<>();
+    for (int index = 0; index < best.faults().size(); index++) {
+      if (index == best.faults().size() - 1 || random.drawPercent(keptPercent)) {
+        faults.add(best.faults().get(index));
+      }
+    }
+    return steps.size() + faults.size() < getSteps().size() + best.faults().size()
+        && tryEdit(getReduction().withKeptSteps(steps), faults);
+  }
+
+  private void shrinkGreedily() {
     long previousCount = -1;
     for (int pass = 0; pass < MAX_PASS_COUNT && previousCount != acceptedCount; pass++) {
       previousCount = acceptedCount;
@@ -106,9 +144,6 @@ public final class Shrinker {
       simplifySettings();
       simplifySteps();
     }
-    simplifyFaults();
-    removeSwitches(ThreadSwitch::id);
-    return best;
   }
 
   /**
