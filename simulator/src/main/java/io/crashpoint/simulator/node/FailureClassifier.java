@@ -11,9 +11,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Tells a library's failures from errors of the checker or its input, and names their causes. */
 final class FailureClassifier {
+  private static final int MAX_WRAPPER_COUNT = 16;
+
   /** How an incarnation failed. */
   record Failure(Event.FailureKind kind, FailureCause cause) {}
 
@@ -32,7 +35,21 @@ final class FailureClassifier {
   static boolean isRunError(Throwable exception) {
     return exception instanceof OutOfMemoryError
         || exception instanceof InvalidSettingException
-        || exception instanceof LinkageError;
+        || findLinkageError(exception) != null;
+  }
+
+  /** A future or a reflective call wraps the error of a class that is missing or does not link. */
+  private static @Nullable LinkageError findLinkageError(Throwable exception) {
+    try {
+      return Stream.iterate(exception, Objects::nonNull, Throwable::getCause)
+          .limit(MAX_WRAPPER_COUNT)
+          .filter(LinkageError.class::isInstance)
+          .map(LinkageError.class::cast)
+          .findFirst()
+          .orElse(null);
+    } catch (RuntimeException causeFailure) {
+      return null; // getCause is library code; classifyException describes such an exception.
+    }
   }
 
   /** Throws {@code exception}, for which {@link #isRunError} holds. */
@@ -45,7 +62,7 @@ final class FailureClassifier {
     }
     throw new IllegalStateException(
         "the target's jars are incomplete or do not match (--library replaces every library jar): "
-            + exception,
+            + findLinkageError(exception),
         exception);
   }
 
