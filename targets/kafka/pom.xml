@@ -13,7 +13,7 @@
   <description>The adapter of Apache Kafka's KRaft</description>
 
   <properties>
-    <kafka.version>4.4.0</kafka.version>
+    <library.version>4.4.0</library.version>
     <target.directory>${crashpoint.home}/targets/kafka</target.directory>
   </properties>
 
@@ -26,7 +26,7 @@
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-raft</artifactId>
-      <version>${kafka.version}</version>
+      <version>${library.version}</version>
       <exclusions>
         <exclusion>
           <groupId>*</groupId>
@@ -37,7 +37,7 @@
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-storage</artifactId>
-      <version>${kafka.version}</version>
+      <version>${library.version}</version>
       <exclusions>
         <exclusion>
           <groupId>*</groupId>
@@ -48,7 +48,7 @@
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-server-common</artifactId>
-      <version>${kafka.version}</version>
+      <version>${library.version}</version>
       <exclusions>
         <exclusion>
           <groupId>*</groupId>
@@ -59,7 +59,7 @@
     <dependency>
       <groupId>org.apache.kafka</groupId>
       <artifactId>kafka-clients</artifactId>
-      <version>${kafka.version}</version>
+      <version>${library.version}</version>
       <exclusions>
         <exclusion>
           <groupId>*</groupId>

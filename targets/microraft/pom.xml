@@ -13,6 +13,7 @@
   <description>The adapter of MicroRaft, bundled with its releases 0.9 and 0.7</description>
 
   <properties>
+    <library.version>0.9</library.version>
     <target.directory>${crashpoint.home}/targets/microraft</target.directory>
     <old.target.directory>${crashpoint.home}/targets/microraft-0.7</old.target.directory>
   </properties>
@@ -26,12 +27,12 @@
     <dependency>
       <groupId>io.microraft</groupId>
       <artifactId>microraft-store-sqlite</artifactId>
-      <version>0.9</version>
+      <version>${library.version}</version>
     </dependency>
     <dependency>
       <groupId>io.microraft</groupId>
       <artifactId>microraft</artifactId>
-      <version>0.9</version>
+      <version>${library.version}</version>
     </dependency>
     <dependency>
       <groupId>org.jooq</groupId>

@@ -13,6 +13,7 @@
   <description>The adapter of Apache Ratis, bundled with its release 3.3.1</description>
 
   <properties>
+    <library.version>3.3.1</library.version>
     <target.directory>${crashpoint.home}/targets/ratis</target.directory>
   </properties>
 
@@ -25,7 +26,7 @@
     <dependency>
       <groupId>org.apache.ratis</groupId>
       <artifactId>ratis-server</artifactId>
-      <version>3.3.1</version>
+      <version>${library.version}</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
@@ -76,7 +77,7 @@
               <goal>copy-dependencies</goal>
             </goals>
             <configuration>
-              <includeArtifactIds>ratis-thirdparty-misc,slf4j-api,slf4j-simple</includeArtifactIds>
+              <excludeArtifactIds>ratis-client,ratis-common,ratis-metrics,ratis-metrics-api,ratis-proto,ratis-server,ratis-server-api</excludeArtifactIds>
               <outputDirectory>${target.directory}/dependencies</outputDirectory>
             </configuration>
           </execution>

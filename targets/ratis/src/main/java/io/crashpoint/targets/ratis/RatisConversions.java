@@ -60,7 +60,10 @@ final class RatisConversions {
       throws IOException {
     RaftLog log = division.getRaftLog();
     List<LogEntry> entries = new ArrayList<>();
-    for (long index = Math.max(0, log.getStartIndex()); index < log.getNextIndex(); index++) {
+    SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+    // Ratis may still be purging the entries that the snapshot covers.
+    long startIndex = Math.max(log.getStartIndex(), snapshot == null ? 0 : snapshot.getIndex() + 1);
+    for (long index = startIndex; index < log.getNextIndex(); index++) {
       LogEntryProto entry = log.get(index);
       if (entry != null) {
         entries.add(
@@ -76,7 +79,6 @@ final class RatisConversions {
                     : null));
       }
     }
-    SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
     TermIndex last = log.getLastEntryTermIndex();
     last = last == null && snapshot != null ? snapshot.getTermIndex() : last;
     RaftStorageMetadata metadata = log.loadMetadata();
@@ -87,7 +89,7 @@ final class RatisConversions {
             ? null
             : new SnapshotMetadata(
                 snapshot.getIndex() + 1, snapshot.getTerm(), Configuration.EMPTY),
-        entries.isEmpty() ? log.getNextIndex() + 1 : log.getStartIndex() + 1,
+        startIndex + 1,
         entries,
         last == null ? 0 : last.getIndex() + 1,
         last == null ? 0 : last.getTerm(),

@@ -5,6 +5,7 @@ import io.crashpoint.target.OperationCallback;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.NodeSet;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.conf.Parameters;
@@ -38,15 +39,20 @@ final class RatisNode implements TargetNode {
     RatisStateMachine stateMachine = new RatisStateMachine(environment);
     Parameters parameters = new Parameters();
     parameters.put(RatisTransport.PARAMETER_NAME, stateMachine, RatisStateMachine.class);
+    RaftServer.Builder builder = RaftServer.newBuilder();
+    // Before release 3.0 the method is absent, and a server always recovers.
+    if (Arrays.stream(builder.getClass().getMethods())
+        .anyMatch(method -> method.getName().equals("setOption"))) {
+      builder.setOption(RaftStorage.StartupOption.RECOVER);
+    }
     server =
-        RaftServer.newBuilder()
+        builder
             .setServerId(RatisConversions.createPeer(environment.getNodeId()).getId())
             .setGroup(
                 RaftGroup.valueOf(
                     groupId,
                     RatisConversions.createPeers(
                         NodeSet.contains(voters, environment.getNodeId()) ? voters : 0)))
-            .setOption(RaftStorage.StartupOption.RECOVER)
             .setProperties(properties)
             .setParameters(parameters)
             .setStateMachine(stateMachine)

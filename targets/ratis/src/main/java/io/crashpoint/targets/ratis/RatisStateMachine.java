@@ -45,6 +45,7 @@ final class RatisStateMachine extends BaseStateMachine {
   /** Whether a leader told this server that it is no member, upon which Ratis closes it. */
   boolean removed;
 
+  private @Nullable RaftStorage raftStorage;
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final CompletableFuture<RaftServer.Division> recoveredDivision =
       new CompletableFuture<>();
@@ -75,6 +76,7 @@ final class RatisStateMachine extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
       throws IOException {
     super.initialize(server, groupId, raftStorage);
+    this.raftStorage = raftStorage;
     storage.init(raftStorage);
     reinitialize();
   }
@@ -88,12 +90,16 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public synchronized void reinitialize() throws IOException {
-    getLifeCycle()
-        .startAndTransition(() -> loadSnapshot(storage.loadLatestSnapshot()), IOException.class);
+    getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
   }
 
-  private void loadSnapshot(@Nullable SingleFileSnapshotInfo snapshot) throws IOException {
+  /** {@link #storage} caches its newest snapshot, and releases before 3.1 cannot reload it. */
+  private void loadSnapshot() throws IOException {
+    SimpleStateMachineStorage reloaded = new SimpleStateMachineStorage();
+    reloaded.init(raftStorage);
+    SingleFileSnapshotInfo snapshot = reloaded.getLatestSnapshot();
     if (snapshot != null) {
+      storage.updateLatestSnapshot(snapshot);
       SnapshotSink sink = environment.getStateMachine().beginRestore();
       sink.writeBytes(ByteBuffer.wrap(Files.readAllBytes(snapshot.getFile().getPath())));
       sink.finishRestore();
@@ -169,10 +175,20 @@ final class RatisStateMachine extends BaseStateMachine {
     environment.getObserver().reportClaim(new Event.SteppedDown());
   }
 
-  /** Ratis closes a server that failed, and one that is no longer a member. */
+  /** The log accepts nothing more, and Ratis leaves it to the application to stop the server. */
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+    environment.getObserver().reportFailure(cause);
+  }
+
+  /** Ratis closes a server that failed, and one that its newest configuration leaves out. */
   @Override
   public void close() {
-    if (!removed && waitForRecovery().getRaftConf().getPeer(getId()) != null) {
+    if (!removed
+        && waitForRecovery()
+            .getRaftConf()
+            .getCurrentPeers()
+            .contains(RatisConversions.createPeer(environment.getNodeId()))) {
       environment.getObserver().reportFailure(new IOException("Ratis closed the server"));
     }
   }
