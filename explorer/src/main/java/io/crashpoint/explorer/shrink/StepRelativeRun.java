@@ -2,6 +2,7 @@ package io.crashpoint.explorer.shrink;
 
 import io.crashpoint.explorer.probe.CapturedCrashPoint;
 import io.crashpoint.explorer.probe.CrashContext;
+import io.crashpoint.explorer.probe.ReadTracker;
 import io.crashpoint.explorer.probe.RecordingFaultPolicy;
 import io.crashpoint.scenario.seed.Reduction;
 import io.crashpoint.scenario.step.CallAddress;
@@ -43,6 +44,7 @@ final class StepRelativeRun implements RunListener {
   private final List<CapturedCrashPoint> sitePoints = new ArrayList<>();
   private final List<CapturedCrashPoint> pointsAfterFaults = new ArrayList<>();
   private int stepIndex;
+  private final ReadTracker reads = new ReadTracker();
   private long currentSite;
   private int currentCallCount;
 
@@ -63,12 +65,13 @@ final class StepRelativeRun implements RunListener {
   @Override
   public void onCrashPoint(CrashPoint point) {
     CallAddress address = point.address();
+    reads.recordCall(address);
     currentSite = Digests.combine(CrashContext.hashCall(address), point.previousCallHash());
     currentCallCount = stepCallCounts.merge(currentSite + address.node(), 1, Integer::sum);
     if (movedFault == null) {
       return;
     }
-    if (currentSite == movedFault.site() && address.isJdkIndependent()) {
+    if (currentSite == movedFault.site() && reads.isLatestCallStable()) {
       sitePoints.add(CapturedCrashPoint.capture(point, faultPolicy.getPosition(stepIndex)));
     }
     if (address.call().isMutation()
@@ -84,7 +87,7 @@ final class StepRelativeRun implements RunListener {
 
   private @Nullable FaultEffect chooseFault(CrashPoint point) {
     CallAddress address = point.address();
-    if (!address.isJdkIndependent()) {
+    if (!reads.isLatestCallStable()) {
       return null;
     }
     PendingFault due = null;

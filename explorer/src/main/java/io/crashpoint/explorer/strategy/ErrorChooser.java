@@ -1,5 +1,6 @@
 package io.crashpoint.explorer.strategy;
 
+import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.probe.CrashContext;
@@ -42,10 +43,14 @@ final class ErrorChooser implements FaultPolicy {
       return null;
     }
     long site = CrashContext.hashCall(address);
+    // One call site reads headers, records and the end of each file, and may treat them
+    // differently.
+    long readNumber = address.call() == CallKind.READ ? address.occurrence() : 0;
     if (!tracker.isSurvived(site)
         && !features.add(
             new Feature(
-                Feature.Kind.IO_ERROR_SITE, Digests.combine(site, point.previousCallHash())))) {
+                Feature.Kind.IO_ERROR_SITE,
+                Digests.combine(site + readNumber, point.previousCallHash())))) {
       return null;
     }
     errorCount++;

@@ -9,6 +9,7 @@ import io.crashpoint.explorer.probe.CrashContext;
 import io.crashpoint.explorer.probe.KnownFeatures;
 import io.crashpoint.explorer.probe.ProbeEvaluator;
 import io.crashpoint.explorer.probe.Prober;
+import io.crashpoint.explorer.probe.ReadTracker;
 import io.crashpoint.explorer.probe.RunPosition;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.config.CampaignConfig;
@@ -47,6 +48,7 @@ final class RecoveredStateStrategy implements SearchStrategy {
   private final ErrorTracker errorTracker;
   private final @Nullable IoErrorProposer errorProposer;
   private final FaultPolicy chooser;
+  private final ReadTracker reads = new ReadTracker();
   private final SearchBudget budget;
   private final long sampleSize;
   private final List<CapturedCrashPoint> uniformSample = new ArrayList<>();
@@ -63,7 +65,7 @@ final class RecoveredStateStrategy implements SearchStrategy {
       Scenario scenario,
       Predicate<Feature> knownBefore) {
     model = scenario.settings().getDiskModel();
-    random = new RandomStream(scenario.seed(), "survey", task.runId());
+    random = new RandomStream(scenario.seed(), "strategy", task.runId());
     // The last step has no faults, and a fill step before it must be able to finish.
     lastStepIndex = scenario.steps().size() - (scenario.steps().contains(new Step.Fill()) ? 2 : 1);
     features = new KnownFeatures(knownBefore);
@@ -109,6 +111,9 @@ final class RecoveredStateStrategy implements SearchStrategy {
 
   @Override
   public void onCrashPoint(CrashPoint point, RunPosition position) {
+    if (chooser instanceof ErrorChooser) {
+      reads.recordCall(point.address());
+    }
     if (model == DiskModel.CORRUPT && point.validator().getSavedIndex() == 0) {
       return; // A real crash here damages nothing, so a probe would disagree with it.
     }
@@ -134,7 +139,7 @@ final class RecoveredStateStrategy implements SearchStrategy {
         || position.chosenFaultCount() >= budget.maxChosenFaultCount()
         || faultStepIndex < firstFaultStepIndex
         || faultStepIndex >= lastStepIndex
-        || !point.address().isJdkIndependent()
+        || !(point.address().isJdkIndependent() || reads.isLatestCallStable())
         || point.validator().getSavedIndex() == 0) {
       return null;
     }

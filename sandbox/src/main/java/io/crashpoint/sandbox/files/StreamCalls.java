@@ -5,15 +5,40 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
 
 /**
- * Replaces the bulk methods of {@link InputStream}, whose buffer sizes differ between JDK versions.
- * A fault is addressed by the occurrence of a read, so every JDK must make the same reads.
+ * Replaces the bulk methods of {@link InputStream} and {@link Files}, whose buffer sizes differ
+ * between JDK versions. A fault is addressed by the occurrence of a read, so every JDK must make
+ * the same reads.
  */
 public final class StreamCalls {
   private static final int BUFFER_BYTES = 8192;
 
   private StreamCalls() {}
+
+  /** Reads the file's size in one call, and finds its end with a second. */
+  @Replaces(Files.class)
+  public static byte[] readAllBytes(Path path) throws IOException {
+    try (SeekableByteChannel channel = Files.newByteChannel(path)) {
+      long size = channel.size();
+      if (size > Integer.MAX_VALUE) {
+        throw new OutOfMemoryError("Required array size too large");
+      }
+      ByteBuffer content = ByteBuffer.allocate((int) size);
+      int byteCount = 0;
+      while (byteCount >= 0) {
+        byteCount = channel.read(content.hasRemaining() ? content : ByteBuffer.allocate(1));
+      }
+      return content.hasRemaining()
+          ? Arrays.copyOf(content.array(), content.position())
+          : content.array();
+    }
+  }
 
   @Replaces(InputStream.class)
   public static byte[] readAllBytes(InputStream input) throws IOException {
