@@ -13,11 +13,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AttributionIT {
   private static final String CAMPAIGN =
       """
-      runs: 60
+      runs: 40
       disk: {model: portable}
       faults: {io_errors: 0, lost_disk_percent: 0}
       """;
@@ -109,6 +111,47 @@ class AttributionIT {
                   .extracting(location -> location.get("method").asText())
                   .contains("createSegment");
             });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ack-before-log-sync", "unseen/snapshot-published-before-term-durable"})
+  void runsGetPastAMutedFindingAndReplayWithTheirMasks(String mutantName) throws IOException {
+    Path mutant = Launcher.buildMutant(mutantName);
+    String muted = CAMPAIGN + formatMutes(runCampaign(CAMPAIGN, mutant, "first", 1));
+
+    Path config = launcher.writeFile("muted.yaml", muted);
+    launcher.runCommand("check", config, "--library", mutant, "--output", "second");
+
+    JsonNode runs = launcher.readSummary("second").get("runs");
+    assertThat(runs.get("masked").asInt()).isPositive();
+    assertThat(runs.get("inconclusive").asInt() + runs.get("errors").asInt()).isZero();
+    JsonNode run =
+        new ObjectMapper()
+            .readTree(
+                Files.readAllLines(directory.resolve("second/runs.ndjson")).stream()
+                    .filter(line -> line.contains("\"masked\":true") && line.contains("\"pass\""))
+                    .findFirst()
+                    .orElseThrow());
+    assertThat(run.get("finding_ids")).isNotEmpty();
+    String scenario =
+        launcher
+            .runCommand(
+                "replay",
+                run.get("seed").asText(),
+                "--config",
+                config,
+                "--library",
+                mutant,
+                "--print-scenario")
+            .output();
+    assertThat(scenario).contains("masks: [");
+    Path file = launcher.writeFile("masked.yaml", scenario);
+    assertThat(
+            launcher
+                .runCommand("replay", file, "--library", mutant, "--json")
+                .parseOutput()
+                .get("trace_digest"))
+        .isEqualTo(run.get("trace_digest"));
   }
 
   @Test

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.seed.SeedToken;
 import io.crashpoint.simulator.node.ExceptionText;
 import io.crashpoint.trace.Digests;
 import java.util.Arrays;
@@ -80,6 +81,12 @@ public record RunResult(
         null,
         0,
         RunFeedback.NONE);
+  }
+
+  /** Returns whether the run was repeated with a mask, to get past a muted finding. */
+  public boolean isMasked() {
+    return findings.stream().anyMatch(finding -> !finding.seed().equals(seed))
+        && !SeedToken.parse(seed).schedule().masks().isEmpty();
   }
 
   /** Returns a hash of what every execution of the run must agree on. */

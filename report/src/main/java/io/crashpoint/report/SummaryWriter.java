@@ -33,7 +33,8 @@ public final class SummaryWriter {
             .put("verdict", ValueType.formatName(result.verdict()))
             .put("trace_digest", RunResult.formatDigest(result.traceDigest()))
             .put("event_count", result.eventCount())
-            .put("full_size", result.fullSize());
+            .put("full_size", result.fullSize())
+            .put("masked", result.isMasked());
     result.findings().stream().map(RunFinding::id).forEach(line.putArray("finding_ids")::add);
     return Formats.formatJson(line, false);
   }
@@ -60,6 +61,7 @@ public final class SummaryWriter {
         .put("completed", totals.getCompletedCount())
         .put("full_size", totals.getFullSizeCount())
         .put("guided", totals.getGuidedCount())
+        .put("masked", totals.getMaskedCount())
         .put("passed", totals.getRunCount(Verdict.PASS))
         .put("violated", totals.getRunCount(Verdict.VIOLATION))
         .put("inconclusive", totals.getRunCount(Verdict.INCONCLUSIVE))
@@ -154,6 +156,7 @@ public final class SummaryWriter {
         .put("first_run_id", finding.group().firstRunId())
         .put("disk_model", ValueType.formatName(reported.evidence().diskRequirement().model()))
         .put("step_count", finding.scenario().steps().size())
+        .put("needs_mask", !finding.scenario().masks().isEmpty())
         .put("crash_count", finding.faultCount())
         .put("shrink_cpu_seconds", reported.shrinkCpuSeconds())
         .put("replay", reported.replayCommand());

@@ -93,7 +93,7 @@ final class CauseBuilder {
       stacks.add(ioError.createStack("failed", 1));
       addAction("then", action);
       return createCause(
-          "mishandled-error",
+          Cause.MISHANDLED_ERROR,
           "After the failed %s, the node goes on to the %s, from which on a crash breaks %s."
               .formatted(ioError.getName(), action.getName(), getRuleId(symptom)),
           "a crash before the " + action.getName());
@@ -126,7 +126,7 @@ final class CauseBuilder {
     keyParts.add("recovery");
     addAction("failed", ioError);
     return createCause(
-        "mishandled-error",
+        Cause.MISHANDLED_ERROR,
         "Recovery goes on after the failed %s, and breaks %s."
             .formatted(ioError.getName(), getRuleId(symptom)),
         "the same recovery without the error");

@@ -188,7 +188,8 @@ public final class SuspectRanker {
         scenario.library(),
         steps,
         Script.NONE,
-        faults);
+        faults,
+        scenario.masks());
   }
 
   private static <T> List<T> removeElement(List<T> elements, int index) {

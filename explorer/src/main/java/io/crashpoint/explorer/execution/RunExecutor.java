@@ -23,6 +23,7 @@ import io.crashpoint.scenario.config.Profile;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
@@ -84,6 +85,7 @@ public final class RunExecutor {
           task,
           feature -> coverage.isKnown(feature.toKey(), task.round()),
           pagePool,
+          new MaskChooser(target, factory, config, task.schedule()),
           SimulationThreads.getCpuNanos());
     } catch (OutOfMemoryError error) {
       return RunResult.createError(
@@ -119,7 +121,11 @@ public final class RunExecutor {
   }
 
   private RunResult executeWithStrategy(
-      RunTask task, Predicate<Feature> isKnown, PagePool pagePool, long startNanos) {
+      RunTask task,
+      Predicate<Feature> isKnown,
+      PagePool pagePool,
+      MaskChooser maskChooser,
+      long startNanos) {
     Schedule schedule = task.schedule();
     Scenario scenario = factory.createScenario(schedule);
     SearchStrategy strategy = SearchStrategy.create(target, config, task, scenario, isKnown);
@@ -133,19 +139,29 @@ public final class RunExecutor {
     try (observer) {
       outcome = Simulation.runScenario(target, scenario, driver, driver.getFaultPolicy(), pagePool);
       List<Fault> injected = observer.selectInjectedFaults(schedule.faults());
+      Schedule repeated;
       if (schedule.faultsOptional()
           && outcome.violation() == null
           && injected.size() < schedule.faults().size()) {
         // The strategy sees only the points after the last fault, so it has seen none.
+        repeated = schedule.withFaults(injected);
+      } else {
+        List<Mask> masks =
+            maskChooser.chooseMasks(
+                schedule.withAddedFaults(driver.getFaultPolicy().getFaults()),
+                outcome,
+                driver.getAddressedFaults());
+        repeated = masks == null ? null : schedule.withMasks(masks);
+      }
+      if (repeated != null) {
         pagePool.releaseAll();
         return executeWithStrategy(
-            new RunTask(
-                task.runId(), task.round(), schedule.withFaults(injected), task.originSignature()),
+            new RunTask(task.runId(), task.round(), repeated, task.originSignature()),
             isKnown,
             pagePool,
+            maskChooser,
             startNanos);
       }
-
       report = strategy.finishRun();
       report.probedSiteIndexes().forEach(observer::addCrashedSite);
     }
@@ -174,7 +190,7 @@ public final class RunExecutor {
         outcome.fullSize(),
         outcome.violation(),
         FindingId.compute(outcome),
-        review.listFindings(),
+        review.listFindings(maskChooser.getFindings()),
         review.getMessage(),
         outcome.statistics().getSituations(),
         report.counts().add(driver.getCounts()),

@@ -5,11 +5,14 @@ import io.crashpoint.explorer.feedback.RunObserver;
 import io.crashpoint.explorer.probe.RecordingFaultPolicy;
 import io.crashpoint.explorer.strategy.SearchStrategy;
 import io.crashpoint.model.RecoveryCheck;
+import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.RecoveredState;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,7 @@ final class StrategyDriver implements RunListener {
   private final SearchStrategy strategy;
   private final RunObserver observer;
   private final RecordingFaultPolicy faultPolicy = new RecordingFaultPolicy(this::chooseFault);
+  private final List<Fault> addressedFaults = new ArrayList<>();
   private int stepIndex;
   private long crashPointCount;
   private long injectedCrashCount;
@@ -53,12 +57,20 @@ final class StrategyDriver implements RunListener {
   public void onFault(InjectedFault fault) {
     injectedCrashCount += fault.address() != null && fault.effect().kind().isCrash() ? 1 : 0;
     observer.onFault(fault);
+    if (fault.address() != null) {
+      addressedFaults.add(new Fault(fault.address(), fault.effect()));
+    }
     strategy.onFault(fault);
   }
 
   @Override
   public void onRecovery(int node, RecoveredState state, RecoveryCheck check) {
     strategy.onRecovery(node, state, check);
+  }
+
+  /** Returns every fault that was injected at a storage call, in order. */
+  List<Fault> getAddressedFaults() {
+    return addressedFaults;
   }
 
   RecordingFaultPolicy getFaultPolicy() {

@@ -8,18 +8,20 @@ import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.explorer.probe.ConfirmationRun;
 import io.crashpoint.explorer.probe.UnconfirmedViolation;
 import io.crashpoint.model.Verdict;
-import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.config.Policy;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.simulator.RunOutcome;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Attributes the violations of one run: its own, and those of its probes, each of which first
@@ -88,20 +90,10 @@ final class ViolationReview {
   }
 
   private void attributeOutcome() {
-    Violation violation = outcome.violation();
-    if (violation == null) {
-      return;
-    }
-    for (Cause cause : Attributor.findCauses(target, factory.createScenario(schedule), outcome)) {
-      findingsById.put(
-          cause.id(),
-          new RunFinding(
-              cause.id(),
-              FindingId.compute(outcome),
-              violation,
-              factory.formatSeed(schedule),
-              outcome.traceDigest(),
-              outcome.statistics().getEventCount()));
+    if (outcome.violation() != null) {
+      for (Cause cause : Attributor.findCauses(target, factory.createScenario(schedule), outcome)) {
+        findingsById.put(cause.id(), cause.createFinding(factory.formatSeed(schedule), outcome));
+      }
     }
   }
 
@@ -133,7 +125,11 @@ final class ViolationReview {
     return features;
   }
 
-  List<RunFinding> listFindings() {
-    return List.copyOf(findingsById.values());
+  /** Returns one finding of each cause; {@code maskedFindings} came before the run's own. */
+  List<RunFinding> listFindings(List<RunFinding> maskedFindings) {
+    Set<String> ids = new HashSet<>();
+    return Stream.concat(maskedFindings.stream(), findingsById.values().stream())
+        .filter(finding -> ids.add(finding.id()))
+        .toList();
   }
 }

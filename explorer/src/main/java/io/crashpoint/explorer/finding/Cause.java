@@ -1,8 +1,11 @@
 package io.crashpoint.explorer.finding;
 
+import io.crashpoint.explorer.RunFinding;
 import io.crashpoint.explorer.RunResult;
+import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.trace.Digests;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Why a run broke a rule. Violations with equal {@code id} are one finding.
@@ -14,6 +17,9 @@ import java.util.List;
  * @param stacks the calls and events that the cause consists of, the most suspect first
  */
 public record Cause(String id, String key, String summary, String repair, List<Stack> stacks) {
+  /** The kind of a cause that starts with a failed call. */
+  public static final String MISHANDLED_ERROR = "mishandled-error";
+
   private static final int ID_DIGIT_COUNT = 10;
 
   /**
@@ -23,6 +29,21 @@ public record Cause(String id, String key, String summary, String repair, List<S
    * @param frames innermost first
    */
   public record Stack(String label, double weight, List<CodeLocation> frames) {}
+
+  /** Returns this cause as the violating run of {@code seed} shows it. */
+  public RunFinding createFinding(String seed, RunOutcome outcome) {
+    return new RunFinding(
+        id,
+        FindingId.compute(outcome),
+        Objects.requireNonNull(outcome.violation()),
+        seed,
+        outcome.traceDigest(),
+        outcome.statistics().getEventCount());
+  }
+
+  public boolean needsIoError() {
+    return id.startsWith(MISHANDLED_ERROR);
+  }
 
   /** Returns a cause whose id starts with {@code kind}. */
   public static Cause create(

@@ -49,6 +49,7 @@ public final class CampaignTotals {
   private long completedCount;
   private long fullSizeCount;
   private long guidedCount;
+  private long maskedCount;
   private long eventCount;
   private long recoveredStateCount;
   private long productiveRunCount;
@@ -71,6 +72,7 @@ public final class CampaignTotals {
     profileRunCounts[task.schedule().profileIndex()]++;
     fullSizeCount += result.fullSize() ? 1 : 0;
     guidedCount += task.originSignature() == 0 ? 0 : 1;
+    maskedCount += result.isMasked() ? 1 : 0;
     eventCount += result.eventCount();
     recoveredStateCount += newStateCount;
     productiveRunCount += newStateCount > 0 ? 1 : 0;
@@ -209,6 +211,10 @@ public final class CampaignTotals {
 
   public long getFullSizeCount() {
     return fullSizeCount;
+  }
+
+  public long getMaskedCount() {
+    return maskedCount;
   }
 
   public long getGuidedCount() {

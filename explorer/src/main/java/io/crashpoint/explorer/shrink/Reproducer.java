@@ -212,7 +212,8 @@ final class Reproducer {
             scenario.library(),
             scenario.steps(),
             scenario.script(),
-            Stream.concat(scenario.faults().stream(), chosenFaults.stream()).toList());
+            Stream.concat(scenario.faults().stream(), chosenFaults.stream()).toList(),
+            scenario.masks());
     return new Trial(
         schedule.withAddedFaults(chosenFaults),
         addressed,

@@ -14,6 +14,7 @@ import io.crashpoint.scenario.seed.SeedToken;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
@@ -143,6 +144,7 @@ public final class Shrinker {
       removeChunks(this::getSteps, this::trySteps);
       simplifySettings();
       simplifySteps();
+      removeChunks(() -> best.schedule().masks(), this::tryMasks);
     }
   }
 
@@ -364,6 +366,12 @@ public final class Shrinker {
     Reduction reduction = getReduction();
     Reduction changed = reduction.withSimplified(settings, library);
     return !changed.equals(reduction) && tryEdit(changed, best.faults());
+  }
+
+  private void tryMasks(List<Mask> masks) {
+    acceptTrial(
+        reproducer.reproduceFinding(
+            best.schedule().withFaults(List.of()).withMasks(masks), best.faults()));
   }
 
   private void trySteps(List<Reduction.KeptStep> steps) {

@@ -56,7 +56,11 @@ public final class TerminalReport {
             + Formats.formatNumber(totals.getCompletedCount())
             + " ("
             + Formats.formatNumber(totals.getFullSizeCount())
-            + " full-size): "
+            + " full-size"
+            + (totals.getMaskedCount() == 0
+                ? ""
+                : ", " + Formats.formatNumber(totals.getMaskedCount()) + " masked")
+            + "): "
             + Formats.formatNumber(totals.getRunCount(Verdict.PASS))
             + " passed, "
             + Formats.formatNumber(totals.getRunCount(Verdict.VIOLATION))

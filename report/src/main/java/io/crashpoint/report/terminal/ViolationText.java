@@ -63,6 +63,9 @@ public final class ViolationText {
     if (!report.describeMute(reported).isEmpty()) {
       lines.add(report.describeMute(reported));
     }
+    if (!reported.finding().scenario().masks().isEmpty()) {
+      lines.add("needs a mask to replay: without it, the run ends at a muted finding");
+    }
     ViolationText result =
         describeEvidence(reported.evidence(), text -> text.appendCause(reported));
     result.appendList("symptoms", List.copyOf(group.symptomIds()), MAX_LOSS_COUNT);

@@ -1,6 +1,7 @@
 package io.crashpoint.scenario.config;
 
 import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Script;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
@@ -27,6 +28,7 @@ public record Profile(
     @Nullable List<Step> steps,
     Script script,
     List<Fault> faults,
+    List<Mask> masks,
     @Nullable Long scenarioSeed) {
   /** The profile of a file that sets nothing. */
   static final Profile DEFAULT =
@@ -37,6 +39,7 @@ public record Profile(
           Collections.emptySortedMap(),
           null,
           Script.NONE,
+          List.of(),
           List.of(),
           null);
 
@@ -53,7 +56,7 @@ public record Profile(
   /** Returns this profile under {@code otherName}, without its addressed faults. */
   public Profile withoutFaults(String otherName) {
     return new Profile(
-        otherName, weight, choices, libraryChoices, steps, script, List.of(), scenarioSeed);
+        otherName, weight, choices, libraryChoices, steps, script, List.of(), masks, scenarioSeed);
   }
 
   /** Returns whether each seed has its own steps, and no addressed fault depends on them. */

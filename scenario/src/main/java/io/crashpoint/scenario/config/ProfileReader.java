@@ -1,5 +1,6 @@
 package io.crashpoint.scenario.config;
 
+import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Script;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
@@ -22,6 +23,7 @@ final class ProfileReader {
           "steps",
           "scripted_steps",
           "addressed_faults",
+          "masks",
           "scenario_seed");
   private static final long MAX_CHUNK_COUNT = 100_000;
 
@@ -32,6 +34,7 @@ final class ProfileReader {
   private @Nullable YamlValue steps;
   private @Nullable Integer scriptedStepCount;
   private List<YamlValue> faults = List.of();
+  private List<Mask> masks = List.of();
   private @Nullable Long scenarioSeed;
 
   /** Returns the dotted paths of all keys that a profile may hold. */
@@ -55,6 +58,7 @@ final class ProfileReader {
           scriptedStepCount =
               entry.getValue(ValueType.createInteger(0, Integer.MAX_VALUE)).intValue();
       case "addressed_faults" -> faults = entry.getElements();
+      case "masks" -> masks = entry.getElements().stream().map(ProfileReader::readMask).toList();
       case "scenario_seed" ->
           scenarioSeed = entry.getValue(ValueType.createInteger(Long.MIN_VALUE, Long.MAX_VALUE));
       default ->
@@ -64,6 +68,14 @@ final class ProfileReader {
                   .filter(candidate -> candidate.getKey().equals(entry.key()))
                   .findFirst()
                   .orElseThrow());
+    }
+  }
+
+  private static Mask readMask(YamlValue element) {
+    try {
+      return Mask.parse(element.getText());
+    } catch (IllegalArgumentException exception) {
+      throw element.createError(String.valueOf(exception.getMessage()));
     }
   }
 
@@ -87,6 +99,7 @@ final class ProfileReader {
             steps == null ? null : List.of(),
             Script.NONE,
             List.of(),
+            masks,
             scenarioSeed);
     if (Collections.max(profile.getChoices(Setting.SNAPSHOT_BYTES))
             / Collections.min(profile.getChoices(Setting.SNAPSHOT_CHUNK_BYTES))
@@ -110,6 +123,10 @@ final class ProfileReader {
       throw source.createError(
           "clock.election_timeout must be at least 10 times network.delay and disk.latency, or no library can keep a leader");
     }
+    if (!masks.isEmpty() && (steps == null || scenarioSeed == null)) {
+      throw source.createError(
+          "masks belong to one scenario, so they need steps and scenario_seed; to search past a known bug, list its finding under muted");
+    }
     StepReader reader =
         new StepReader(
             Collections.min(profile.getChoices(Setting.VOTERS))
@@ -129,6 +146,7 @@ final class ProfileReader {
         script,
         script == null ? Script.NONE : createScript(script.size()),
         faults.stream().map(reader::readFault).toList(),
+        masks,
         scenarioSeed);
   }
 

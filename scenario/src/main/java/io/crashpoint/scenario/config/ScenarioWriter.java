@@ -53,6 +53,9 @@ public final class ScenarioWriter {
     if (finding.isEmpty() ? !script.strict() : script.stepCount() > 0) {
       text.append("scripted_steps: ").append(script.stepCount()).append('\n');
     }
+    if (!scenario.masks().isEmpty()) {
+      text.append("masks: ").append(scenario.masks()).append('\n');
+    }
     text.append("steps:\n");
     scenario.steps().forEach(step -> text.append("  - ").append(step.format()).append('\n'));
     if (!scenario.faults().isEmpty()) {

@@ -137,7 +137,10 @@ public final class ScenarioFactory {
     Scenario scenario =
         new Scenario(
             seed, settings, plan.library(), steps, new Script(scriptedCount, strict), faults);
-    return schedule.reduction() == null ? scenario : reduceScenario(scenario, schedule.reduction());
+    return (schedule.reduction() == null
+            ? scenario
+            : reduceScenario(scenario, schedule.reduction()))
+        .withMasks(Stream.concat(profile.masks().stream(), schedule.masks().stream()).toList());
   }
 
   private static void finishSteps(List<Step> steps, Profile profile) {

@@ -1,7 +1,9 @@
 package io.crashpoint.scenario.seed;
 
 import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.Mask;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +25,17 @@ public record Schedule(
     List<Fault> faults,
     @Nullable Reduction reduction,
     boolean enlarged,
-    boolean faultsOptional) {
+    boolean faultsOptional,
+    List<Mask> masks) {
+
+  /** A schedule that release 0.1.0 stored has no {@code masks}. */
+  public Schedule {
+    masks = Objects.requireNonNullElse(masks, List.of());
+  }
+
   /** Returns the schedule of a fresh seed. */
   public static Schedule createFresh(int profileIndex, long seed) {
-    return new Schedule(profileIndex, seed, List.of(), List.of(), null, false, false);
+    return new Schedule(profileIndex, seed, List.of(), List.of(), null, false, false, List.of());
   }
 
   /**
@@ -40,16 +49,16 @@ public record Schedule(
   public Schedule withBranch(Branch branch) {
     List<Branch> allBranches = Stream.concat(branches.stream(), Stream.of(branch)).toList();
     return new Schedule(
-        profileIndex, seed, allBranches, faults, reduction, enlarged, faultsOptional);
+        profileIndex, seed, allBranches, faults, reduction, enlarged, faultsOptional, masks);
   }
 
   /** Returns this schedule at full size, at which a library may make other storage calls. */
   public Schedule withEnlargement() {
-    return new Schedule(profileIndex, seed, branches, faults, reduction, true, true);
+    return new Schedule(profileIndex, seed, branches, faults, reduction, true, true, masks);
   }
 
   public Schedule withOptionalFaults() {
-    return new Schedule(profileIndex, seed, branches, faults, reduction, enlarged, true);
+    return new Schedule(profileIndex, seed, branches, faults, reduction, enlarged, true, masks);
   }
 
   /** Returns this schedule with {@code addedFaults} after its own. */
@@ -59,11 +68,16 @@ public record Schedule(
 
   public Schedule withFaults(List<Fault> otherFaults) {
     return new Schedule(
-        profileIndex, seed, branches, otherFaults, reduction, enlarged, faultsOptional);
+        profileIndex, seed, branches, otherFaults, reduction, enlarged, faultsOptional, masks);
   }
 
   public Schedule withReduction(Reduction otherReduction) {
     return new Schedule(
-        profileIndex, seed, branches, faults, otherReduction, enlarged, faultsOptional);
+        profileIndex, seed, branches, faults, otherReduction, enlarged, faultsOptional, masks);
+  }
+
+  public Schedule withMasks(List<Mask> otherMasks) {
+    return new Schedule(
+        profileIndex, seed, branches, faults, reduction, enlarged, faultsOptional, otherMasks);
   }
 }

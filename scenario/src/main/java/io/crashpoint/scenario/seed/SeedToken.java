@@ -9,6 +9,7 @@ import io.crashpoint.scenario.step.Durations;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.Setting;
@@ -40,6 +41,7 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
   private static final String PREFIX = "s" + VERSION;
   private static final int ENLARGED_FLAG = 1;
   private static final int FAULTS_OPTIONAL_FLAG = 2;
+  private static final int MASKS_FLAG = 64;
   private static final int MAX_LENGTH = 100_000;
   private static final int LEVEL_COUNT = Reduction.MAX_LEVEL + 1;
 
@@ -57,6 +59,7 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
         schedule.profileIndex(),
         schedule.seed(),
         (schedule.enlarged() ? ENLARGED_FLAG : 0)
+            | (schedule.masks().isEmpty() ? 0 : MASKS_FLAG)
             | (schedule.faultsOptional() ? FAULTS_OPTIONAL_FLAG : 0),
         schedule.branches().size());
     schedule
@@ -82,6 +85,10 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
           Integer.toUnsignedLong(effect.loss().parameter()),
           effect.downtimeMicros(),
           effect.peers().encode());
+    }
+    if (!schedule.masks().isEmpty()) {
+      writeFields(output, schedule.masks().size());
+      schedule.masks().forEach(mask -> writeFields(output, mask.kind().ordinal(), mask.hash()));
     }
     Reduction reduction = schedule.reduction();
     if (reduction != null) {
@@ -147,6 +154,10 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
         readList(input, () -> new Branch(readInt(input), readInt(input), readInt(input)));
 
     List<Fault> faults = readList(input, () -> readFault(input));
+    List<Mask> masks =
+        (flags & MASKS_FLAG) == 0
+            ? List.of()
+            : readList(input, () -> new Mask(Mask.Kind.values()[readInt(input)], readLong(input)));
     Reduction reduction =
         input.hasRemaining()
             ? new Reduction(
@@ -165,7 +176,8 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
             faults,
             reduction,
             (flags & ENLARGED_FLAG) != 0,
-            (flags & FAULTS_OPTIONAL_FLAG) != 0));
+            (flags & FAULTS_OPTIONAL_FLAG) != 0,
+            masks));
   }
 
   private static void writeIndexes(ByteArrayOutputStream output, Stream<Integer> indexes) {

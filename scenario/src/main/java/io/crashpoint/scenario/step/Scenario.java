@@ -12,6 +12,7 @@ import java.util.TreeMap;
  * @param steps run in order; the last is {@link Action#SETTLE}
  * @param script which of the steps a user wrote
  * @param faults injected whenever their storage call is reached
+ * @param masks the known bugs that the run passes by
  */
 public record Scenario(
     long seed,
@@ -19,7 +20,24 @@ public record Scenario(
     SortedMap<String, String> library,
     List<Step> steps,
     Script script,
-    List<Fault> faults) {
+    List<Fault> faults,
+    List<Mask> masks) {
+
+  /** Creates a scenario without masks. */
+  public Scenario(
+      long seed,
+      Settings settings,
+      SortedMap<String, String> library,
+      List<Step> steps,
+      Script script,
+      List<Fault> faults) {
+    this(seed, settings, library, steps, script, faults, List.of());
+  }
+
+  public Scenario withMasks(List<Mask> otherMasks) {
+    return new Scenario(seed, settings, library, steps, script, faults, otherMasks);
+  }
+
   /** Returns the number of client operations and redeliveries that the steps ask for. */
   public long countOperations() {
     long total = 0;
@@ -50,10 +68,10 @@ public record Scenario(
   public Scenario withLibrarySetting(String name, String value) {
     SortedMap<String, String> changed = new TreeMap<>(library);
     changed.put(name, value);
-    return new Scenario(seed, settings, changed, steps, script, faults);
+    return new Scenario(seed, settings, changed, steps, script, faults, masks);
   }
 
   public Scenario withSettings(Settings otherSettings) {
-    return new Scenario(seed, otherSettings, library, steps, script, faults);
+    return new Scenario(seed, otherSettings, library, steps, script, faults, masks);
   }
 }

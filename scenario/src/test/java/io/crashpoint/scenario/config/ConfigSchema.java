@@ -54,6 +54,7 @@ final class ConfigSchema {
             "weight": {"type": "integer", "minimum": 1},
             "scripted_steps": {"type": "integer", "minimum": 0},
             "scenario_seed": {"type": "integer"},
+            "masks": {"type": "array", "items": {"type": "string"}},
             "library": {"type": "object"},
             "addressed_faults": {"type": "array", "items": {"$ref": "#/$defs/fault"}},
             "steps": {"type": "array", "items": {"anyOf": [{"$ref": "#/$defs/step"}, {"type": "array", "items": {"$ref": "#/$defs/step"}}]}}}}

@@ -13,6 +13,7 @@ import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Durations;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
@@ -72,7 +73,12 @@ public final class ClusterNode implements IncarnationHost {
     this.id = id;
     phases = new PhaseTracker(context.getClaimLevel());
     storage =
-        new StorageInterceptor(cluster, recorder, id, new FileRoles(context.target().getTarget()));
+        new StorageInterceptor(
+            cluster,
+            recorder,
+            id,
+            new FileRoles(context.target().getTarget()),
+            context.scenario().masks());
 
     stalls = context.createRandom("stalls", id);
     preemptor =
@@ -234,6 +240,7 @@ public final class ClusterNode implements IncarnationHost {
     recorder.getListener().onFailure(id, cause);
     boolean ioFault = storage.hasIoFault();
     boolean excused = kind != Event.FailureKind.LEAKED && (ioFault || corrupted);
+    excused |= context.scenario().masks().contains(Mask.createAllowedFailure(cause.site()));
     recordEvent(new Event.Failed(kind, cause.reason(), excused));
     // A node that stopped on damaged data needs an operator.
     retired = corrupted && !ioFault;

@@ -8,6 +8,7 @@ import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.FaultInjector;
@@ -16,6 +17,7 @@ import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.trace.Event;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,7 @@ final class StorageInterceptor {
   private final Recorder recorder;
   private final int nodeId;
   private final FileRoles roles;
+  private final List<Mask> masks;
   private @Nullable FaultKind previousFault;
   private boolean ioErrorInjected;
   private Loss lossAtStop = Loss.NONE;
@@ -36,7 +39,9 @@ final class StorageInterceptor {
    */
   private @Nullable String shortWritePath;
 
-  StorageInterceptor(Cluster cluster, Recorder recorder, int nodeId, FileRoles roles) {
+  StorageInterceptor(
+      Cluster cluster, Recorder recorder, int nodeId, FileRoles roles, List<Mask> masks) {
+    this.masks = masks;
     this.cluster = cluster;
     this.recorder = recorder;
     this.nodeId = nodeId;
@@ -85,6 +90,9 @@ final class StorageInterceptor {
             injection != null);
     if (chosen != null) {
       injection = new FaultInjector.Injection(chosen, -1);
+    }
+    if (injection != null && masks.contains(Mask.createSkippedFault(address))) {
+      injection = null;
     }
     IoFault error = injection == null ? null : injection.effect().kind().getIoFault();
     if (injection != null && injection.effect().kind().isCrash()) {

@@ -1,0 +1,115 @@
+package io.crashpoint.explorer.execution;
+
+import io.crashpoint.explorer.RunFinding;
+import io.crashpoint.explorer.attribution.Attributor;
+import io.crashpoint.explorer.finding.Cause;
+import io.crashpoint.model.Rule;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.model.Violation;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.Policy;
+import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Mask;
+import io.crashpoint.simulator.RunOutcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one run past the muted findings that it meets. The run starts without a mask, so each
+ * finding is still seen and counted; it is then repeated with a mask for that violation.
+ */
+final class MaskChooser {
+  private static final int MAX_MASK_COUNT = 8;
+
+  private final LoadedTarget target;
+  private final ScenarioFactory factory;
+  private final Policy policy;
+  private final List<RunFinding> findings = new ArrayList<>();
+  private boolean finished;
+
+  /** A script and a sweep test exactly what they say, so they get no mask. */
+  MaskChooser(
+      LoadedTarget target, ScenarioFactory factory, CampaignConfig config, Schedule schedule) {
+    this.target = target;
+    this.factory = factory;
+    policy = config.policy();
+    finished =
+        policy.mutes().isEmpty()
+            || config.isSweep()
+            || !config.profiles().get(schedule.profileIndex()).isGenerated();
+  }
+
+  /**
+   * Returns the masks with which to repeat the run of {@code schedule}, or null if {@code outcome}
+   * stands.
+   *
+   * @param schedule includes the faults that the strategy chose
+   * @param injectedFaults those at storage calls, in order
+   */
+  @Nullable List<Mask> chooseMasks(
+      Schedule schedule, RunOutcome outcome, List<Fault> injectedFaults) {
+    List<Mask> masks = schedule.masks();
+    if (finished) {
+      return null;
+    }
+    if (!masks.isEmpty() && isUndecided(outcome, masks)) {
+      finished = true;
+      return masks.subList(0, masks.size() - 1);
+    }
+    if (outcome.violation() == null || masks.size() == MAX_MASK_COUNT) {
+      return null;
+    }
+    List<Cause> causes = Attributor.findCauses(target, factory.createScenario(schedule), outcome);
+    Mask mask = createMask(causes.get(0), outcome, injectedFaults);
+    if (mask == null
+        || masks.contains(mask)
+        || causes.stream().anyMatch(cause -> policy.findMute(cause.id()).isEmpty())) {
+      return null;
+    }
+    causes.forEach(
+        cause -> findings.add(cause.createFinding(factory.formatSeed(schedule), outcome)));
+    return Stream.concat(masks.stream(), Stream.of(mask)).toList();
+  }
+
+  /** A node that fails again and again at a masked site may stall the cluster: no second bug. */
+  private static boolean isUndecided(RunOutcome outcome, List<Mask> masks) {
+    Violation violation = outcome.violation();
+    if (violation == null) {
+      return outcome.verdict() != Verdict.PASS;
+    }
+    return (violation.rule() == Rule.NO_PROGRESS || violation.cause().equals("stalled"))
+        && masks.stream().anyMatch(mask -> mask.kind() == Mask.Kind.ALLOW_FAILURE);
+  }
+
+  private static @Nullable Mask createMask(
+      Cause cause, RunOutcome outcome, List<Fault> injectedFaults) {
+    Violation violation = Objects.requireNonNull(outcome.violation());
+    if (violation.rule() == Rule.NODE_FAILED) {
+      return Mask.createAllowedFailure(outcome.failureSite());
+    }
+    return cause.repair().isEmpty()
+        ? null
+        : injectedFaults.stream()
+            .filter(fault -> fault.address().node() == violation.node())
+            .filter(
+                fault ->
+                    cause.needsIoError()
+                        ? fault.effect().kind().getIoFault() != null
+                        : fault.effect().kind() != FaultKind.SLOW_CALL)
+            .reduce((first, second) -> second)
+            .map(fault -> Mask.createSkippedFault(fault.address()))
+            .orElse(null);
+  }
+
+  /** Returns the muted findings that the run has passed, each with the seed that shows it. */
+  List<RunFinding> getFindings() {
+    return findings;
+  }
+}
