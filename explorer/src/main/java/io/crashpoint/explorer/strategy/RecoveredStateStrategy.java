@@ -23,6 +23,7 @@ import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.FaultPolicy;
 import io.crashpoint.simulator.fault.InjectedFault;
+import io.crashpoint.simulator.run.RunContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,7 +71,12 @@ final class RecoveredStateStrategy implements SearchStrategy {
     lastStepIndex = scenario.steps().size() - (scenario.steps().contains(new Step.Fill()) ? 2 : 1);
     features = new KnownFeatures(knownBefore);
     errorTracker = new ErrorTracker(features);
-    budget = SearchBudget.createBudget(target.getTarget(), config, task.schedule(), scenario);
+    budget =
+        SearchBudget.createBudget(
+            RunContext.restrictClaims(target, scenario).getTarget(),
+            config,
+            task.schedule(),
+            scenario);
     evaluator =
         new ProbeEvaluator(
             new Prober(

@@ -18,13 +18,17 @@ public record RunContext(
   public static RunContext create(LoadedTarget target, Scenario scenario, PagePool pagePool) {
     Sandbox sandbox = Sandbox.getCurrent();
     sandbox.resetRun();
+    return new RunContext(
+        restrictClaims(target, scenario), scenario, new EventQueue(), sandbox, pagePool);
+  }
+
+  /** Returns {@code target} with the claims that hold for every build of {@code scenario}. */
+  public static LoadedTarget restrictClaims(LoadedTarget target, Scenario scenario) {
     int number = scenario.settings().getInt(Setting.UPGRADE_FROM);
-    LoadedTarget runTarget =
-        number == 0
-            ? target
-            : target.withTarget(
-                new CommonTarget(target.getTarget(), target.getEarlierTargets().get(number - 1)));
-    return new RunContext(runTarget, scenario, new EventQueue(), sandbox, pagePool);
+    return number == 0
+        ? target
+        : target.withTarget(
+            new CommonTarget(target.getTarget(), target.getEarlierTargets().get(number - 1)));
   }
 
   /** Returns this run as a node with another build or other settings sees it. */
