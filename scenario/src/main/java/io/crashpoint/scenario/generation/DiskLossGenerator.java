@@ -31,7 +31,13 @@ final class DiskLossGenerator {
    */
   void addLostDisk(Nodes voters) {
     Nodes node = random.drawNodes(voters, 1);
-    if (fullSize || random.drawPercent(30)) {
+    if (fullSize || random.drawPercent(40)) {
+      if (!fullSize && random.nextBoolean()) {
+        // What the leader remembers of a transfer must not outlive the disk that received it.
+        steps.addLag(node);
+        steps.addStep(new Step.Heal(node));
+        steps.addStep(new Step.CatchUp(node));
+      }
       steps.addStep(new Step.LoseDisk(node));
       return;
     }

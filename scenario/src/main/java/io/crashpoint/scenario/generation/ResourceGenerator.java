@@ -42,7 +42,7 @@ final class ResourceGenerator {
         new ArrayList<>(
             Collections.nCopies(settings.getInt(Setting.RESOURCE_LIMITS), this::addLimit));
     if (random.drawPercent(settings.getLong(Setting.CYCLE_PERCENT))) {
-      templates.add(this::addCycle);
+      templates.add(random.drawPercent(30) ? this::addLastingFault : this::addCycle);
     }
     return templates;
   }
@@ -53,7 +53,7 @@ final class ResourceGenerator {
     Nodes limited = random.drawPercent(10) ? Nodes.ALL : node;
     int work = random.nextInt(4);
     if (work == 0) {
-      addLag(node);
+      steps.addLag(node);
     }
     Duration duration =
         settings.getValue(Setting.ELECTION_TIMEOUT).multipliedBy(random.drawBetween(1, 3));
@@ -75,13 +75,6 @@ final class ResourceGenerator {
     steps.addStep(new Step.Wait(duration));
   }
 
-  /** Leaves {@code node} isolated and behind the leader's snapshot. */
-  private void addLag(Nodes node) {
-    steps.addStep(new Step.Isolate(node));
-    steps.addStep(new Step.Write(random.drawBetween(4, 12)));
-    steps.addStep(new Step.Snapshot(Nodes.LEADER));
-  }
-
   /** One kind of work, interrupted in the same way in each repetition. */
   private void addCycle() {
     Nodes node = voterChanges.drawVoter();
@@ -89,7 +82,7 @@ final class ResourceGenerator {
     steps.addStep(new Step.StartCycle());
     switch (random.nextInt(7)) {
       case 0, 1 -> {
-        addLag(node);
+        steps.addLag(node);
         addInterruption(node, settings.getSnapshotChunkCount() + 6, PhaseFilter.INSTALL);
         steps.addStep(new Step.Heal(node));
         steps.addStep(new Step.CatchUp(node));
@@ -112,23 +105,45 @@ final class ResourceGenerator {
       }
       default -> lifecycle.addRestart(random.drawPercent(30) ? Nodes.ALL : node);
     }
+    steps.addStep(new Step.RepeatCycle(drawRepetitionCount(), true, random.drawPercent(85)));
+  }
+
+  /** Writes continue while a node stays away, which it began to do at any stage of catching up. */
+  private void addLastingFault() {
+    Nodes node = voterChanges.drawVoter();
+    steps.addStep(new Step.Heal(Nodes.ALL));
+    if (random.drawPercent(70)) {
+      addStalledTransfer(node);
+    }
+    steps.addStep(new Step.Isolate(node));
+    steps.addStep(new Step.StartCycle());
+    steps.addStep(new Step.Write(random.drawBetween(4, 16)));
+    steps.addStep(new Step.RepeatCycle(drawRepetitionCount(), false, random.drawPercent(70)));
+    steps.addStep(new Step.Heal(Nodes.ALL));
+  }
+
+  private long drawRepetitionCount() {
     long count = MIN_REPETITION_COUNT;
     while (count < MAX_REPETITION_COUNT && random.drawPercent(40)) {
       count *= 2;
     }
-    steps.addStep(new Step.RepeatCycle(count));
+    return count;
   }
 
   /** The transfer stalls on the node's disk, and the link or the leader changes meanwhile. */
   private void addAbandonedTransfer(Nodes node) {
-    addLag(node);
+    addStalledTransfer(node);
+    steps.addStepSometimes(40, new Step.Elect(voterChanges.getVoters().minus(node)));
+    steps.addLag(node);
+  }
+
+  private void addStalledTransfer(Nodes node) {
+    steps.addLag(node);
     Duration stall =
         settings.getValue(Setting.HEARTBEAT_INTERVAL).multipliedBy(random.drawBetween(2, 4));
     steps.addStep(new Step.StallDisk(node, stall, steps.drawExecutor()));
     steps.addStep(new Step.Heal(node));
     steps.addStep(new Step.Wait(stall));
-    steps.addStepSometimes(40, new Step.Elect(voterChanges.getVoters().minus(node)));
-    addLag(node);
   }
 
   private void addInterruption(Nodes node, long callCount, PhaseFilter phase) {

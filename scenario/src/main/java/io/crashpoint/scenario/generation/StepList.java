@@ -68,6 +68,13 @@ final class StepList {
     addStep(new Step.Write(random.drawBetween(1, Math.max(1, maximumCount)), wait));
   }
 
+  /** Leaves {@code node} isolated and behind the leader's snapshot. */
+  void addLag(Nodes node) {
+    addStep(new Step.Isolate(node));
+    addStep(new Step.Write(random.drawBetween(4, 12)));
+    addStep(new Step.Snapshot(Nodes.LEADER));
+  }
+
   void addCrash(Nodes nodes, Duration downtime) {
     addStep(Step.Crash.createImmediate(nodes, drawCrash(downtime, Nodes.NONE)));
   }

@@ -160,8 +160,10 @@ public enum Action {
   START_CYCLE(Step.StartCycle.class, "Marks the start of the steps that `repeat_cycle` repeats."),
   REPEAT_CYCLE(
       Step.RepeatCycle.class,
-      "Repeats the steps since `start_cycle` `count` times, or up to 128 times while a node's files, bytes or descriptors grow. After each repetition, links heal and all members catch up and take a snapshot.",
-      COUNT),
+      "Repeats the steps since `start_cycle` `count` times, or up to 128 times while a node's files, bytes or descriptors grow. After each repetition, links `heal` and nodes restart, and the members that reach the leader catch up and `compact` their logs.",
+      COUNT,
+      Parameter.HEAL,
+      Parameter.COMPACT),
   FILL(
       Step.Fill.class,
       "Adds what is missing for a full-size run: writes, snapshots, an install and a crash."),

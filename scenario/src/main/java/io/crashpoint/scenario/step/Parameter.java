@@ -49,6 +49,9 @@ public record Parameter<T>(String key, ValueType<T> type, T defaultValue) {
       new Parameter<>("value", new ValueType.Text<>("a value of that setting", text -> text), "");
   public static final Parameter<Boolean> BACKWARD =
       new Parameter<>("backward", ValueType.BOOLEAN, false);
+  public static final Parameter<Boolean> HEAL = new Parameter<>("heal", ValueType.BOOLEAN, true);
+  public static final Parameter<Boolean> COMPACT =
+      new Parameter<>("compact", ValueType.BOOLEAN, true);
   public static final Parameter<Long> FREE_BYTES =
       new Parameter<>("free_bytes", ValueType.createSize(0, 1L << 40), 0L);
   public static final Parameter<Long> FREE_COUNT =

@@ -291,13 +291,13 @@ public sealed interface Step {
   record StartCycle() implements Step {}
 
   /** See {@link Action#REPEAT_CYCLE}. */
-  record RepeatCycle(long count) implements Counted {
+  record RepeatCycle(long count, boolean heal, boolean compact) implements Counted {
     /** The repetitions after which a resource that still grows counts as leaked. */
     public static final int LEAK_REPETITION_COUNT = 128;
 
     @Override
     public RepeatCycle withCount(long otherCount) {
-      return new RepeatCycle(otherCount);
+      return new RepeatCycle(otherCount, heal, compact);
     }
   }
 

@@ -42,9 +42,10 @@ public final class ResourceHistory {
 
   /**
    * Returns the growth that is, or at its rate would become, a leak; null if there is none. It
-   * needs two samples.
+   * needs two samples. Unless each followed a snapshot, as {@code compacted} says, the log may
+   * grow.
    */
-  public @Nullable FailureCause findGrowth(LogRetention retention) {
+  public @Nullable FailureCause findGrowth(LogRetention retention, boolean compacted) {
     long retainedCount = retention.entryCount() + SLACK_COUNT;
     long savedCount =
         scaleGrowth(
@@ -53,10 +54,17 @@ public final class ResourceHistory {
     double allowedBytes =
         2.0 * retention.segmentBytes()
             + (double) COPIES_PER_ENTRY * (retainedCount + savedCount) * maxEntryBytes;
+    long allowedFiles = compacted ? retainedCount : Long.MAX_VALUE;
     return Stream.of(
-            checkGrowth("files", ResourceUsage::fileCount, retainedCount),
-            checkGrowth("open descriptors", ResourceUsage::descriptorCount, retainedCount),
-            checkGrowth("bytes on disk", ResourceUsage::byteCount, (long) allowedBytes))
+            checkGrowth("files", ResourceUsage::fileCount, allowedFiles),
+            checkGrowth(
+                "open descriptors",
+                ResourceUsage::descriptorCount,
+                retention.segmentsOpen() ? allowedFiles : SLACK_COUNT),
+            checkGrowth(
+                "bytes on disk",
+                ResourceUsage::byteCount,
+                compacted ? (long) allowedBytes : Long.MAX_VALUE))
         .flatMap(Optional::stream)
         .findFirst()
         .orElse(null);

@@ -1,6 +1,5 @@
 package io.crashpoint.simulator.step;
 
-import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Setting;
@@ -15,6 +14,7 @@ import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.LogRetention;
 import io.crashpoint.target.NodeSettings;
 import io.crashpoint.trace.Event;
+import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -31,24 +31,13 @@ final class FaultCycle {
   private static final int ENTRY_OVERHEAD_BYTES = 200;
   private static final int MAX_ATTEMPT_COUNT = 3;
 
-  /** Makes every member take a snapshot of its own, after which it needs none of its log. */
-  private static final List<Step> COMPACTION_STEPS =
-      List.of(
-          new Step.Heal(Nodes.ALL),
-          new Step.Restart(Nodes.ALL),
-          new Step.Write(1),
-          new Step.CatchUp(Nodes.ALL),
-          new Step.Snapshot(Nodes.ALL),
-          new Step.Write(1),
-          new Step.CatchUp(Nodes.ALL));
-
   private final RunContext context;
   private final Cluster cluster;
   private final Recorder recorder;
   private final StepDispatcher dispatcher;
   private final List<ResourceHistory> histories;
 
-  /** The nodes that were members at every sample. */
+  /** The nodes that were members, and reached the leader, after every repetition. */
   private long measuredNodes = -1;
 
   FaultCycle(RunContext context, Cluster cluster, Recorder recorder, StepDispatcher dispatcher) {
@@ -75,46 +64,90 @@ final class FaultCycle {
       for (int index = firstIndex; index < stepIndex; index++) {
         dispatcher.runStep(steps.get(index), index);
       }
-      String cause = compactLogs(stepIndex);
+      if (!step.heal()) {
+        // A library may hold its log for a peer until a timeout.
+        context.queue().runUntil(() -> false, context.getElectionTimeouts(1));
+      }
+      String cause = finishRepetition(step, stepIndex);
       if (cause != null) {
         return count > step.count() ? null : "after repetition " + count + ", " + cause;
       }
       addSamples();
       if (count == repetitionCount && count > 1) {
         recorder.getStatistics().noteSituation(Situation.FAULT_CYCLE, true);
-        repetitionCount = checkGrowth(count);
+        repetitionCount = checkGrowth(count, step.compact());
       }
     }
     return null;
   }
 
   /** A fault that is still armed or active may fail an attempt. */
-  private @Nullable String compactLogs(int stepIndex) {
+  private @Nullable String finishRepetition(Step.RepeatCycle step, int stepIndex) {
+    String cause = "the run ended";
+    for (int attempt = 0;
+        cause != null && attempt < MAX_ATTEMPT_COUNT && !context.queue().isHalted();
+        attempt++) {
+      cause = attemptFinish(step, stepIndex);
+    }
+    return cause;
+  }
+
+  /** The first write gives each member something new, so that it takes a snapshot of its own. */
+  private @Nullable String attemptFinish(Step.RepeatCycle step, int stepIndex) {
+
+    Step write = new Step.Write(1);
+    String cause =
+        runSteps(
+            step.heal()
+                ? List.of(new Step.Heal(Nodes.ALL), new Step.Restart(Nodes.ALL), write)
+                : List.of(write),
+            stepIndex);
+    long members = LivenessCheck.getMembers(recorder.getValidator());
+    measuredNodes &= step.heal() ? members : members & findReachableNodes();
+    if (cause != null || measuredNodes == 0) {
+      return Objects.requireNonNullElse(cause, "no member had always reached the leader");
+    }
+    Nodes nodes = Nodes.createNamed(measuredNodes);
+    Step catchUp = new Step.CatchUp(nodes);
+    return runSteps(
+        step.compact()
+            ? List.of(catchUp, new Step.Snapshot(nodes), write, catchUp)
+            : List.of(catchUp),
+        stepIndex);
+  }
+
+  private @Nullable String runSteps(List<Step> steps, int stepIndex) {
     String cause = null;
-    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !context.queue().isHalted(); attempt++) {
-      cause = null;
-      for (int index = 0; index < COMPACTION_STEPS.size() && cause == null; index++) {
-        cause = dispatcher.runStep(COMPACTION_STEPS.get(index), stepIndex);
-      }
-      if (cause == null) {
-        return null;
+    for (int index = 0; index < steps.size() && cause == null; index++) {
+      cause = dispatcher.runStep(steps.get(index), stepIndex);
+    }
+    return cause;
+  }
+
+  private long findReachableNodes() {
+    ClusterNode leader = cluster.getLeader();
+    long nodes = 0;
+    for (ClusterNode node : cluster.getNodes()) {
+      if (node.isRunning()
+          && (leader == null || cluster.getNetwork().isConnected(leader.getId(), node.getId()))) {
+        nodes |= NodeSet.createSingleton(node.getId());
       }
     }
-    return Objects.requireNonNullElse(cause, "the run ended");
+    return nodes;
   }
 
   private void addSamples() {
-    TraceValidator validator = recorder.getValidator();
-    measuredNodes &= LivenessCheck.getMembers(validator);
     for (ClusterNode node : cluster.selectNodes(Nodes.createNamed(measuredNodes))) {
-      histories.get(node.getId()).addSample(node.measureUsage(), validator.getSavedIndex());
+      histories
+          .get(node.getId())
+          .addSample(node.measureUsage(), recorder.getValidator().getSavedIndex());
     }
   }
 
   /** Returns the number of repetitions that the growth after {@code count} of them calls for. */
-  private long checkGrowth(long count) {
+  private long checkGrowth(long count, boolean compacted) {
     for (ClusterNode node : cluster.selectNodes(Nodes.createNamed(measuredNodes))) {
-      FailureCause growth = findGrowth(node);
+      FailureCause growth = findGrowth(node, compacted);
       if (growth != null && count < Step.RepeatCycle.LEAK_REPETITION_COUNT) {
         return Math.min(2 * count, Step.RepeatCycle.LEAK_REPETITION_COUNT);
       } else if (growth != null) {
@@ -125,13 +158,13 @@ final class FaultCycle {
     return count;
   }
 
-  private @Nullable FailureCause findGrowth(ClusterNode node) {
+  private @Nullable FailureCause findGrowth(ClusterNode node, boolean compacted) {
     List<NodeSettings> settings = new ArrayList<>();
     node.withIncarnation(incarnation -> settings.add(incarnation.getSettings()));
     LogRetention retention =
         settings.isEmpty() || node.isRecovering()
             ? null
             : node.getRunningTarget().getLogRetention(settings.get(0));
-    return retention == null ? null : histories.get(node.getId()).findGrowth(retention);
+    return retention == null ? null : histories.get(node.getId()).findGrowth(retention, compacted);
   }
 }

@@ -9,7 +9,7 @@ import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
 class ResourceHistoryTest {
-  private static final LogRetention RETENTION = new LogRetention(4, 4096);
+  private static final LogRetention RETENTION = new LogRetention(4, 4096, false);
 
   @Test
   void reportsEachResourceThatKeepsGrowing() {
@@ -49,13 +49,23 @@ class ResourceHistoryTest {
     assertThat(findGrowth(128, count -> new ResourceUsage(5, 1_000 * count, 1))).isEmpty();
   }
 
+  @Test
+  void judgesOnlyDescriptorsWhileTheLogIsNotCompacted() {
+    ResourceHistory history = new ResourceHistory(200);
+    history.addSample(new ResourceUsage(5, 0, 1), 5);
+    history.addSample(new ResourceUsage(9, 1_000_000, 5), 10);
+
+    assertThat(history.findGrowth(RETENTION, false).site()).isEqualTo("growth of open descriptors");
+    assertThat(history.findGrowth(new LogRetention(4, 4096, true), false)).isNull();
+  }
+
   /** Each repetition saves 5 entries of at most 200 bytes. */
   private static String findGrowth(int repetitionCount, LongFunction<ResourceUsage> usageAfter) {
     ResourceHistory history = new ResourceHistory(200);
     for (long count = 1; count <= repetitionCount; count++) {
       history.addSample(usageAfter.apply(count), 5 * count);
     }
-    FailureCause growth = history.findGrowth(RETENTION);
+    FailureCause growth = history.findGrowth(RETENTION, true);
     return growth == null ? "" : growth.site();
   }
 }

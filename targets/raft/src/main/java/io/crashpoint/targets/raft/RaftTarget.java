@@ -109,7 +109,9 @@ public final class RaftTarget implements Target {
   @Override
   public LogRetention getLogRetention(NodeSettings settings) {
     return new LogRetention(
-        getInteger(settings, "retained_entries"), getInteger(settings, "segment_bytes"));
+        getInteger(settings, "retained_entries"),
+        getInteger(settings, "segment_bytes"),
+        /* segmentsOpen= */ false);
   }
 
   @Override
