@@ -1,4 +1,5 @@
 package io.crashpoint.simulator.node;
+import io.crashpoint.sandbox.time.ClockCalls;
 
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.IoFault;
@@ -87,6 +88,7 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
                     * (ENTRY_OVERHEAD_BYTES + context.getSetting(Setting.VALUE_BYTES)));
     clock = NodeClock.drawClock(context, nodeId);
     disk = new SimulatedDisk(image, this::interceptCall, context.pagePool());
+    disk.setClock(() -> ClockCalls.getWallMillis(this));
     stateMachine =
         new KeyValueStateMachine(
             context.getSetting(Setting.SNAPSHOT_BYTES),
