@@ -78,8 +78,8 @@ public final class FreshReplay {
             "-XX:TieredStopAtLevel=1",
             "-XX:+UseSerialGC",
             "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",
-"--enable-native-access=ALL-UNNAMED",
-"-Dsun.misc.unsafe.memory.access=allow",
+            "--enable-native-access=ALL-UNNAMED",
+            "-Dsun.misc.unsafe.memory.access=allow",
             "-XX:-OmitStackTraceInFastThrow",
             "-XX:-UsePerfData"));
     command.add("-Xmx" + Runtime.getRuntime().maxMemory());

@@ -35,7 +35,8 @@ public final class ProcessSupervisor implements AutoCloseable {
   /** The start script's compiler and page options, which shorten a worker's warm-up too. */
   private static final Pattern TUNING_OPTION =
       Pattern.compile(
-          "-XX:(Tier4\\w+=.*|\\w*Inline\\w+=.*|[+-]UseTransparentHugePages)" + "|--(add-exports|enable-native-access)=.*|-Dsun.misc.unsafe.memory.access=.*");
+          "-XX:(Tier4\\w+=.*|\\w*Inline\\w+=.*|[+-]UseTransparentHugePages)"
+              + "|--(add-exports|enable-native-access)=.*|-Dsun.misc.unsafe.memory.access=.*");
 
   private static final class Child {
     final String role;

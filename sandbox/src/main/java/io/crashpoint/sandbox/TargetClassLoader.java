@@ -112,6 +112,12 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader, Li
 
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
+    byte[] bytes = rewriteClass(name);
+    return defineClass(name, bytes, 0, bytes.length);
+  }
+
+  /** Returns the class file that this loader defines for the binary name {@code name}. */
+  byte[] rewriteClass(String name) throws ClassNotFoundException {
     byte[] bytes = readClassFile(name);
     if (bytes == null) {
       bytes = rewriter.generateClass(name);
@@ -125,7 +131,7 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader, Li
     } else if (ClassRewriter.canAccessFiles(bytes)) {
       bytes = rewriter.guardClass(new ClassReader(bytes));
     }
-    return defineClass(name, bytes, 0, bytes.length);
+    return bytes;
   }
 
   @Override

@@ -3,6 +3,8 @@ package io.crashpoint.sandbox.ordering;
 import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.runtime.StaticInitializers;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +13,34 @@ import org.jspecify.annotations.Nullable;
  * {@link Object#hashCode} gets a field that is assigned on first use, from a counter of the run.
  */
 public final class HashCodes {
+  private static final ClassValue<Boolean> INHERITS_HASH_CODE =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          Class<?> declaringClass = findHashCodeOwner(type);
+          return declaringClass == Object.class || declaringClass == Enum.class;
+        }
+      };
+
   private HashCodes() {}
+
+  /** Avoids reflection on a target's class, which would load every type in its signatures. */
+  private static Class<?> findHashCodeOwner(Class<?> type) {
+    if (type.isArray()) {
+      return Object.class;
+    }
+    try {
+      if (type.getModule().isNamed()) {
+        return type.getMethod("hashCode").getDeclaringClass();
+      }
+      MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
+      return lookup
+          .revealDirect(lookup.findVirtual(type, "hashCode", MethodType.methodType(int.class)))
+          .getDeclaringClass();
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError("cannot find hashCode of " + type.getName(), exception);
+    }
+  }
 
   /**
    * Returns the hash code of an object under construction, or 0 to assign it later. An object made
@@ -41,7 +70,12 @@ public final class HashCodes {
   /** Also stands for {@link Object#hashCode}. */
   @Replaces(Objects.class)
   public static int hashCode(@Nullable Object object) {
-    return hasJvmHashCode(object) ? identityHashCode(object) : Objects.hashCode(object);
+    if (object instanceof String || object instanceof Long || object instanceof Integer) {
+      return object.hashCode();
+    }
+    return object != null && INHERITS_HASH_CODE.get(object.getClass())
+        ? identityHashCode(object)
+        : Objects.hashCode(object);
   }
 
   @Replaces(Objects.class)

@@ -78,7 +78,9 @@ final class PreemptionRewriter extends ClassNode {
       } else if (instruction instanceof MethodInsnNode call && usesMutableReceiver(call)) {
         argumentSlots = CallInstrumenter.storeArguments(call, point, method.maxLocals);
         point.visitInsn(Opcodes.DUP);
-      } else if (instruction instanceof FieldInsnNode access && isolation.isVariable(access)) {
+      } else if (instruction instanceof FieldInsnNode access
+          && isolation.isVariable(access)
+          && !isTableLookup(access)) {
         // A string constant is interned, so it stands for the field.
         point.visitLdcInsn(access.owner + "." + access.name);
       } else {
@@ -121,6 +123,16 @@ final class PreemptionRewriter extends ClassNode {
                       field.name.equals(access.name) && (field.access & Opcodes.ACC_VOLATILE) != 0);
     }
     return instruction.getOpcode() == Opcodes.MONITORENTER;
+  }
+
+  /** Returns whether {@code access} loads an array only to read an element, as a checksum does. */
+  private static boolean isTableLookup(FieldInsnNode access) {
+    AbstractInsnNode next = access.getNext();
+    while (next.getOpcode() <= Opcodes.ALOAD
+        || (next.getOpcode() >= Opcodes.IADD && next.getOpcode() <= Opcodes.I2S)) {
+      next = next.getNext();
+    }
+    return access.desc.startsWith("[") && next.getOpcode() <= Opcodes.SALOAD;
   }
 
   private boolean usesMutableReceiver(MethodInsnNode call) {

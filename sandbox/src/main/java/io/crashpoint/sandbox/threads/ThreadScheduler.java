@@ -137,7 +137,7 @@ public final class ThreadScheduler implements NodeProcess {
   public void offerSwitch(@Nullable Object object, String site, int methodHash) {
     PreemptionPolicy policy = preemptionPolicy;
     ScheduledThread thread = current;
-    if (policy == null || thread == null || thread.initializerDepth > 0 || !host.isAlive()) {
+    if (policy == null || thread == null || thread.initializerDepth > 0) {
       return;
     }
     if ((object == null || policy.noteAccess(thread, object)) && thread.stack != null) {

@@ -1,5 +1,4 @@
 package io.crashpoint.simulator.node;
-import io.crashpoint.sandbox.time.ClockCalls;
 
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.IoFault;
@@ -12,6 +11,7 @@ import io.crashpoint.sandbox.runtime.RunState;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.threads.SharedLocks;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
+import io.crashpoint.sandbox.time.ClockCalls;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;

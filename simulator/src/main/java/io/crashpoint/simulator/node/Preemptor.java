@@ -10,10 +10,9 @@ import io.crashpoint.scenario.step.SwitchFilter;
 import io.crashpoint.simulator.recording.ThreadSwitch;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Digests;
+import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +34,9 @@ public final class Preemptor implements PreemptionPolicy {
   private static final int MIN_OWNER_CHANGE_COUNT = 2;
 
   private static final int DELAY_CLASS_COUNT = 12;
-  private static final int PRIORITY_DROP_PERIOD = 4096;
+  private static final int DRAWS_PER_PRIORITY_DROP = 512;
+  private static final int PRIORITY_SLOT_COUNT = 256;
+  private static final int METHOD_SLOT_COUNT = 2048;
 
   private final int node;
   private final long seed;
@@ -51,9 +52,13 @@ public final class Preemptor implements PreemptionPolicy {
   /** The n-th point of a method is taken with a probability of about this divided by n. */
   private final int switchRate;
 
-  private final Map<Integer, int[]> pointCounts = new HashMap<>();
+  /** By a method's hash, its points so far, and how many will pass before the next drawn one. */
+  private final int[] pointCounts = new int[METHOD_SLOT_COUNT];
+
+  private final int[] skipCounts = new int[METHOD_SLOT_COUNT];
+
   private final IdentityHashMap<Object, Usage> usages = new IdentityHashMap<>();
-  private final Map<Integer, Long> droppedPriorities = new HashMap<>();
+  private final long[] priorities = new long[PRIORITY_SLOT_COUNT];
   private long taskCount;
   private int preemptibleTaskCount;
   private int maxThreadId;
@@ -78,6 +83,8 @@ public final class Preemptor implements PreemptionPolicy {
     maxDelayMicros = context.getMicros(Setting.ELECTION_TIMEOUT) / 4;
     RandomStream random = context.createRandom("preemption", 0);
     seed = random.nextLong(Long.MAX_VALUE);
+    Arrays.setAll(priorities, index -> drawNumber(-1 - node, index));
+    Arrays.setAll(skipCounts, slot -> (int) (drawNumber(slot, node) & 3));
     switchRate = 2 << random.nextInt(4);
     methodsPerChosenMethod =
         context.target().getThreadMode() == ThreadMode.SIMULATED ? 4 << random.nextInt(4) : 1;
@@ -131,22 +138,27 @@ public final class Preemptor implements PreemptionPolicy {
       String site,
       int methodHash,
       boolean isContended) {
-    if (isSettling.getAsBoolean()) {
+    int slot = methodHash & (METHOD_SLOT_COUNT - 1);
+    int occurrence = ++pointCounts[slot];
+    boolean isDrawn = --skipCounts[slot] < 0;
+    if ((!isDrawn && (policy != Preemption.PCT || !hasPrecedence(runnableThreads, thread)))
+        || isSettling.getAsBoolean()) {
       return NO_SWITCH;
     }
-    int occurrence = ++pointCounts.computeIfAbsent(methodHash, hash -> new int[1])[0];
     long pointHash = Digests.combine((long) methodHash << Integer.SIZE | node, occurrence);
-    long draw = drawNumber(pointHash, 0);
-    boolean isDrawn = draw % (occurrence + 2L * switchRate) < switchRate;
+    if (isDrawn) {
+      skipCounts[slot] = (int) (drawNumber(pointHash, 0) % (3 + 2L * occurrence / switchRate));
+    }
     long delayMicros = NO_SWITCH;
-    if (isContended && isDrawn) {
+    if (!isDrawn) {
+      delayMicros = 0;
+    } else if (isContended) {
       delayMicros = drawDelay(pointHash);
     } else if (policy == Preemption.PCT) {
       delayMicros = applyPriorities(thread, runnableThreads, pointHash);
-    } else if (isDrawn
-        && (policy == Preemption.STARVE
-            ? isStarved(thread)
-            : drawNumber(methodHash, -1) % methodsPerChosenMethod == 0)) {
+    } else if (policy == Preemption.STARVE
+        ? isStarved(thread)
+        : drawNumber(methodHash, -1) % methodsPerChosenMethod == 0) {
       delayMicros =
           policy == Preemption.RANDOM && drawNumber(pointHash, 1) % 2 == 0
               ? 0
@@ -167,21 +179,29 @@ public final class Preemptor implements PreemptionPolicy {
   /** A thread whose priority drops also stops for a time, since other nodes run in parallel. */
   private long applyPriorities(
       ScheduledThread thread, Collection<ScheduledThread> runnableThreads, long pointHash) {
-    if (drawNumber(pointHash, 1) % PRIORITY_DROP_PERIOD < switchRate) {
-      droppedPriorities.put(thread.getId(), -drawNumber(pointHash, 3));
+    if (drawNumber(pointHash, 1) % DRAWS_PER_PRIORITY_DROP == 0) {
+      priorities[thread.getId() % priorities.length] = -drawNumber(pointHash, 3);
       return drawDelay(pointHash);
     }
-    for (ScheduledThread other : runnableThreads) {
-      if (getPriority(other) > getPriority(thread)) {
-        return 0;
+    return hasPrecedence(runnableThreads, thread) ? 0 : NO_SWITCH;
+  }
+
+  /** Returns whether one of {@code others} has a higher priority than {@code thread}. */
+  private boolean hasPrecedence(Collection<ScheduledThread> others, ScheduledThread thread) {
+    if (others.isEmpty()) {
+      return false;
+    }
+    long priority = getPriority(thread);
+    for (ScheduledThread other : others) {
+      if (getPriority(other) > priority) {
+        return true;
       }
     }
-    return NO_SWITCH;
+    return false;
   }
 
   private long getPriority(ScheduledThread thread) {
-    Long dropped = droppedPriorities.get(thread.getId());
-    return dropped == null ? drawNumber(-1 - node, thread.getId()) : dropped;
+    return priorities[thread.getId() % priorities.length];
   }
 
   /** Each of the threads that have reached a point is equally likely to be the starved one. */

@@ -18,11 +18,13 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 
 /** Programs that use threads. Each runs when a node starts, and writes its results to a log. */
@@ -188,6 +190,51 @@ public final class ThreadedLibrary {
       channel.force(true);
       log.accept((System.nanoTime() - start) / 1_000_000_000);
     }
+  }
+
+  public static void shareChecksum(Path directory, Consumer<Object> log) {
+    for (String name : List.of("first", "second")) {
+      startThread(
+          name,
+          () -> {
+            for (int round = 0; round < 50; round++) {
+              CHECKSUM.reset();
+              CHECKSUM.update(1);
+              log.accept(CHECKSUM.getValue());
+              Thread.sleep(1);
+            }
+          });
+    }
+  }
+
+  public static void iterateUnderLock(Path directory, Consumer<Object> log) {
+    List<Integer> list = Collections.synchronizedList(new ArrayList<>());
+    for (String name : List.of("first", "second")) {
+      startThread(
+          name,
+          () -> {
+            for (int round = 0; round < 50; round++) {
+              list.add(1);
+              synchronized (list) {
+                int sum = 0;
+                for (int element : list) {
+                  sum += element;
+                }
+                log.accept(sum == list.size());
+              }
+            }
+          });
+    }
+  }
+
+  public static void orderIdentityKeys(Path directory, Consumer<Object> log) {
+    Map<Object, Integer> map = new ConcurrentHashMap<>();
+    for (int index = 0; index < 30; index++) {
+      int value = index;
+      Supplier<Integer> lambda = () -> value;
+      map.put(List.of(lambda, new AtomicLong(), new int[0]).get(index % 3), index);
+    }
+    log.accept(map.values().toString());
   }
 
   public static void lockInCycle(Path directory, Consumer<Object> log) {

@@ -5,17 +5,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.step.SwitchFilter;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fake.FakeRuns;
 import io.crashpoint.simulator.fake.FakeTarget;
 import io.crashpoint.simulator.fake.ThreadedLibrary;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.simulator.recording.ThreadSwitch;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeThreadsTest {
   private static final LoadedTarget SIMULATED = loadTarget("threads=simulated");
@@ -86,6 +91,58 @@ class NodeThreadsTest {
         "steps: [{wait: 100ms}, {stall_disk: {nodes: A, duration: 4s}}, {wait: 5s}]");
 
     assertThat(log).containsExactly("other thread", 3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"random", "pct", "starve"})
+  void preemptionExposesASharedObjectAndRepeats(String policy) {
+    String yaml = "threads: {preemption: " + policy + "}\n" + WAIT;
+    RunOutcome outcome = runProgram(SIMULATED, "shareChecksum", yaml);
+
+    assertThat(Set.copyOf(log)).hasSizeGreaterThan(1);
+    assertThat(runProgram(SIMULATED, "shareChecksum", yaml).statistics().getThreadSwitches())
+        .isEqualTo(outcome.statistics().getThreadSwitches())
+        .anyMatch(threadSwitch -> threadSwitch.site().contains("ThreadedLibrary.java:"));
+  }
+
+  @Test
+  void filterRemovesEveryOtherSwitch() {
+    ThreadSwitch first =
+        runProgram(SIMULATED, "shareChecksum", "threads: {preemption: random}\n" + WAIT)
+            .statistics()
+            .getThreadSwitches()
+            .get(0);
+    String yaml =
+        "threads: {preemption: random, kept_switches: "
+            + new SwitchFilter(Set.of(first.id()))
+            + "}\n";
+
+    assertThat(runProgram(SIMULATED, "shareChecksum", yaml + WAIT).statistics().getThreadSwitches())
+        .containsExactly(first);
+  }
+
+  @Test
+  void withoutPreemptionAThreadRunsUntilItBlocks() {
+    runProgram(SIMULATED, "shareChecksum", WAIT);
+
+    assertThat(Set.copyOf(log)).hasSize(1);
+  }
+
+  @Test
+  void synchronizedWrapperSharesItsMonitorWithTheLibrary() {
+    RunOutcome outcome =
+        runProgram(SIMULATED, "iterateUnderLock", "threads: {preemption: pct}\n" + WAIT);
+
+    assertThat(outcome.statistics().getThreadSwitches()).isNotEmpty();
+    assertThat(log).hasSize(100).containsOnly(true);
+  }
+
+  @Test
+  void concurrentMapOrdersIdentityKeysAlikeInEveryRun() {
+    runProgram(SIMULATED, "orderIdentityKeys", WAIT);
+    runProgram(SIMULATED, "orderIdentityKeys", WAIT);
+
+    assertThat(log).hasSize(2).containsOnly(log.get(0));
   }
 
   @Test
