@@ -6,8 +6,7 @@
 version: 1
 min_runs: 2000000 # The search goes on until the time limit.
 
-# Enough open runs to keep 1,000 workers busy from the first round.
-search: {enlarged_percent: 10, min_round_size: 1000, max_round_size: 2000, round_lag: 32}
+search: {enlarged_percent: 10}
 
 # The night is incomplete, and exits with status 3, unless all of this holds.
 require:

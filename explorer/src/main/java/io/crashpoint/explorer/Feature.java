@@ -1,5 +1,6 @@
 package io.crashpoint.explorer;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Something that a run has shown, and that later runs of the campaign need not show again. */
@@ -29,6 +30,7 @@ public record Feature(Kind kind, long hash) {
     LIBRARY_SITE
   }
 
+  private static final List<Kind> KINDS = List.of(Kind.values());
   private static final int KIND_SHIFT = 60;
   private static final long HASH_MASK = (1L << KIND_SHIFT) - 1;
 
@@ -45,6 +47,10 @@ public record Feature(Kind kind, long hash) {
   /** Returns whether {@code key} is of a kind of which a long campaign keeps finding new ones. */
   public static boolean isUnbounded(long key) {
     return parseKey(key, Kind.CRASH_CONTEXT) != null || parseKey(key, Kind.SIGNATURE) != null;
+  }
+
+  public static Kind getKind(long key) {
+    return KINDS.get((int) (key >>> KIND_SHIFT));
   }
 
   public Feature withKind(Kind otherKind) {

@@ -17,6 +17,19 @@ public record Completion(Batch batch, long digest, boolean hasErrors, byte[] enc
    * batch}.
    */
   public static Completion packResults(Batch batch, List<RunResult> results) {
+    return createCompletion(batch, results, Codec.compressValue(results.toArray(RunResult[]::new)));
+  }
+
+  /**
+   * Returns this completion with the digest and error flag of its encoded results. Throws as {@link
+   * #packResults} does, so that a planner can read whatever is stored.
+   */
+  public Completion validateResults() {
+    return createCompletion(batch, unpackResults(encodedResults), encodedResults);
+  }
+
+  private static Completion createCompletion(
+      Batch batch, List<RunResult> results, byte[] encodedResults) {
     if (!results.stream()
             .map(RunResult::runId)
             .toList()
@@ -32,7 +45,7 @@ public record Completion(Batch batch, long digest, boolean hasErrors, byte[] enc
         batch,
         computeDigest(results),
         results.stream().anyMatch(result -> result.verdict() == Verdict.ERROR),
-        Codec.encodeValue(results.toArray(RunResult[]::new)));
+        encodedResults);
   }
 
   public static long computeDigest(List<RunResult> results) {

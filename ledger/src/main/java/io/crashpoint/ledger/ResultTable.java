@@ -32,7 +32,7 @@ public final class ResultTable {
   /** The results of a closed round: one element for each batch, in run id order. */
   public record ClosedRound(List<byte[]> encodedBatches) {
     public List<RunResult> unpackResults() {
-      return encodedBatches.stream()
+      return encodedBatches.parallelStream()
           .flatMap(batch -> Completion.unpackResults(batch).stream())
           .toList();
     }

@@ -3,7 +3,6 @@ package io.crashpoint.explorer.plan;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.CoverageMap;
-import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.finding.FindingId;
@@ -33,6 +32,8 @@ public final class Planner {
 
   private final CampaignConfig config;
   private final CoverageMap coverage = new CoverageMap();
+  private final CoverageLimit coverageLimit =
+      new CoverageLimit(coverage, CoverageLimit.MAX_KEY_COUNT);
   private final CampaignTotals totals;
   private final ArrayDeque<Round> openRounds = new ArrayDeque<>();
   private final List<ProfileQueue> queues;
@@ -123,11 +124,11 @@ public final class Planner {
       }
       int newStateCount = 0;
       for (CorpusCandidate candidate : result.corpusCandidates()) {
-        newStateCount += addCorpusCandidate(task.schedule(), candidate, newKeys) ? 1 : 0;
+        newStateCount += addCorpusCandidate(task.schedule(), candidate, newKeys);
       }
       boolean newSite = false;
       for (long key : result.feedback().siteKeys()) {
-        newSite |= addKey(key, newKeys);
+        newSite |= addKey(key, newKeys).isNew();
       }
       enlargements.addResult(result, newStateCount > 0 || task.originSignature() != 0);
       totals.getCorpus().addResult(task, result, newSite);
@@ -136,32 +137,31 @@ public final class Planner {
     return newKeys.build().toArray();
   }
 
-  private boolean addKey(long key, LongConsumer newKeys) {
-    if (coverage.getKeyCount() >= MAX_KEY_COUNT && Feature.isUnbounded(key)) {
-      return false;
-    }
-    boolean added = coverage.addKey(roundCount, key);
-    if (added) {
+  private CoverageLimit.Admission addKey(long key, LongConsumer newKeys) {
+    CoverageLimit.Admission admission = coverageLimit.addKey(roundCount, key);
+    if (admission == CoverageLimit.Admission.ADDED) {
       newKeys.accept(key);
     }
-    return added;
+    return admission;
   }
 
-  /** Queues the run for {@code candidate}, and returns whether it is a new recovered state. */
-  private boolean addCorpusCandidate(
-      Schedule parent, CorpusCandidate candidate, LongConsumer newKeys) {
+  /**
+   * Queues the run for {@code candidate}, and returns the number of recovered states that it adds.
+   */
+  private int addCorpusCandidate(Schedule parent, CorpusCandidate candidate, LongConsumer newKeys) {
     ProfileQueue queue = queues.get(parent.profileIndex());
     if (candidate.isRequired()) {
       queue.addRequired(parent, candidate);
-      return false;
+      return 0;
     }
-    if (!addKey(candidate.signature().toFeature().toKey(), newKeys)) {
-      return false;
-    }
-    if (parent.faults().size() < config.getInt(Option.MAX_FAULTS)) {
+    long key = candidate.signature().toFeature().toKey();
+    CoverageLimit.Admission admission = addKey(key, newKeys);
+    if (admission.isNew() && parent.faults().size() < config.getInt(Option.MAX_FAULTS)) {
       queue.addGuided(parent, candidate);
     }
-    return candidate.fault().effect().kind().isCrash();
+    return candidate.fault().effect().kind().isCrash()
+        ? coverageLimit.countStates(key, admission)
+        : 0;
   }
 
   private Round planRound(long[] newKeys) {

@@ -50,7 +50,7 @@ public record LedgerAudit(
       int roundIndex = roundCount;
       progress =
           CoordinatorClient.retryRequest(
-              timeout, () -> client.fetchProgress(campaignId, roundIndex));
+              timeout, () -> client.fetchProgress(campaignId, roundIndex, 1));
       roundCount += progress.rounds().size();
       for (byte[] batch :
           progress.rounds().stream().flatMap(round -> round.encodedBatches().stream()).toList()) {

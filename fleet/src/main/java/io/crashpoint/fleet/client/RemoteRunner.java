@@ -11,6 +11,7 @@ import io.crashpoint.explorer.plan.Round;
 import io.crashpoint.fleet.protocol.CampaignSpecification;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.fleet.protocol.Messages;
+import io.crashpoint.fleet.protocol.Prefetcher;
 import io.crashpoint.ledger.CampaignState;
 import io.crashpoint.ledger.Fingerprints;
 import io.crashpoint.ledger.ResultTable;
@@ -61,6 +62,9 @@ public final class RemoteRunner implements CampaignRunner {
       @Nullable Integer priority,
       Duration contactTimeout,
       Consumer<String> log) {}
+
+  private record DecodedProgress(
+      Messages.CampaignProgress progress, List<List<RunResult>> rounds) {}
 
   private final CoordinatorClient client;
   private final Settings settings;
@@ -190,11 +194,14 @@ public final class RemoteRunner implements CampaignRunner {
     long contactStamp = 0;
     long startNanos = System.nanoTime();
     long contactNanos = startNanos;
+    Prefetcher<DecodedProgress> prefetcher =
+        new Prefetcher<>(
+            (firstRoundIndex, maxRoundCount) ->
+                fetchProgress(campaignId, firstRoundIndex, maxRoundCount),
+            decoded -> decoded.rounds().size());
     while (!planner.isFinished()) {
-      int roundIndex = planner.getOpenRounds().get(0).index();
-      Messages.CampaignProgress progress =
-          CoordinatorClient.retryRequest(
-              settings.contactTimeout(), () -> client.fetchProgress(campaignId, roundIndex));
+      DecodedProgress decoded = prefetcher.readRounds(planner.getOpenRounds().get(0));
+      Messages.CampaignProgress progress = decoded.progress();
       if (!progress.status().fingerprint().equals(fingerprint)) {
         throw new IllegalArgumentException(
             "campaign "
@@ -212,9 +219,9 @@ public final class RemoteRunner implements CampaignRunner {
                           + " with seed "
                           + conflict.seed()
                           + " gave two different results: the target or a worker is not deterministic"));
-      for (ResultTable.ClosedRound closed : progress.rounds()) {
+      for (List<RunResult> results : decoded.rounds()) {
         Round round = planner.getOpenRounds().get(0);
-        List<RunResult> results = closed.unpackResults();
+
         planner.closeRound(results);
         if (!listener.onRoundClosed(totals, round, results)) {
           changeCampaign(campaignId, "cancel");
@@ -261,6 +268,16 @@ public final class RemoteRunner implements CampaignRunner {
       }
     }
     return true;
+  }
+
+  private DecodedProgress fetchProgress(String campaignId, int firstRoundIndex, int maxRoundCount)
+      throws IOException, InterruptedException {
+    Messages.CampaignProgress progress =
+        CoordinatorClient.retryRequest(
+            settings.contactTimeout(),
+            () -> client.fetchProgress(campaignId, firstRoundIndex, maxRoundCount));
+    return new DecodedProgress(
+        progress, progress.rounds().stream().map(ResultTable.ClosedRound::unpackResults).toList());
   }
 
   /** At the time limit, a round that a slow batch holds open may contain a violation. */

@@ -1,6 +1,7 @@
 package io.crashpoint.fleet.coordinator;
 
 import io.crashpoint.ledger.database.LedgerException;
+import java.io.IOException;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,7 +15,7 @@ final class BackgroundLoop implements AutoCloseable {
   /** One iteration. */
   interface Step {
     /** Returns whether to run again at once. */
-    boolean runStep() throws InterruptedException;
+    boolean runStep() throws IOException, InterruptedException;
   }
 
   private final Thread thread;
@@ -34,7 +35,7 @@ final class BackgroundLoop implements AutoCloseable {
           if (!step.runStep()) {
             Thread.sleep(idleDelayMillis);
           }
-        } catch (RuntimeException exception) {
+        } catch (IOException | RuntimeException exception) {
           if (!closed && System.nanoTime() - nextLogNanos >= 0) {
             LOG.warn(
                 "{}",

@@ -6,12 +6,14 @@ import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.plan.Planner;
 import io.crashpoint.explorer.plan.Round;
 import io.crashpoint.fleet.protocol.Messages;
+import io.crashpoint.fleet.protocol.Prefetcher;
 import io.crashpoint.ledger.Batch;
 import io.crashpoint.ledger.BatchQueue;
 import io.crashpoint.ledger.CampaignState;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.ResultTable;
 import io.crashpoint.model.Verdict;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * its batches. One thread advances the plan while others read it.
  */
 final class CampaignPlan {
-  static final int ROUNDS_PER_READ = 4;
+
   private static final int MAX_DELTA_BYTES = 2 << 20;
   private static final long RECOUNT_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -42,6 +44,7 @@ final class CampaignPlan {
   private final Ledger ledger;
   private final Planner planner;
   private final BatchSizer sizer;
+  private final Prefetcher<List<List<RunResult>>> prefetcher;
   private final SnapshotWriter snapshots;
   private final BatchReserve reserve = new BatchReserve();
   private final Map<Integer, Round> openRounds = new ConcurrentHashMap<>();
@@ -59,6 +62,16 @@ final class CampaignPlan {
     this.ledger = ledger;
     planner = new Planner(campaign);
     sizer = new BatchSizer(campaign.config());
+    prefetcher =
+        new Prefetcher<>(
+            (firstRoundIndex, maxRoundCount) ->
+                ledger
+                    .results()
+                    .readClosedRounds(campaignId, firstRoundIndex, maxRoundCount)
+                    .stream()
+                    .map(ResultTable.ClosedRound::unpackResults)
+                    .toList(),
+            List::size);
     snapshots = new SnapshotWriter(campaignId, campaign, ledger);
     planner.getOpenRounds().forEach(this::addRound);
   }
@@ -66,12 +79,10 @@ final class CampaignPlan {
   /**
    * Closes the rounds that have all their results, queues new ones, and returns whether any closed.
    */
-  boolean advancePlan() {
+  boolean advancePlan() throws IOException, InterruptedException {
     publishRounds();
-    List<ResultTable.ClosedRound> closedRounds =
-        ledger.results().readClosedRounds(campaignId, closedRoundCount, ROUNDS_PER_READ);
-    for (ResultTable.ClosedRound closed : closedRounds) {
-      List<RunResult> results = closed.unpackResults();
+    List<List<RunResult>> closedRounds = prefetcher.readRounds(planner.getOpenRounds().get(0));
+    for (List<RunResult> results : closedRounds) {
       Round planned = planner.closeRound(results);
       List<RunTask> tasks = Objects.requireNonNull(openRounds.remove(closedRoundCount)).tasks();
       for (int index = 0; index < tasks.size(); index++) {
@@ -82,7 +93,7 @@ final class CampaignPlan {
     }
     if (rebuilding) {
       snapshots.resetRate();
-      rebuilding = closedRounds.size() == ROUNDS_PER_READ;
+      rebuilding = prefetcher.isBehind();
     }
     long errorCount = planner.getTotals().getRunCount(Verdict.ERROR);
     boolean failed =

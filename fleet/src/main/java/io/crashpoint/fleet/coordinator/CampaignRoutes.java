@@ -82,7 +82,7 @@ final class CampaignRoutes {
             .readClosedRounds(
                 status.id(),
                 Integer.parseUnsignedInt(context.pathParam("round")),
-                CampaignPlan.ROUNDS_PER_READ);
+                context.queryParamAsClass("count", Integer.class).getOrDefault(1));
     context.result(
         Codec.encodeValue(
             new Messages.CampaignProgress(

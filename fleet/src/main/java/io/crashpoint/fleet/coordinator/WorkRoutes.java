@@ -101,13 +101,9 @@ final class WorkRoutes implements AutoCloseable {
   }
 
   void completeBatches(Context context) {
-    Messages.BatchResults[] batches =
-        Codec.decodeValue(context.bodyAsBytes(), Messages.BatchResults[].class);
+    Completion[] batches = Codec.decodeValue(context.bodyAsBytes(), Completion[].class);
     checkBatchCount(batches.length);
-    List<Completion> completions =
-        Arrays.stream(batches)
-            .map(completed -> Completion.packResults(completed.batch(), completed.results()))
-            .toList();
+    List<Completion> completions = Arrays.stream(batches).map(Completion::validateResults).toList();
     Timer.Sample sample = Timer.start();
     sendResponse(
         context,

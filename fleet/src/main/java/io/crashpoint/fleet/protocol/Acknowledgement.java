@@ -37,17 +37,14 @@ public record Acknowledgement(
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
   public static Acknowledgement createEntry(
-      Messages.BatchResults completed,
-      CompletionOutcome outcome,
-      long startedAtMillis,
-      long elapsedMillis) {
+      Completion completed, CompletionOutcome outcome, long startedAtMillis, long elapsedMillis) {
     Batch batch = completed.batch();
     return new Acknowledgement(
         FORMAT_VERSION,
         batch.campaignId(),
         batch.firstRunId(),
         batch.runCount(),
-        Completion.computeDigest(completed.results()),
+        completed.digest(),
         outcome,
         startedAtMillis,
         elapsedMillis,

@@ -4,6 +4,7 @@ import io.crashpoint.explorer.RunResult;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.ledger.CampaignStatus;
 import io.crashpoint.ledger.Codec;
+import io.crashpoint.ledger.Completion;
 import io.crashpoint.ledger.CompletionOutcome;
 import java.io.IOException;
 import java.net.URI;
@@ -121,9 +122,9 @@ public final class CoordinatorClient {
   }
 
   /** Returns the ledger's answer to each of {@code batches}, once it is durable. */
-  public List<CompletionOutcome> completeBatches(List<Messages.BatchResults> batches)
+  public List<CompletionOutcome> completeBatches(List<Completion> batches)
       throws IOException, InterruptedException {
-    byte[] body = Codec.encodeValue(batches.toArray(Messages.BatchResults[]::new));
+    byte[] body = Codec.encodeValue(batches.toArray(Completion[]::new));
     return List.of(
         Codec.decodeValue(
             sendRequest("POST", "work/results", body, EXCHANGE_TIMEOUT),
@@ -172,10 +173,11 @@ public final class CoordinatorClient {
     return List.of(fetchValue("campaigns", CampaignStatus[].class));
   }
 
-  public Messages.CampaignProgress fetchProgress(String campaignId, int firstRoundIndex)
+  public Messages.CampaignProgress fetchProgress(
+      String campaignId, int firstRoundIndex, int maxRoundCount)
       throws IOException, InterruptedException {
     return fetchValue(
-        formatCampaignPath(campaignId) + "/rounds/" + firstRoundIndex,
+        formatCampaignPath(campaignId) + "/rounds/" + firstRoundIndex + "?count=" + maxRoundCount,
         Messages.CampaignProgress.class);
   }
 

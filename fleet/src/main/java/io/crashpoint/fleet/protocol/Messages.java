@@ -1,7 +1,6 @@
 package io.crashpoint.fleet.protocol;
 
 import io.crashpoint.explorer.CoverageMap;
-import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.ledger.Batch;
 import io.crashpoint.ledger.CampaignOutcome;
@@ -45,8 +44,6 @@ public final class Messages {
 
   /** The verdict and the HTML report of a campaign that has stopped. */
   public record ReportUpload(CampaignOutcome outcome, byte[] html) {}
-
-  public record BatchResults(Batch batch, List<RunResult> results) {}
 
   /**
    * Asks for batches. A worker sends one at least once a second.

@@ -1,10 +1,10 @@
 package io.crashpoint.fleet.worker;
 
-import io.crashpoint.fleet.protocol.Messages;
 import io.crashpoint.ledger.Batch;
+import io.crashpoint.ledger.Completion;
 
 /** The results of a batch, with the wall-clock interval in which this worker executed it. */
-record ExecutedBatch(Messages.BatchResults completed, long startedAtMillis, long elapsedMillis) {
+record ExecutedBatch(Completion completed, long startedAtMillis, long elapsedMillis) {
   Batch getBatch() {
     return completed.batch();
   }

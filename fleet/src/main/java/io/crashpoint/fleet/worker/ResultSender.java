@@ -2,7 +2,7 @@ package io.crashpoint.fleet.worker;
 
 import io.crashpoint.fleet.protocol.Acknowledgement;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
-import io.crashpoint.fleet.protocol.Messages;
+import io.crashpoint.ledger.Completion;
 import io.crashpoint.ledger.CompletionOutcome;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -90,7 +90,7 @@ final class ResultSender implements AutoCloseable {
 
   private void sendBatches() throws IOException, InterruptedException {
     // After a failure, one batch finds out as well as many whether the ledger is back.
-    List<Messages.BatchResults> sent =
+    List<Completion> sent =
         batches.stream()
             .limit(failureCount.get() > 0 ? 1 : MAX_SENT_BATCH_COUNT)
             .map(ExecutedBatch::completed)

@@ -6,6 +6,7 @@ import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.fleet.protocol.Messages;
 import io.crashpoint.launcher.PrivateDirectories;
 import io.crashpoint.ledger.Batch;
+import io.crashpoint.ledger.Completion;
 import io.crashpoint.model.Verdict;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -214,7 +215,7 @@ public final class Worker {
       }
       sender.addBatch(
           new ExecutedBatch(
-              new Messages.BatchResults(assignment.batch(), results),
+              Completion.packResults(assignment.batch(), results),
               startedAtMillis,
               Duration.ofNanos(System.nanoTime() - startNanos).toMillis()));
       leasedBatches.remove(assignment.batch());

@@ -3,10 +3,9 @@ package io.crashpoint.fleet.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.fleet.client.LedgerAudit;
 import io.crashpoint.fleet.client.RemoteRunner;
-import io.crashpoint.fleet.load.SyntheticResults;
+import io.crashpoint.fleet.load.SmallResults;
 import io.crashpoint.fleet.protocol.Acknowledgement;
 import io.crashpoint.fleet.protocol.CampaignSpecification;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
@@ -16,6 +15,7 @@ import io.crashpoint.ledger.ArtifactTable;
 import io.crashpoint.ledger.Batch;
 import io.crashpoint.ledger.CampaignState;
 import io.crashpoint.ledger.Codec;
+import io.crashpoint.ledger.Completion;
 import io.crashpoint.ledger.CompletionOutcome;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.PageTable;
@@ -124,7 +124,9 @@ final class CoordinatorTest {
     assertThatThrownBy(
             () ->
                 client.completeBatches(
-                    List.of(new Messages.BatchResults(new Batch("a", 0, 0, 1), List.of()))))
+                    List.of(
+                        new Completion(
+                            new Batch("a", 0, 0, 1), 0, false, Codec.compressValue(List.of())))))
         .hasMessageContaining("are not those of");
     byte[] oversized = new byte[Messages.MAX_REQUEST_BYTES + 1];
     assertThatThrownBy(() -> client.uploadArtifact(oversized));
@@ -193,11 +195,11 @@ final class CoordinatorTest {
     restartWithoutTls();
     CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
     submitCampaign(client, 100, 0);
-    List<Messages.BatchResults> accepted = new ArrayList<>();
+    List<Completion> accepted = new ArrayList<>();
     while (accepted.size() < MAX_EXCHANGE_COUNT) {
       accepted.add(createResults(leaseAssignment(client)));
     }
-    List<Messages.BatchResults> refused = List.of(createResults(leaseAssignment(client)));
+    List<Completion> refused = List.of(createResults(leaseAssignment(client)));
     waitForPendingExchanges(0);
 
     FutureTask<List<Future<HttpResponse<byte[]>>>> overload =
@@ -277,7 +279,7 @@ final class CoordinatorTest {
     restartWithoutTls();
     CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
     submitCampaign(client, 100, 0);
-    List<Messages.BatchResults> completed = List.of(createResults(leaseAssignment(client)));
+    List<Completion> completed = List.of(createResults(leaseAssignment(client)));
     ledger.close();
     for (int index = 0; index <= MAX_EXCHANGE_COUNT; index++) {
       assertThatThrownBy(() -> client.completeBatches(completed))
@@ -291,7 +293,7 @@ final class CoordinatorTest {
   void auditFindsLostAndDoubleCountedResults() throws Exception {
     CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
     String campaignId = submitCampaign(client, 1, 0);
-    Messages.BatchResults completed = createResults(leaseAssignment(client));
+    Completion completed = createResults(leaseAssignment(client));
     Path log = directory.resolve("log");
     Acknowledgement stored =
         Acknowledgement.createEntry(
@@ -304,7 +306,11 @@ final class CoordinatorTest {
         .isEqualTo(new LedgerAudit(1, 1, 0, 0, 0, 0));
     stored.appendLine(log);
     Acknowledgement.createEntry(
-            new Messages.BatchResults(new Batch(campaignId, 0, 1, 1), completed.results()),
+            new Completion(
+                new Batch(campaignId, 0, 1, 1),
+                completed.digest(),
+                false,
+                completed.encodedResults()),
             CompletionOutcome.STORED,
             0,
             0)
@@ -353,7 +359,7 @@ final class CoordinatorTest {
     String campaignId = submitCampaign(client, 100, 0);
     // The first batch is never completed, so no round closes.
     leaseAssignment(client);
-    Messages.BatchResults completed = createResults(leaseAssignment(client));
+    Completion completed = createResults(leaseAssignment(client));
     client.completeBatches(List.of(completed));
     client.changeCampaign(campaignId, "expire");
     List<Long> reportedRunIds = new ArrayList<>();
@@ -400,8 +406,8 @@ final class CoordinatorTest {
   }
 
   /** Unlike a {@link CoordinatorClient}'s, this exchange has no timeout. */
-  private Future<HttpResponse<byte[]>> startExchange(Messages.BatchResults completed) {
-    byte[] body = Codec.encodeValue(new Messages.BatchResults[] {completed});
+  private Future<HttpResponse<byte[]>> startExchange(Completion completed) {
+    byte[] body = Codec.encodeValue(new Completion[] {completed});
     return HttpClient.newHttpClient()
         .sendAsync(
             HttpRequest.newBuilder(coordinator.getUrl().resolve("/v1/work/results"))
@@ -412,11 +418,11 @@ final class CoordinatorTest {
             HttpResponse.BodyHandlers.ofByteArray());
   }
 
-  private static Messages.BatchResults createResults(Messages.Assignment assignment) {
-    return new Messages.BatchResults(
+  private static Completion createResults(Messages.Assignment assignment) {
+    return Completion.packResults(
         assignment.batch(),
         assignment.tasks().stream()
-            .map(task -> SyntheticResults.createResult(task, SEED, new CoverageMap()))
+            .map(task -> SmallResults.createResult(task, SEED, 200_000_000))
             .toList());
   }
 

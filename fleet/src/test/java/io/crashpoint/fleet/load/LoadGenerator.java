@@ -1,11 +1,11 @@
 package io.crashpoint.fleet.load;
 
-import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.fleet.protocol.Acknowledgement;
 import io.crashpoint.fleet.protocol.CampaignSpecification;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.fleet.protocol.Messages;
 import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.ledger.Completion;
 import io.crashpoint.ledger.CompletionOutcome;
 import io.crashpoint.ledger.Fingerprints;
 import java.io.IOException;
@@ -22,19 +22,17 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Clients that speak the worker protocol, each on its own connection and with its own copy of the
- * key stream, and return made-up results at a fixed rate. It is test code, so that no installation
- * can feed a campaign with results that were never computed.
+ * key stream, and return {@link SmallResults} at a fixed rate. It is test code, so that no
+ * installation can feed a campaign with results that were never computed.
  *
  * <p>Arguments: URLS CERTIFICATE CLIENT_COUNT RESULTS_PER_SECOND ACKNOWLEDGEMENT_LOG
  */
 public final class LoadGenerator {
   private static final Duration RETRY_TIMEOUT = Duration.ofHours(1);
 
-  private final CoverageMap coverage = new CoverageMap();
   private final LongAdder keyByteCount = new LongAdder();
   private final long runNanos;
   private final Path log;
-  private int sharedRoundCount;
 
   private LoadGenerator(long runNanos, Path log) {
     this.runNanos = runNanos;
@@ -57,18 +55,6 @@ public final class LoadGenerator {
     while (true) {
       Thread.sleep(10_000);
       System.out.println("key bytes received: " + generator.keyByteCount);
-    }
-  }
-
-  private synchronized void shareKeys(Messages.KeyDelta delta) {
-    int skippedCount = sharedRoundCount - delta.firstRoundIndex();
-    if (skippedCount < delta.rounds().size()) {
-      new Messages.KeyDelta(
-              delta.campaignId(),
-              sharedRoundCount,
-              delta.rounds().subList(skippedCount, delta.rounds().size()))
-          .addToCoverage(coverage);
-      sharedRoundCount = delta.firstRoundIndex() + delta.rounds().size();
     }
   }
 
@@ -103,7 +89,7 @@ public final class LoadGenerator {
             client.switchCoordinator();
             continue;
           }
-          Messages.BatchResults results =
+          Completion results =
               CoordinatorClient.retryRequest(RETRY_TIMEOUT, () -> executeBatch(response));
           Thread.sleep(Math.max(0, busyUntilMillis - System.currentTimeMillis()));
           long startedAtMillis = System.currentTimeMillis();
@@ -116,8 +102,7 @@ public final class LoadGenerator {
       }
     }
 
-    private void sendResults(
-        Messages.BatchResults results, long startedAtMillis, long elapsedMillis) {
+    private void sendResults(Completion results, long startedAtMillis, long elapsedMillis) {
       try {
         Thread.sleep(Math.max(0, startedAtMillis + elapsedMillis - System.currentTimeMillis()));
         List<CompletionOutcome> outcomes =
@@ -130,7 +115,7 @@ public final class LoadGenerator {
       }
     }
 
-    private Messages.BatchResults executeBatch(Messages.LeaseResponse response)
+    private Completion executeBatch(Messages.LeaseResponse response)
         throws IOException, InterruptedException {
       Messages.Assignment assignment = response.assignments().get(0);
       String campaignId = assignment.batch().campaignId();
@@ -141,18 +126,18 @@ public final class LoadGenerator {
       while (knownRoundCounts.getOrDefault(campaignId, 0) <= assignment.batch().roundIndex()) {
         addKeys(client.fetchKeys(campaignId, knownRoundCounts.getOrDefault(campaignId, 0)));
       }
-      return new Messages.BatchResults(
+      return Completion.packResults(
           assignment.batch(),
           assignment.tasks().stream()
               .map(
                   task ->
-                      SyntheticResults.createResult(
-                          task, specification.formatSeed(task.schedule()), coverage))
+                      SmallResults.createResult(
+                          task, specification.formatSeed(task.schedule()), runNanos))
               .toList());
     }
 
     private void addKeys(Messages.KeyDelta delta) {
-      shareKeys(delta);
+
       delta.rounds().forEach(keys -> keyByteCount.add(keys.length));
       knownRoundCounts =
           Map.of(delta.campaignId(), delta.firstRoundIndex() + delta.rounds().size());

@@ -2,15 +2,13 @@ package io.crashpoint.fleet.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
-import io.crashpoint.fleet.load.SyntheticResults;
-import io.crashpoint.fleet.protocol.Messages;
+import io.crashpoint.fleet.load.SmallResults;
 import io.crashpoint.ledger.Batch;
+import io.crashpoint.ledger.Completion;
 import io.crashpoint.scenario.seed.Schedule;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -24,24 +22,20 @@ final class SpoolTest {
     Spool spool = new Spool(directory);
     for (int runId = 0; runId < 3; runId++) {
       RunResult result =
-          SyntheticResults.createResult(
-              new RunTask(runId, 0, Schedule.createFresh(0, 0), 0), "seed", new CoverageMap());
+          SmallResults.createResult(
+              new RunTask(runId, 0, Schedule.createFresh(0, 0), 0), "seed", 1);
       spool.saveBatch(
           new ExecutedBatch(
-              new Messages.BatchResults(new Batch("0123456789ab", 0, runId, 1), List.of(result)),
+              Completion.packResults(new Batch("0123456789ab", 0, runId, 1), List.of(result)),
               0,
               0));
     }
     Path truncated = directory.resolve("0123456789ab-0");
     Files.write(truncated, Arrays.copyOf(Files.readAllBytes(truncated), 100));
     Path altered = directory.resolve("0123456789ab-1");
-    Files.writeString(
-        altered,
-        Files.readString(altered, StandardCharsets.ISO_8859_1)
-            .replace("recoveries", "recoveriez")
-            .replace("log", "lag")
-            .replace("wal/", "wax/"),
-        StandardCharsets.ISO_8859_1);
+    byte[] content = Files.readAllBytes(altered);
+    content[content.length / 2] ^= 1;
+    Files.write(altered, content);
     assertThat(spool.loadBatches())
         .extracting(executed -> executed.getBatch().firstRunId())
         .containsExactly(2L);
