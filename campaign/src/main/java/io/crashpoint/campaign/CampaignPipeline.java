@@ -9,7 +9,9 @@ import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.Usage;
 import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.generation.ScenarioFactory;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -29,7 +31,14 @@ public final class CampaignPipeline {
    */
   public CampaignPipeline(Build build, CampaignRequest request) throws IOException {
     this.request = request;
-    campaign = build.createCampaign(request.config());
+    CampaignConfig config = request.config();
+    Path baselineDirectory = request.baselineDirectory();
+    if (baselineDirectory != null) {
+      ScenarioFactory factory =
+          new RunExecutor(build.createCampaign(config), build.target()).getScenarioFactory();
+      config = CorpusFile.addCorpus(config, baselineDirectory, factory);
+    }
+    campaign = build.createCampaign(config);
     executor = new RunExecutor(campaign, build.target());
     confirmer = new FindingConfirmer(build, request.commands(), request.findingsDirectory());
     review =

@@ -54,7 +54,10 @@ record Canary(String name, TargetBundle bundle, Path source) {
   /** Runs {@code campaignConfig} on the canary, in this process, until its first violation. */
   Check checkCampaign(CampaignConfig campaignConfig, int threadCount) throws InterruptedException {
     CampaignConfig config =
-        campaignConfig.withOption(Option.MIN_ROUND_SIZE, 1).withOption(Option.RUNS, MAX_RUN_COUNT);
+        campaignConfig
+            .withCorpus(List.of())
+            .withOption(Option.MIN_ROUND_SIZE, 1)
+            .withOption(Option.RUNS, MAX_RUN_COUNT);
     try (Build build = Build.loadBuild(bundle.withLibraryJars(List.of(buildJar())))) {
       CampaignTotals totals =
           build.runLocally(config, threadCount, current -> current.getFindingGroups().isEmpty());

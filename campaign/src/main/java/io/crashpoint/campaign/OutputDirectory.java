@@ -109,6 +109,7 @@ public final class OutputDirectory implements Closeable {
   public void writeReports(CampaignReport report) throws IOException {
     writeFile(HTML, HtmlReport.renderReport(report));
     writeFile(JUNIT, JUnitWriter.formatReport(report));
+    writeFile(CorpusFile.NAME, CorpusFile.formatSeeds(report.totals().getCorpus().listSeeds()));
     writeFile(SUMMARY, SummaryWriter.formatSummary(report));
   }
 
@@ -121,7 +122,7 @@ public final class OutputDirectory implements Closeable {
   private List<Path> listEarlierReports(@Nullable Path inputFile) throws IOException {
     List<Path> reports =
         new ArrayList<>(
-            Stream.of(SUMMARY, RUNS, HTML, JUNIT)
+            Stream.of(SUMMARY, RUNS, CorpusFile.NAME, HTML, JUNIT)
                 .map(path::resolve)
                 .filter(Files::exists)
                 .toList());

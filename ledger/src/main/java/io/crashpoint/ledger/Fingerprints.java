@@ -56,6 +56,7 @@ public final class Fingerprints {
   public static String computeFingerprint(Campaign campaign, String checkerId) {
     HashStream64 hash = Hashing.komihash5_0().hashStream();
     hash.putString(checkerId).putString(campaign.buildId()).putString(campaign.config().text());
+    campaign.config().corpus().forEach(hash::putString);
     for (Option option : Option.values()) {
       hash.putLong(campaign.config().getLong(option));
     }

@@ -86,6 +86,12 @@ class ProbeTest {
     assertThat(reusing.corpusCandidates()).isNotEmpty().isEqualTo(repeating.corpusCandidates());
   }
 
+  private static boolean isOtherDeferredViolation(long key, RunResult result) {
+    Feature deferred = Feature.parseKey(key, Feature.Kind.DEFERRED_VIOLATION);
+    return deferred != null
+        && deferred.hash() != FindingId.createFeature(result.findingId()).hash();
+  }
+
   @Test
   void aRunWithItsOwnViolationDefersThatOfAProbe() {
     // The third start of a node fails, which only the script reaches.
@@ -116,8 +122,7 @@ class ProbeTest {
             .filter(
                 candidate ->
                     Arrays.stream(candidate.probedKeys())
-                        .anyMatch(
-                            key -> Feature.parseKey(key, Feature.Kind.DEFERRED_VIOLATION) != null))
+                        .anyMatch(key -> isOtherDeferredViolation(key, candidate)))
             .findFirst()
             .orElseThrow();
     TestResults.runCampaign(planner, task -> result);

@@ -147,7 +147,8 @@ public final class RemoteRunner implements CampaignRunner {
             uploadJars(bundle.adapterJars(), timeout),
             uploadJars(bundle.libraryJars(), timeout),
             uploadJars(bundle.dependencyJars(), timeout),
-            uploadJars(bundle.earlierJars(), timeout));
+            uploadJars(bundle.earlierJars(), timeout),
+            config.corpus());
     boolean mergeCheck =
         (config.isOpenEnded() && timeLimit != null)
             ? timeLimit.compareTo(MERGE_CHECK_TIME_LIMIT) <= 0

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  *
  * @param profileSeeds one seed of each profile, from which a seed is formatted without the target
  * @param earlierHashes the jars to upgrade from; absent in a campaign that a release stored
+ * @param corpus see {@link CampaignConfig#corpus}; likewise absent
  */
 public record CampaignSpecification(
     String target,
@@ -31,7 +32,8 @@ public record CampaignSpecification(
     List<String> adapterHashes,
     List<String> libraryHashes,
     List<String> dependencyHashes,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> earlierHashes) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> earlierHashes,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> corpus) {
   /** Drops the options that a stored campaign names and that have since been removed. */
   static final class OptionsConverter
       extends StdConverter<Map<String, Long>, SortedMap<Option, Long>> {
@@ -54,7 +56,7 @@ public record CampaignSpecification(
       option.getKey().checkEncodedValue(option.getValue());
       config = config.withOption(option.getKey(), option.getValue());
     }
-    return new Campaign(target, buildId, config);
+    return new Campaign(target, buildId, config.withCorpus(corpus));
   }
 
   public List<String> listHashes() {
