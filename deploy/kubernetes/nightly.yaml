@@ -34,7 +34,7 @@ spec:
                 - |
                   night=$(date -u +%Y%m%d)
                   baseline=$(find . -maxdepth 2 -name summary.json ! -path "./$night/*" | sort | tail -n 1)
-                  exec crashpoint check /opt/crashpoint/examples/nightly.yaml --seed "$night" --output "$night" \
+                  exec crashpoint check /opt/crashpoint/examples/nightly.yaml --seed "$night" --output "$night" --time-limit 6h \
                     ${baseline:+--baseline "${baseline%/*}"} --coordinator https://crashpoint-coordinator:7420
               env:
                 - {name: CRASHPOINT_CERTIFICATE, value: /etc/crashpoint/tls.crt}

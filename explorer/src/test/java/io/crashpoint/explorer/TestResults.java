@@ -51,6 +51,27 @@ public final class TestResults {
         RunFeedback.NONE);
   }
 
+  public static RunResult createPass(String seed, RunFeedback feedback) {
+    return new RunResult(
+        0,
+        seed,
+        Verdict.PASS,
+        0,
+        1,
+        false,
+        null,
+        "",
+        List.of(),
+        "",
+        -1L,
+        CrashPointCounts.ZERO,
+        new long[0],
+        List.of(),
+        null,
+        0,
+        feedback);
+  }
+
   public static RunResult createResult(RunTask task, Verdict verdict) {
     return createResult(task, verdict, List.of(), List.of());
   }

@@ -1,9 +1,9 @@
 package io.crashpoint.explorer.plan;
 
 import io.crashpoint.explorer.RunResult;
-import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.seed.SeedToken;
 import java.util.ArrayDeque;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,15 +33,21 @@ final class EnlargementQueue {
     }
   }
 
-  /**
-   * Returns the schedule for the run after {@code plannedCount} others, or null for a small one.
-   */
-  @Nullable Schedule pollSchedule(long plannedCount) {
-    ArrayDeque<String> seeds = novelSeeds.isEmpty() ? otherSeeds : novelSeeds;
-    if (seeds.isEmpty() || 100 * enlargedCount >= percent * plannedCount) {
-      return null;
-    }
-    enlargedCount++;
-    return SeedToken.parse(seeds.removeFirst()).schedule().withEnlargement();
+  /** Returns whether the run after {@code plannedCount} others should be full-size. */
+  boolean isDue(long plannedCount) {
+    return 100 * enlargedCount < percent * plannedCount;
+  }
+
+  /** Returns the next full-size run; that of {@code substitute} if no small run is waiting. */
+  Frontier.@Nullable Entry pollEntry(Supplier<Frontier.@Nullable Entry> substitute) {
+    String seed = novelSeeds.isEmpty() ? otherSeeds.poll() : novelSeeds.poll();
+    Frontier.Entry entry =
+        seed == null
+            ? substitute.get()
+            : new Frontier.Entry(
+                SeedToken.parse(seed).schedule().withEnlargement(),
+                ProfileQueue.DERIVED_CLASS_HASH);
+    enlargedCount += entry == null ? 0 : 1;
+    return entry;
   }
 }

@@ -8,10 +8,12 @@ import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.config.Profile;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.seed.SeedToken;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -188,9 +190,10 @@ public final class Planner {
       Schedule schedule = SeedToken.parse(config.corpus().get((int) plannedCount)).schedule();
       return new Frontier.Entry(schedule.withOptionalFaults(), ProfileQueue.DERIVED_CLASS_HASH);
     }
-    Schedule enlarged = enlargements.pollSchedule(plannedCount);
+    Frontier.Entry enlarged =
+        enlargements.isDue(plannedCount) ? enlargements.pollEntry(this::pollFullSizeProfile) : null;
     if (enlarged != null) {
-      return new Frontier.Entry(enlarged, ProfileQueue.DERIVED_CLASS_HASH);
+      return enlarged;
     }
     int first = chooseProfile();
     for (int offset = 0; offset < queues.size(); offset++) {
@@ -200,6 +203,15 @@ public final class Planner {
       }
     }
     return null;
+  }
+
+  /** Returns a run of the full-size profile with the most weight, or null if there is none. */
+  private Frontier.@Nullable Entry pollFullSizeProfile() {
+    return config.profiles().stream()
+        .filter(Profile::isFullSize)
+        .max(Comparator.comparingInt(Profile::weight))
+        .map(profile -> queues.get(config.profiles().indexOf(profile)).pollEntry())
+        .orElse(null);
   }
 
   /** Smooth weighted round-robin: every prefix of the campaign has each profile's share. */

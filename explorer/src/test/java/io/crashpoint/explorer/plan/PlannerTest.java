@@ -5,6 +5,7 @@ import static io.crashpoint.explorer.TestResults.runCampaign;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.RunResult;
@@ -12,6 +13,7 @@ import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.Signature;
 import io.crashpoint.explorer.TestResults;
 import io.crashpoint.model.Verdict;
+import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.step.Phase;
 import java.util.List;
@@ -42,6 +44,38 @@ class PlannerTest {
     assertThat(planner.getTotals().getProfileRunCount(1)).isEqualTo(100);
     assertThat(planner.getTotals().getGuidedCount()).isBetween(300L, 600L);
     assertThat(planner.getTotals().getVerdict()).isEqualTo(Verdict.PASS);
+  }
+
+  @Test
+  void aFullSizeProfileStandsInUntilSmallRunsCanBeEnlarged() {
+    Planner planner =
+        createPlanner(
+            "runs: 100\nsearch: {enlarged_percent: 20}\nprofiles: [{name: a, weight: 1000}, {name: b, full_size: true}]");
+    runCampaign(planner, task -> createResult(task, Verdict.PASS));
+    assertThat(planner.getTotals().getProfileRunCount(1)).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"99, INCONCLUSIVE", "5, PASS"})
+  void anOpenEndedCampaignNeedsItsMinimumOfRuns(long minimum, Verdict expected) {
+    Planner planner =
+        new Planner(
+            new Campaign(
+                "raft", "build", ConfigReader.parse("test", "min_runs: " + minimum).withOpenEnd()));
+    for (int round = 0; round < 20; round++) {
+      planner.closeRound(
+          planner.getOpenRounds().get(0).tasks().stream()
+              .map(task -> createResult(task, Verdict.PASS))
+              .toList());
+    }
+    assertThat(planner.isFinished()).isFalse();
+    assertThat(planner.getTotals().getVerdict()).isEqualTo(expected);
+  }
+
+  @Test
+  void withoutATimeLimitTheMinimumIsTheRunCount() {
+    assertThat(runCampaign(createPlanner("min_runs: 30"), task -> createResult(task, Verdict.PASS)))
+        .hasSize(30);
   }
 
   @Test

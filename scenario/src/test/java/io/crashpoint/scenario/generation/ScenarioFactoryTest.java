@@ -14,6 +14,7 @@ import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.PhaseFilter;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.Target;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +48,39 @@ class ScenarioFactoryTest {
         .filter(type::isInstance)
         .map(type::cast)
         .toList();
+  }
+
+  private static List<Settings> listSwarmSettings(String text, Target target) {
+    ScenarioFactory factory = createFactory(text, target);
+    return IntStream.range(0, SEED_COUNT)
+        .mapToObj(
+            seed ->
+                factory.createScenario(Schedule.createFresh(0, seed | Swarm.SEED_BIT)).settings())
+        .toList();
+  }
+
+  @Test
+  void swarmRunsSwitchFaultsOffAndTakeExtremeValues() {
+    assertThat(listScenarios("seed: 1", TARGET))
+        .allMatch(scenario -> scenario.settings().getLong(Setting.CRASHES) > 0);
+    assertThat(listSwarmSettings("seed: 1", TARGET))
+        .anyMatch(settings -> settings.getLong(Setting.CRASHES) == 0)
+        .anyMatch(settings -> settings.getLong(Setting.INSTALLS) == 5);
+  }
+
+  @Test
+  void swarmRunsRespectTheProfileAndTheTarget() {
+    assertThat(listSwarmSettings("faults: {crashes: 3, installs: 0}", new TestTarget()))
+        .allSatisfy(
+            settings ->
+                assertThat(
+                        Stream.of(
+                                Setting.CRASHES,
+                                Setting.INSTALLS,
+                                Setting.IO_ERRORS,
+                                Setting.LOST_DISK_PERCENT)
+                            .map(settings::getLong))
+                    .containsExactly(3L, 0L, 0L, 0L));
   }
 
   private static String formatScenario(Scenario scenario) {

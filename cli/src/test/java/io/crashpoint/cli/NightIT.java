@@ -1,0 +1,79 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crashpoint.scenario.seed.SeedToken;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks what a night adds to a campaign: enlarged runs, library coverage and a corpus. */
+class NightIT {
+  @TempDir Path directory;
+
+  private JsonNode checkCampaign(String config, String outputName, String... options)
+      throws IOException {
+    Launcher launcher = new Launcher(directory);
+    launcher.writeFile("night.yaml", config);
+    launcher
+        .runCommand(
+            Stream.concat(
+                    Stream.of("check", "night.yaml", "--output", outputName), Stream.of(options))
+                .toArray())
+        .assertStatus(0);
+    return launcher.readSummary(outputName);
+  }
+
+  @Test
+  void smallRunsAreRepeatedAtFullSize() throws IOException {
+    JsonNode summary = checkCampaign("runs: 40\nsearch: {enlarged_percent: 10}", "out");
+    assertThat(summary.at("/runs/full_size").asInt()).isBetween(3, 4);
+  }
+
+  @Test
+  void reportsTheSitesThatACampaignLeftUntested() throws IOException {
+    JsonNode idle =
+        checkCampaign("runs: 1\nstrategy: random\nsteps: [{write: 1}]", "idle")
+            .get("library_coverage");
+    assertThat(idle.at("/storage_calls/uncovered"))
+        .hasSize(idle.at("/storage_calls/total").asInt());
+    assertThat(idle.at("/storage_calls/uncovered").findValuesAsText("executed"))
+        .contains("true", "false");
+    assertThat(idle.at("/error_handlers/uncovered"))
+        .hasSize(idle.at("/error_handlers/total").asInt());
+
+    JsonNode searched = checkCampaign("runs: 30", "searched").get("library_coverage");
+    assertThat(searched.at("/storage_calls/uncovered").findValuesAsText("method"))
+        .doesNotContain("syncLastSegment");
+    for (String kind : List.of("storage_calls", "error_handlers", "recovery_branches")) {
+      assertThat(searched.get(kind).get("uncovered"))
+          .hasSizeLessThan(idle.get(kind).get("uncovered").size());
+    }
+    assertThat(directory.resolve("idle/report.html"))
+        .content()
+        .contains("WriteAheadLog.syncLastSegment");
+  }
+
+  @Test
+  void theNextNightStartsWithTheCorpus() throws IOException {
+    checkCampaign("runs: 10", "first");
+    Path file = directory.resolve("first/corpus.txt");
+    List<String> corpus = Files.readAllLines(file).stream().skip(1).toList();
+    Files.writeString(file, Files.readString(file).replace("\n", "\r\n") + "s1DamagedSeed\r\n");
+    checkCampaign("runs: 20\nseed: 2", "second", "--baseline", "first");
+
+    List<String> runs = Files.readAllLines(directory.resolve("second/runs.ndjson"));
+    assertThat(corpus).hasSizeGreaterThan(3);
+    for (int index = 0; index < corpus.size(); index++) {
+      String seed = new ObjectMapper().readTree(runs.get(index)).get("seed").asText();
+      assertThat(SeedToken.parse(seed).schedule())
+          .isEqualTo(SeedToken.parse(corpus.get(index)).schedule().withOptionalFaults());
+    }
+  }
+}

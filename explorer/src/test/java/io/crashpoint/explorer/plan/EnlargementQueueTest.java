@@ -1,0 +1,32 @@
+package io.crashpoint.explorer.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.explorer.RunFeedback;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.TestResults;
+import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.seed.SeedToken;
+import org.junit.jupiter.api.Test;
+
+class EnlargementQueueTest {
+  private static RunResult createPass(long seed, boolean enlargeable) {
+    String token = new SeedToken(0, 0, Schedule.createFresh(0, seed)).toString();
+    return TestResults.createPass(token, new RunFeedback(enlargeable, new long[0]));
+  }
+
+  @Test
+  void enlargesEachEligibleRunOnceAndNovelOnesFirst() {
+    EnlargementQueue queue = new EnlargementQueue(10);
+    queue.addResult(createPass(1, true), true);
+    queue.addResult(createPass(2, true), false);
+    queue.addResult(createPass(3, false), true);
+    assertThat(queue.pollEntry(() -> null).schedule())
+        .isEqualTo(Schedule.createFresh(0, 1).withEnlargement());
+    assertThat(queue.pollEntry(() -> null).schedule())
+        .isEqualTo(Schedule.createFresh(0, 2).withEnlargement());
+    assertThat(queue.pollEntry(() -> null)).isNull();
+    assertThat(queue.isDue(20)).isFalse();
+    assertThat(queue.isDue(21)).isTrue();
+  }
+}
