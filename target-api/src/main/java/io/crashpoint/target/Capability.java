@@ -27,6 +27,8 @@ public enum Capability {
    * may be from any moment, and neither the node nor its peers are told.
    */
   DISK_ROLLBACK_RECOVERY,
+  /** The library stops, or repeats the call, when the state machine throws without any effect. */
+  STATE_MACHINE_ERROR_HANDLING,
   /** {@link TargetNode#stopNode} works. */
   CLEAN_STOP,
   /** The library stays safe and live when the wall clock jumps forward or backward. */

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The state machine that the harness gives every library. It reports each apply, snapshot and
- * restore as a fact, and never throws on wrong input: the model judges it.
+ * restore as a fact, and never throws on wrong input: the model judges it. Each report precedes its
+ * change, so a failure that the recorder injects has no effect.
  *
  * <p>With a {@link io.crashpoint.target.workload.Workload}, it passes each command to the
  * workload's state and carries that state in its snapshots, so every adapter runs every workload.
@@ -56,9 +57,9 @@ public final class KeyValueStateMachine {
   private synchronized boolean updateValues(
       long index, byte[] commandBytes, @Nullable Command command) {
     long commandHash = Digests.hashCommand(commandBytes);
-    digest =
-        new StateDigest(index, Digests.extendState(digest.digest(), commandHash), digest.intact());
-    recorder.accept(new Event.Applied(index, commandHash, digest.digest()));
+    long stateDigest = Digests.extendState(digest.digest(), commandHash);
+    recorder.accept(new Event.Applied(index, commandHash, stateDigest));
+    digest = new StateDigest(index, stateDigest, digest.intact());
     if (command == null) {
       return false;
     }
@@ -109,9 +110,9 @@ public final class KeyValueStateMachine {
   void replaceState(SnapshotContent content, long byteCount) {
     byte[] workloadSnapshot = content.values().get(WorkloadDriver.KEY);
     synchronized (this) {
+      recorder.accept(new Event.SnapshotRestored(content.digest(), byteCount));
       values = content.values();
       digest = content.digest();
-      recorder.accept(new Event.SnapshotRestored(digest, byteCount));
     }
     if (workload != null && workloadSnapshot != null && content.digest().intact()) {
       workload.restoreSnapshot(workloadSnapshot);

@@ -43,6 +43,9 @@ final class LifecycleGenerator {
     List<Runnable> templates = new ArrayList<>();
     templates.addAll(Collections.nCopies(settings.getInt(Setting.CLEAN_STOPS), this::addCleanStop));
     templates.addAll(Collections.nCopies(settings.getInt(Setting.CLOCK_JUMPS), this::addClockJump));
+    templates.addAll(
+        Collections.nCopies(
+            settings.getInt(Setting.STATE_MACHINE_ERRORS), this::addStateMachineError));
     if (!changeableChoices.isEmpty()) {
       templates.addAll(
           Collections.nCopies(settings.getInt(Setting.RECONFIGURATIONS), this::addReconfiguration));
@@ -174,6 +177,13 @@ final class LifecycleGenerator {
     steps.addStepSometimes(30, new Step.Redeliver(Nodes.ALL, random.drawBetween(1, 16)));
     steps.addStep(new Step.ChangeVoters(voters, ChangeStage.COMMITTED));
     steps.addStep(new Step.CatchUp(node));
+  }
+
+  private void addStateMachineError() {
+    boolean snapshots = random.nextBoolean();
+    steps.addStep(
+        new Step.FailStateMachine(
+            voterChanges.drawVoter(), random.drawBetween(1, snapshots ? 3 : 20), snapshots, false));
   }
 
   /** Names, orders and leases that depend on the wall clock show at the next snapshot or start. */

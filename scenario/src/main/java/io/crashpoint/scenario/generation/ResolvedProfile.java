@@ -41,14 +41,22 @@ record ResolvedProfile(
   /** The capabilities without which a setting defaults to 0. */
   private static final Map<Setting<Long>, Set<Capability>> REQUIRED_CAPABILITIES =
       Map.of(
-          Setting.IO_ERRORS, Set.of(Capability.IO_ERROR_HANDLING),
-          Setting.RESOURCE_LIMITS, Set.of(Capability.IO_ERROR_HANDLING),
-          Setting.LOST_DISK_PERCENT, Set.of(Capability.LOST_DISK_RECOVERY),
-          Setting.DISK_ROLLBACK_PERCENT, Set.of(Capability.DISK_ROLLBACK_RECOVERY),
-          Setting.CLEAN_STOPS, Set.of(Capability.CLEAN_STOP),
-          Setting.CLOCK_JUMPS, Set.of(Capability.WALL_CLOCK_JUMPS),
+          Setting.IO_ERRORS,
+          Set.of(Capability.IO_ERROR_HANDLING),
+          Setting.RESOURCE_LIMITS,
+          Set.of(Capability.IO_ERROR_HANDLING),
+          Setting.LOST_DISK_PERCENT,
+          Set.of(Capability.LOST_DISK_RECOVERY),
+          Setting.DISK_ROLLBACK_PERCENT,
+          Set.of(Capability.DISK_ROLLBACK_RECOVERY),
+          Setting.CLEAN_STOPS,
+          Set.of(Capability.CLEAN_STOP),
+          Setting.CLOCK_JUMPS,
+          Set.of(Capability.WALL_CLOCK_JUMPS),
+          Setting.STATE_MACHINE_ERRORS,
+          Set.of(Capability.STATE_MACHINE_ERROR_HANDLING),
           Setting.REJOIN_PERCENT,
-              Set.of(Capability.REJOIN_AFTER_REMOVAL, Capability.LOST_DISK_RECOVERY));
+          Set.of(Capability.REJOIN_AFTER_REMOVAL, Capability.LOST_DISK_RECOVERY));
 
   /**
    * Returns the profile for runs without an upgrade, and then for each of {@code earlierTargets}.

@@ -128,6 +128,13 @@ public enum Action {
       NODES,
       Parameter.SETTING,
       Parameter.VALUE),
+  FAIL_STATE_MACHINE(
+      Step.FailStateMachine.class,
+      "Makes the state machine of the first of `nodes` throw once, with no effect: at its next apply or the `at_call`th, or with `snapshots` at such a capture or restore.",
+      NODES,
+      AT_CALL,
+      Parameter.SNAPSHOTS,
+      Parameter.OPTIONAL),
   JUMP_CLOCK(
       Step.JumpClock.class,
       "Moves the wall clock of `nodes` forward, or `backward`, by `duration`. Monotonic clocks and timers do not move.",

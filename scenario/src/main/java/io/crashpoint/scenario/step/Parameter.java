@@ -36,6 +36,8 @@ public record Parameter<T>(String key, ValueType<T> type, T defaultValue) {
       new Parameter<>("at_call", ValueType.createInteger(0, 1_000_000_000), 0L);
   public static final Parameter<Long> AFTER_EVENTS =
       new Parameter<>("after_events", ValueType.createInteger(0, 1_000_000_000), 0L);
+  public static final Parameter<Boolean> SNAPSHOTS =
+      new Parameter<>("snapshots", ValueType.BOOLEAN, false);
   public static final Parameter<Boolean> OLDER_COPY =
       new Parameter<>("older_copy", ValueType.BOOLEAN, false);
   public static final Parameter<Boolean> OPTIONAL =

@@ -315,6 +315,13 @@ public final class Setting<T> {
           "0 | 0 0 0 0 0 0 0 1 | 0",
           "Jumps of a wall clock, if the target supports them.");
 
+  public static final Setting<Long> STATE_MACHINE_ERRORS =
+      new Setting<>(
+          "faults.state_machine_errors",
+          createInteger(0, 1_000),
+          "0 | 0 0 0 0 0 0 0 2 | 0",
+          "Exceptions from the state machine, if the target supports them.");
+
   public static final Setting<Long> IDLE_PERCENT =
       new Setting<>(
           "faults.idle_percent",

@@ -301,6 +301,15 @@ public sealed interface Step {
     }
   }
 
+  /** See {@link Action#FAIL_STATE_MACHINE}. */
+  record FailStateMachine(Nodes nodes, long atCall, boolean snapshots, boolean optional)
+      implements Injecting {
+    @Override
+    public FailStateMachine withOptionalFault() {
+      return new FailStateMachine(nodes, atCall, snapshots, true);
+    }
+  }
+
   /** See {@link Action#FILL}. */
   record Fill() implements Step {}
 

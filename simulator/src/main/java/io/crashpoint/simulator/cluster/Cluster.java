@@ -28,6 +28,7 @@ public final class Cluster {
   private final Network network;
   private final FaultInjector faultInjector;
   private final DiskFaults diskFaults;
+  private final StateMachineFaults stateMachineFaults;
   private Consumer<ClusterNode> restartListener = node -> {};
   private BiConsumer<ClusterNode, WorkloadDriver.Observation> workloadListener =
       (node, observation) -> {};
@@ -47,6 +48,7 @@ public final class Cluster {
             .toList();
     network = new Network(context, packet -> getNode(packet.receiver()).receivePacket(packet));
     faultInjector = new FaultInjector(context.scenario().faults());
+    stateMachineFaults = new StateMachineFaults(faultInjector);
     diskFaults = new DiskFaults(context, recorder, faultInjector);
   }
 
@@ -165,6 +167,7 @@ public final class Cluster {
   public void disarmSteps() {
     faultInjector.disarmSteps();
     diskFaults.disarmSteps();
+    stateMachineFaults.disarmSteps();
     nodes.forEach(node -> node.getLimits().removeLimits());
   }
 
@@ -214,6 +217,10 @@ public final class Cluster {
 
   public Network getNetwork() {
     return network;
+  }
+
+  public StateMachineFaults getStateMachineFaults() {
+    return stateMachineFaults;
   }
 
   public DiskFaults getDiskFaults() {

@@ -295,6 +295,10 @@ public final class ClusterNode implements IncarnationHost {
 
   @Override
   public void recordEvent(Event event) {
+    if (cluster.getStateMachineFaults().isFailureDue(id, event)) {
+      storage.permitStop();
+      throw new IllegalStateException("injected failure of the state machine");
+    }
     recorder.recordEvent(id, incarnationNumber, sequence++, event);
     phases.recordEvent(event);
     eventCount++;

@@ -160,6 +160,11 @@ final class StorageInterceptor {
     recorder.getStatistics().noteSituation(Situation.IO_ERROR, true);
   }
 
+  /** Lets the incarnation stop, as after a failed call. */
+  void permitStop() {
+    ioErrorInjected = true;
+  }
+
   /** Returns whether a storage call of the latest incarnation failed. */
   boolean wasIoErrorInjected() {
     return ioErrorInjected;

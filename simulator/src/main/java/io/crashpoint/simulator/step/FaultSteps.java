@@ -28,13 +28,15 @@ final class FaultSteps {
     }
   }
 
-  /** Runs a step that copies or replaces the disk of the first of {@code nodes}. */
-  void runDiskStep(List<ClusterNode> nodes, Step.Injecting step, int stepIndex) {
+  /** Runs a step for the disk or the state machine of the first of {@code nodes}. */
+  void runNodeStep(List<ClusterNode> nodes, Step.Injecting step, int stepIndex) {
     DiskFaults faults = cluster.getDiskFaults();
     if (nodes.isEmpty()) {
       cluster
           .getFaultInjector()
           .recordSkippedStep(step, stepIndex, "none of its nodes had been started");
+    } else if (step instanceof Step.FailStateMachine failure) {
+      cluster.getStateMachineFaults().armStep(nodes.get(0).getId(), failure, stepIndex);
     } else if (step instanceof Step.CopyDisk copy) {
       faults.copyDisk(nodes.get(0), copy, stepIndex);
     } else if (step instanceof Step.LoseDisk loss) {

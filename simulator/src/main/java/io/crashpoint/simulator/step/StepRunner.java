@@ -155,8 +155,8 @@ public final class StepRunner {
       return lifecycleSteps.runStep(lifecycle);
     } else if (step instanceof Step.Restart) {
       selected.forEach(ClusterNode::start);
-    } else if (step instanceof Step.Injecting diskStep) {
-      faultSteps.runDiskStep(selected, diskStep, stepIndex);
+    } else if (step instanceof Step.Injecting nodeStep) {
+      faultSteps.runNodeStep(selected, nodeStep, stepIndex);
     } else {
       throw new IllegalArgumentException("no case for step " + step.format());
     }
