@@ -19,7 +19,7 @@ import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
-import io.crashpoint.simulator.recording.ThreadSwitch;
+import io.crashpoint.simulator.node.ThreadSwitch;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;

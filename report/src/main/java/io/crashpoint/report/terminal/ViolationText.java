@@ -13,7 +13,7 @@ import io.crashpoint.report.evidence.FaultEvidence;
 import io.crashpoint.report.evidence.SourceLine;
 import io.crashpoint.report.evidence.TracedCall;
 import io.crashpoint.scenario.step.ValueType;
-import io.crashpoint.simulator.recording.ThreadSwitch;
+import io.crashpoint.simulator.node.ThreadSwitch;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;

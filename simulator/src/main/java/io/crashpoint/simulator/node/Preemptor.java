@@ -7,7 +7,6 @@ import io.crashpoint.scenario.step.Preemption;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.SwitchFilter;
-import io.crashpoint.simulator.recording.ThreadSwitch;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Digests;
 import java.util.Arrays;

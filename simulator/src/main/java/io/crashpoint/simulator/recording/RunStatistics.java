@@ -7,6 +7,7 @@ import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
+import io.crashpoint.simulator.node.ThreadSwitch;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;

@@ -12,7 +12,6 @@ import io.crashpoint.simulator.fake.FakeRuns;
 import io.crashpoint.simulator.fake.FakeTarget;
 import io.crashpoint.simulator.fake.ThreadedLibrary;
 import io.crashpoint.simulator.recording.RunListener;
-import io.crashpoint.simulator.recording.ThreadSwitch;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

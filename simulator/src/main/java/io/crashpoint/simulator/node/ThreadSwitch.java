@@ -1,4 +1,4 @@
-package io.crashpoint.simulator.recording;
+package io.crashpoint.simulator.node;
 
 import io.crashpoint.scenario.step.SwitchFilter;
 import io.crashpoint.trace.NodeSet;
