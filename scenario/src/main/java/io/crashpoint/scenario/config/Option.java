@@ -96,7 +96,9 @@ public enum Option {
       "1",
       "Runs in the first rounds. Lag times this many runs can execute at once from the start."),
   MAX_ROUND_SIZE(
-      "search.max_round_size", createInteger(1, 100_000), "100000",
+      "search.max_round_size",
+      createInteger(1, 100_000),
+      "100000",
       "Runs in a round once the campaign has grown."),
   ROUND_LAG(
       "search.round_lag",

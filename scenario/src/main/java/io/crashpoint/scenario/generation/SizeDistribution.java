@@ -37,15 +37,15 @@ record SizeDistribution(RandomStream random, List<Long> boundaries) {
 
   private long drawCandidate(long minimum, long maximum, List<Long> reachable) {
     int kind = random.nextInt(10);
-    if (kind < 2) {
+    if (kind < 3) {
       // The maximum exceeds every threshold, so it alone shows each limit that is too low.
-      return maximum - random.nextInt(3);
+      return random.drawPercent(80) ? maximum : maximum - 1;
     }
-    if (kind < 5 && !reachable.isEmpty()) {
+    if (kind < 6 && !reachable.isEmpty()) {
       return drawNeighbor(random.drawElement(reachable));
     }
     long powerOfTwo = 1L << random.drawBetween(getExponent(minimum), getExponent(maximum));
-    return kind < 7 ? drawNeighbor(powerOfTwo) : powerOfTwo + random.nextLong(powerOfTwo);
+    return kind < 8 ? drawNeighbor(powerOfTwo) : powerOfTwo + random.nextLong(powerOfTwo);
   }
 
   private long drawNeighbor(long boundary) {

@@ -32,8 +32,11 @@ final class SizePlanner {
   /** The chunk count that a large state needs at most, where the chunk size is free. */
   private static final long FEW_CHUNK_COUNT = 32;
 
+  /** Runs with more bytes of large commands than this have few other steps. */
+  private static final long SHORT_RUN_COMMAND_BYTES = 1 << 20;
+
   // The value of each quantity that doubles the CPU time of a small run: journal/sizes.md.
-  private static final long DOUBLING_COMMAND_BYTES = 1_000_000;
+  private static final long DOUBLING_COMMAND_BYTES = 4_000_000;
   private static final long DOUBLING_SNAPSHOT_BYTES = 400_000;
   private static final long DOUBLING_ENTRY_COUNT = 200;
   private static final long DOUBLING_CHUNK_COUNT = 100;
@@ -105,7 +108,7 @@ final class SizePlanner {
 
   /** One byte over the limit is included: the library must refuse that command, or handle it. */
   private void enlargeCommands() {
-    long maximum = Math.min(MAX_COMMAND_BYTES, limits.maxCommandBytes() + 1L);
+    long maximum = Math.min(MAX_COMMAND_BYTES, limits.maxCommandBytes());
     long batchBytes =
         createDistribution().drawValue(MIN_COMMAND_BYTES, maximum, DOUBLING_COMMAND_BYTES);
     // Several commands reach the boundary of a batch or a segment that one alone would skip.
@@ -114,12 +117,37 @@ final class SizePlanner {
     if (entryCount > 1 && random.nextBoolean()) {
       entryCount++;
     }
+    if (batchBytes == maximum) {
+      entryCount = 1;
+      commandBytes = maximum + (random.drawPercent(15) ? 1 : 0);
+    }
+    if (batchBytes > SHORT_RUN_COMMAND_BYTES && !settings.getValue(Setting.FULL_SIZE)) {
+      shortenRun();
+    }
     if (!isGiven(Setting.SNAPSHOT_CHUNK_BYTES)) {
       long chunkBytes = Math.min(limits.maxChunkBytes(), commandBytes / FEW_CHUNK_COUNT);
       if (chunkBytes > settings.getLong(Setting.SNAPSHOT_CHUNK_BYTES)) {
         settings = settings.withValue(Setting.SNAPSHOT_CHUNK_BYTES, chunkBytes);
       }
     }
+  }
+
+  /** Each recovery, snapshot and install copies the large commands, so few of them remain. */
+  private void shortenRun() {
+    Settings drawn = settings;
+    settings =
+        Settings.create(
+            setting -> {
+              if (isGiven(setting) || setting.equals(Setting.PROCESS_KILL_PERCENT)) {
+                return drawn.getValue(setting);
+              }
+              if (setting.equals(Setting.CRASHES)) {
+                return 1L;
+              }
+              boolean costly =
+                  setting.isGeneratorInput() || setting.equals(Setting.SNAPSHOT_INTERVAL);
+              return (costly ? Settings.SIMPLEST : drawn).getValue(setting);
+            });
   }
 
   private long drawEntryCount() {
