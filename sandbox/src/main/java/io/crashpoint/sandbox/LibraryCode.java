@@ -52,7 +52,7 @@ public final class LibraryCode {
 
   private synchronized Map<String, Long> getHashes() {
     if (hashesByName == null) {
-      Set<String> usedNames = new HashSet<>();
+      Set<String> usedNames = new HashSet<>(List.of("new", "static"));
       List<MethodHash> methods = hashMethods(bundle.libraryJars(), usedNames);
       var unused = hashMethods(bundle.adapterJars(), usedNames);
       hashesByName =
@@ -76,7 +76,9 @@ public final class LibraryCode {
               .accept(type, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
           String topLevelName = type.name.replaceAll(".*/|\\$.*", "");
           for (MethodNode method : type.methods) {
-            methods.add(new MethodHash(topLevelName, method.name, hashMethod(method, usedNames)));
+            // A lambda is used if the method that contains it is.
+            String name = method.name.replaceFirst("^lambda\\$(.*)\\$[0-9]+$", "$1");
+            methods.add(new MethodHash(topLevelName, name, hashMethod(method, usedNames)));
           }
         }
       } catch (IOException exception) {
