@@ -138,7 +138,7 @@ public final class Attributor {
         createBuilder()
             .createMissingSync(
                 effect,
-                trials.getRole(effect),
+                origin == null ? trials.getRole(effect) : origin.getRole(),
                 origin,
                 start > originIndex ? first.action() : null,
                 originIndex >= 0
