@@ -42,6 +42,9 @@
         <configuration>
           <!-- The reproductions show what the library does in production. -->
           <enableAssertions>false</enableAssertions>
+          <systemPropertyVariables>
+            <org.slf4j.simpleLogger.defaultLogLevel>off</org.slf4j.simpleLogger.defaultLogLevel>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>

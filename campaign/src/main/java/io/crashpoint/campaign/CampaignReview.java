@@ -6,6 +6,7 @@ import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.feedback.CoverageGaps;
 import io.crashpoint.explorer.plan.CampaignTotals;
+import io.crashpoint.model.RuleCoverage;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.Check;
@@ -73,6 +74,8 @@ final class CampaignReview {
   /** With --fail-fast, everything after the first confirmed finding is left out. */
   void reviewTotals(CampaignTotals totals, RunExecutor executor) throws InterruptedException {
     checks.addAll(TotalsChecks.listChecks(campaign.config(), totals));
+    RuleCoverage.describeDisabledRules(build.target().getTarget().getProtocolProfile())
+        .forEach(reason -> checks.add(new Check("rules off", Verdict.PASS, reason)));
     confirmGroups(
         totals.getFindingGroups().stream()
             .map(group -> new FindingConfirmer.PendingGroup(group, campaign, true))

@@ -106,6 +106,10 @@ final class FindingConfirmer {
     try {
       Evidence evidence = replayFinding(finding, unconfirmed);
       Files.move(unconfirmed, file, StandardCopyOption.ATOMIC_MOVE);
+      List<String> logLines = evidence.log().formatLines();
+      if (!logLines.isEmpty()) {
+        Files.write(file.resolveSibling(finding.group().id() + ".log"), logLines);
+      }
       return new ReportedFinding(
           finding,
           shrunk.suspectedLocations(),

@@ -115,11 +115,20 @@ final class LeaderSteps {
                       !NodeSet.contains(candidates, packet.sender());
                   case PRE_VOTE_RESPONSE, VOTE_RESPONSE -> false;
                   default ->
-                      cluster.getNode(packet.sender()).getLeaderTerm() != 0
+                      isSilencedLeader(packet.sender(), previousTerm)
                           || undecodedFilter.test(packet);
                 });
     queue.runUntil(
         () -> cluster.getHighestLeaderTerm() > previousTerm, context.getElectionTimeouts(8));
     cluster.getNetwork().setDropFilter(packet -> false);
+  }
+
+  /**
+   * The winner's first messages are lost too, as stored findings expect. Not so below {@link
+   * ClaimLevel#LOG}: a library with blocking calls would lose its leadership before it retried.
+   */
+  private boolean isSilencedLeader(int node, long previousTerm) {
+    long term = cluster.getNode(node).getLeaderTerm();
+    return term != 0 && (term <= previousTerm || context.getClaimLevel() == ClaimLevel.LOG);
   }
 }

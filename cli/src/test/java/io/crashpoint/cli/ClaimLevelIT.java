@@ -1,0 +1,78 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.target.Target;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Checks the Raft library through adapters that report less than its log. */
+class ClaimLevelIT {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(
+      classes = {
+        ReducedClaimsTarget.StateMachineLevel.class,
+        ReducedClaimsTarget.MessagesLevel.class
+      })
+  void raisesNoAlarmOnTheGoodLibrary(Class<? extends Target> variant) throws Exception {
+    Launcher.Result result =
+        new Launcher(directory)
+            .runCommand(
+                "check",
+                "--runs",
+                40,
+                "--threads",
+                2,
+                "--target",
+                RaftVariantBundle.createBundle(directory, variant))
+            .assertStatus(0);
+    assertThat(result.output()).contains("rules off: ", "(claim level LOG)");
+  }
+
+  @Test
+  void findsALostAcknowledgedWriteAtTheFirstLevel() throws Exception {
+    Launcher launcher = new Launcher(directory);
+    Path bundle =
+        RaftVariantBundle.createBundle(directory, ReducedClaimsTarget.StateMachineLevel.class);
+    Path file =
+        launcher.writeFile(
+            "power-loss.yaml",
+            """
+            version: 1
+            disk: {latency: 8ms}
+            steps: [{write: 5}, {crash: {nodes: all}}]
+            """);
+    Path mutant = Launcher.buildMutant("ack-before-log-sync", "leader-counts-own-unsynced-entry");
+    assertThat(
+            launcher
+                .runCommand(
+                    "check",
+                    file,
+                    "--runs",
+                    20,
+                    "--fail-fast",
+                    "--target",
+                    bundle,
+                    "--library",
+                    mutant)
+                .assertStatus(1)
+                .output())
+        .contains("violation[saved-entry-lost]");
+  }
+
+  @Test
+  void replaysAFailedCheckOfVerifyTarget() throws Exception {
+    Launcher launcher = new Launcher(directory);
+    Path mutant = Launcher.buildMutant("ack-before-log-sync");
+    String file = "crashpoint-output/verify-target/replication.yaml";
+    assertThat(launcher.runCommand("verify-target", "--library", mutant).assertStatus(1).output())
+        .contains("replay " + file + " --library " + mutant);
+    assertThat(launcher.runCommand("replay", file, "--library", mutant).assertStatus(1).output())
+        .contains("violation[acknowledged-before-durable]");
+  }
+}

@@ -1,0 +1,87 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.campaign.Build;
+import io.crashpoint.model.Violation;
+import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.config.Option;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks the bundled release of Apache Ratis. No test depends on one seed. */
+class RatisIT {
+  private static final Build BUILD =
+      Build.loadBuild(TargetBundle.locate(Main.getHome(), "ratis", List.of()));
+
+  @AfterAll
+  static void closeBuild() {
+    BUILD.close();
+  }
+
+  private static Path locateFinding(String name) {
+    return Launcher.ROOT.resolve("examples/findings/ratis-" + name + ".yaml");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "r1-installed-snapshot-not-synced, damaged snapshot bytes",
+    "r2-vote-lost, but it had promised term",
+    "r3-kill-in-install-hides-snapshots, where index 1 belongs",
+    "r4-new-voters-with-old-history, 'recovered the voters A,B,D'",
+    "r5-acknowledges-unsynced-recovered-entry, but it had acknowledged",
+    "r6-listing-error-formats-storage, recovered a history through index 0",
+    "r7-deposed-leader-answers-reads, A answered a read",
+    "r8-torn-tail-cannot-restart, ChecksumException",
+    "r9-failed-write-empties-metadata, not found in properties",
+    "r10-restart-after-install-never-catches-up, B stalled",
+    "r11-async-flush-acknowledges-early, but it had acknowledged index 1"
+  })
+  void reproducesAFinding(String name, String text) {
+    CampaignConfig config = ConfigReader.read(locateFinding(name));
+    assertThat(
+            LongStream.rangeClosed(1, 10)
+                .mapToObj(seed -> BUILD.createScenario(config.withOption(Option.SEED, seed)))
+                .map(
+                    scenario ->
+                        Simulation.runScenario(BUILD.target(), scenario, RunListener.NONE)
+                            .violation())
+                .filter(Objects::nonNull)
+                .map(Violation::message)
+                .anyMatch(message -> message.contains(text)))
+        .isTrue();
+  }
+
+  @Test
+  void keepsTheLogWithAFindingAndListsTheRulesThatAreOff(@TempDir Path directory) throws Exception {
+    Launcher.Result result =
+        new Launcher(directory)
+            .runCommand(
+                "check",
+                locateFinding("r6-listing-error-formats-storage"),
+                "--runs",
+                1,
+                "--output",
+                "out")
+            .assertStatus(1);
+    assertThat(result.output()).contains("rules off: ", "commit-without-quorum");
+    assertThat(result.errors()).doesNotContain("org.apache.ratis");
+    try (var files = Files.list(directory.resolve("out/findings"))) {
+      assertThat(files.filter(file -> file.toString().endsWith(".log")))
+          .isNotEmpty()
+          .allSatisfy(file -> assertThat(file).content().contains("B: start RPC server"));
+    }
+  }
+}

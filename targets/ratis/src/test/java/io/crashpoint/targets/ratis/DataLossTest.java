@@ -1,0 +1,173 @@
+package io.crashpoint.targets.ratis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.target.KeyValueStateMachine;
+import io.crashpoint.trace.RecoveredState;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.UUID;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.FileChunkProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.StorageImplUtils;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.ProtoUtils;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Reproduces the findings that lose data, without the simulator. A test shows that a sync is
+ * missing, and edits a copy of the files as a power loss could.
+ */
+class DataLossTest {
+  private static final UUID GROUP = new UUID(1, 1);
+  private static final RaftRpcRequestProto HEADER =
+      RaftRpcRequestProto.newBuilder()
+          .setRequestorId(ByteString.copyFromUtf8("A"))
+          .setReplyId(ByteString.copyFromUtf8("B"))
+          .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftGroupId.valueOf(GROUP)))
+          .build();
+
+  private RealFollower follower;
+
+  @BeforeEach
+  void startFollower(@TempDir Path directory) throws Exception {
+    follower = new RealFollower(directory.resolve("data"));
+  }
+
+  @Test
+  void r1AcknowledgesASnapshotThatItNeverSynced() throws Exception {
+    RealFollower.Exchange exchange = follower.sendRequest(createInstall());
+    assertThat(exchange.reply().success()).isTrue();
+    assertThat(exchange.syncedNames())
+        .contains("snapshot.1_9.md5.tmp")
+        .doesNotContain("snapshot.1_9");
+    assertThat(restartOn(follower.copyDirectory("kept")).state().intact()).isTrue();
+
+    Path copy = follower.copyDirectory("lost");
+    Files.write(copy.resolve(GROUP + "/sm/snapshot.1_9"), new byte[0]);
+    RecoveredState state = restartOn(copy);
+    assertThat(state.snapshot().index()).isEqualTo(10);
+    assertThat(state.state().intact()).isFalse();
+  }
+
+  @Test
+  void r2GrantsAVoteWithoutASyncOfTheDirectory() throws Exception {
+    RealFollower.Exchange exchange =
+        follower.sendRequest(
+            RequestVoteRequestProto.newBuilder()
+                .setServerRequest(HEADER)
+                .setCandidateTerm(1)
+                .build());
+    assertThat(exchange.reply().success()).isTrue();
+    assertThat(exchange.syncedNames()).containsOnly("raft-meta.tmp");
+  }
+
+  @Test
+  void r3StartsWithoutASnapshotThatWasMovedAside() throws Exception {
+    assertThat(follower.sendRequest(createInstall()).reply().success()).isTrue();
+    assertThat(follower.sendRequest(createAppend(10)).reply().success()).isTrue();
+    Path group = follower.copyDirectory("killed").resolve(GROUP.toString());
+    Files.move(group.resolve("sm"), group.resolve("sm.tmp20270101-000000_000"));
+    RecoveredState state = restartOn(group.getParent());
+    assertThat(state.snapshot()).isNull();
+    assertThat(state.entries().get(0).index()).isEqualTo(11);
+  }
+
+  @Test
+  void r5AcknowledgesARecoveredEntryWithoutASync() throws Exception {
+    assertThat(follower.sendRequest(createAppend(0)).syncedNames()).contains("log_inprogress_0");
+    Path copy = follower.copyDirectory("unsynced");
+    RealFollower restarted = new RealFollower(copy);
+    RealFollower.Exchange exchange = restarted.sendRequest(createAppend(0));
+    assertThat(exchange.reply().success()).isTrue();
+    assertThat(exchange.reply().index()).isEqualTo(1);
+    assertThat(restarted.getNamesSyncedAtStart()).containsOnly("raft-meta.bootstrap.tmp");
+    assertThat(exchange.syncedNames()).doesNotContain("log_inprogress_0");
+  }
+
+  @Test
+  void r6FormatsItsStorageWhenAListingFails() throws Exception {
+    assertThat(follower.sendRequest(createAppend(0)).reply().success()).isTrue();
+    Path copy = follower.copyDirectory("unlisted");
+    File unlistable =
+        new File(copy.toString()) {
+          @Override
+          public File[] listFiles() {
+            return null; // As File does on any I/O error, such as too many open files.
+          }
+        };
+    RaftProperties properties =
+        new RaftProperties() {
+          @Override
+          public List<File> getFiles(String name, List<File> defaultValue) {
+            return List.of(unlistable);
+          }
+        };
+    Path segment = copy.resolve(GROUP + "/current/log_inprogress_0");
+    assertThat(segment).exists();
+    StorageImplUtils.initRaftStorage(
+            GROUP.toString(), RaftStorage.StartupOption.RECOVER, properties)
+        .close();
+    assertThat(segment).doesNotExist();
+  }
+
+  private static RecoveredState restartOn(Path directory) throws Exception {
+    return new RealFollower(directory).getRecoveredState();
+  }
+
+  private static AppendEntriesRequestProto createAppend(long index) {
+    AppendEntriesRequestProto.Builder request =
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(HEADER)
+            .setLeaderTerm(1)
+            .setLeaderCommit(-1)
+            .addEntries(
+                LogEntryProto.newBuilder()
+                    .setTerm(1)
+                    .setIndex(index)
+                    .setStateMachineLogEntry(
+                        StateMachineLogEntryProto.newBuilder()
+                            .setClientId(ClientId.valueOf(GROUP).toByteString())
+                            .setLogData(ByteString.copyFromUtf8("command"))));
+    return (index == 0
+            ? request
+            : request.setPreviousLog(TermIndex.valueOf(1, index - 1).toProto()))
+        .build();
+  }
+
+  private static InstallSnapshotRequestProto createInstall() throws Exception {
+    byte[] bytes =
+        new KeyValueStateMachine(8192, event -> {}).captureSnapshot().readChunks(1 << 20).get(0);
+    return InstallSnapshotRequestProto.newBuilder()
+        .setServerRequest(HEADER)
+        .setLeaderTerm(1)
+        .setSnapshotChunk(
+            InstallSnapshotRequestProto.SnapshotChunkProto.newBuilder()
+                .setRequestId("1")
+                .setTermIndex(TermIndex.valueOf(1, 9).toProto())
+                .setDone(true)
+                .addFileChunks(
+                    FileChunkProto.newBuilder()
+                        .setFilename("sm/snapshot.1_9")
+                        .setData(ByteString.copyFrom(bytes))
+                        .setFileDigest(
+                            ByteString.copyFrom(MessageDigest.getInstance("MD5").digest(bytes)))
+                        .setDone(true)))
+        .build();
+  }
+}
