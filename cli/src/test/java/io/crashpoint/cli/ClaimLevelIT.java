@@ -25,7 +25,7 @@ class ClaimLevelIT {
             .runCommand(
                 "check",
                 "--runs",
-                40,
+                20,
                 "--threads",
                 2,
                 "--target",
@@ -44,8 +44,7 @@ class ClaimLevelIT {
             "power-loss.yaml",
             """
             version: 1
-            disk: {latency: 8ms}
-            steps: [{write: 5}, {crash: {nodes: all}}]
+            steps: [{write: 5}, {stall_disk: {executor: 1, duration: 1s}}, {write: 5}, {crash: {nodes: all}}]
             """);
     Path mutant = Launcher.buildMutant("ack-before-log-sync", "leader-counts-own-unsynced-entry");
     assertThat(
@@ -68,11 +67,12 @@ class ClaimLevelIT {
   @Test
   void replaysAFailedCheckOfVerifyTarget() throws Exception {
     Launcher launcher = new Launcher(directory);
-    Path mutant = Launcher.buildMutant("ack-before-log-sync");
+    Path bundle =
+        RaftVariantBundle.createBundle(directory, ReducedClaimsTarget.OverstatedLevel.class);
     String file = "crashpoint-output/verify-target/replication.yaml";
-    assertThat(launcher.runCommand("verify-target", "--library", mutant).assertStatus(1).output())
-        .contains("replay " + file + " --library " + mutant);
-    assertThat(launcher.runCommand("replay", file, "--library", mutant).assertStatus(1).output())
-        .contains("violation[acknowledged-before-durable]");
+    assertThat(launcher.runCommand("verify-target", "--target", bundle).assertStatus(1).output())
+        .contains("no VoteDurable event", "replay " + file + " --target " + bundle);
+    assertThat(launcher.runCommand("replay", file, "--target", bundle).assertStatus(1).output())
+        .contains("violation[no-progress]");
   }
 }

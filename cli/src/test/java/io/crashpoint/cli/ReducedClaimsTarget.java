@@ -24,6 +24,18 @@ public abstract class ReducedClaimsTarget extends ForwardingTarget {
     }
   }
 
+  /** Declares every claim, and reports none. */
+  public static final class OverstatedLevel extends ReducedClaimsTarget {
+    public OverstatedLevel() throws ReflectiveOperationException {
+      super(ClaimLevel.STATE_MACHINE);
+    }
+
+    @Override
+    public ProtocolProfile getProtocolProfile() {
+      return ProtocolProfile.JOINT_CONSENSUS;
+    }
+  }
+
   public static final class VotersLevel extends ReducedClaimsTarget {
     public VotersLevel() throws ReflectiveOperationException {
       super(ClaimLevel.VOTERS);

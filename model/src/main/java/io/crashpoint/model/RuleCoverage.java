@@ -14,23 +14,22 @@ public final class RuleCoverage {
   /** Returns the lowest level at which {@code rule} is checked. */
   public static ClaimLevel getRequiredLevel(Rule rule) {
     return switch (rule) {
-      case SAVED_ENTRY_LOST,
-          UNSAVED_WRITE_ACKNOWLEDGED,
-          INCOHERENT_RECOVERY,
-          WRONG_SNAPSHOT_DATA,
-          WRONG_APPLY,
-          STALE_READ,
-          ACTIVE_BEFORE_RECOVERY,
-          CANNOT_RESTART,
-          NODE_FAILED,
-          NODE_HUNG,
-          NO_PROGRESS,
-          RESOURCE_LEAK ->
-          ClaimLevel.STATE_MACHINE;
       case TWO_LEADERS -> ClaimLevel.LEADERS;
       case WRONG_RECOVERED_VOTERS, WRONG_VOTERS -> ClaimLevel.VOTERS;
       case DURABLE_ENTRY_LOST, DOUBLE_VOTE, WRONG_RECOVERED_VOTE -> ClaimLevel.MESSAGES;
-      default -> ClaimLevel.LOG;
+      case ACKNOWLEDGED_ENTRY_DISCARDED,
+          COMMIT_WITHOUT_QUORUM,
+          ACKNOWLEDGED_BEFORE_DURABLE,
+          WRONG_SNAPSHOT_VOTERS,
+          LOG_MISMATCH,
+          UNSAVED_ENTRY_COMMITTED,
+          LEADER_WITHOUT_QUORUM,
+          VOTE_BEFORE_DURABLE,
+          VOTE_FOR_STALE_LOG,
+          TERM_REGRESSION,
+          UNSAFE_MEMBERSHIP_CHANGE ->
+          ClaimLevel.LOG;
+      default -> ClaimLevel.STATE_MACHINE;
     };
   }
 

@@ -11,6 +11,7 @@ import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
 import io.crashpoint.simulator.workload.PacedWriter;
 import io.crashpoint.target.TargetNode;
+import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
@@ -59,8 +60,12 @@ public final class LoadCheck {
     lastFaultMicros = queue.getNowMicros();
   }
 
-  /** Requires the progress; {@code voters} is the {@link NodeSet} to change to, or 0 for none. */
-  public void checkProgress(long voters) {
+  /**
+   * Requires the progress; {@code requestedVoters} is the {@link NodeSet} to change to, or 0 for
+   * none.
+   */
+  public void checkProgress(long requestedVoters) {
+    long voters = context.getClaimLevel().includes(ClaimLevel.VOTERS) ? requestedVoters : 0;
     if (cluster.isAnyNodeCorrupted()) {
       return; // Damaged data may legally keep a node down, and with it a quorum.
     }
