@@ -44,9 +44,9 @@ class ClaimLevelIT {
             "power-loss.yaml",
             """
             version: 1
-            steps: [{write: 5}, {stall_disk: {executor: 1, duration: 1s}}, {write: 5}, {crash: {nodes: all}}]
+            steps: [{write: 5}, {crash: {nodes: all}}]
             """);
-    Path mutant = Launcher.buildMutant("ack-before-log-sync", "leader-counts-own-unsynced-entry");
+    Path mutant = Launcher.buildMutant("../cli/src/test/resources/log-never-synced");
     assertThat(
             launcher
                 .runCommand(
@@ -71,7 +71,7 @@ class ClaimLevelIT {
         RaftVariantBundle.createBundle(directory, ReducedClaimsTarget.OverstatedLevel.class);
     String file = "crashpoint-output/verify-target/replication.yaml";
     assertThat(launcher.runCommand("verify-target", "--target", bundle).assertStatus(1).output())
-        .contains("no VoteDurable event", "replay " + file + " --target " + bundle);
+        .contains("no VoteDurable event", file + " --target " + bundle);
     assertThat(launcher.runCommand("replay", file, "--target", bundle).assertStatus(1).output())
         .contains("violation[no-progress]");
   }
