@@ -33,7 +33,7 @@ public final class JdkInternals {
         MethodHandles.privateLookupIn(owner, MethodHandles.lookup())
             .unreflectVarHandle(owner.getDeclaredField(name));
     fields = extended;
-    return extended.length - 1;
+    return extended.length - 1L;
   }
 
   public int arrayBaseOffset(Class<?> arrayType) {

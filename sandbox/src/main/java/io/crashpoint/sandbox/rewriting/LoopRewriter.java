@@ -64,7 +64,7 @@ final class LoopRewriter extends ClassVisitor {
       }
     }
     for (JumpInsnNode jump : backEdges) {
-      int cost = estimateIterationCost(jump);
+      int cost = (hasCounter(jump) ? -1 : 1) * estimateIterationCost(jump);
       instructions.insertBefore(jump, new VarInsnNode(Opcodes.ILOAD, counterSlot));
       instructions.insertBefore(jump, new IntInsnNode(Opcodes.BIPUSH, cost));
       instructions.insertBefore(
@@ -75,6 +75,15 @@ final class LoopRewriter extends ClassVisitor {
     }
     instructions.insert(new VarInsnNode(Opcodes.ISTORE, counterSlot));
     instructions.insert(new InsnNode(Opcodes.ICONST_0));
+  }
+
+  private static boolean hasCounter(JumpInsnNode backEdge) {
+    for (AbstractInsnNode node = backEdge.label; node != backEdge; node = node.getNext()) {
+      if (node.getOpcode() == Opcodes.IINC) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Calls dominate the time of an iteration, so a hang with many of them must end sooner. */

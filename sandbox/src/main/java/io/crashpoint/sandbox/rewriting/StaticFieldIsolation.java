@@ -33,9 +33,9 @@ import org.objectweb.asm.tree.MethodNode;
  * of {@link StaticFields}, and the static initializer runs again in each incarnation.
  */
 final class StaticFieldIsolation {
-  private static final String HOLDER_SUFFIX = "$$StaticFields";
+  private static final String HOLDER_SUFFIX = StaticFields.NAME_SUFFIX;
   private static final String INITIALIZER = "crashpoint$initialize";
-  private static final String GETTER = "getCurrent";
+  private static final String GETTER = StaticFields.GETTER;
   private static final String BASE_CLASS = Type.getInternalName(StaticFields.class);
   private static final String CONCURRENT = Sandbox.RELOCATION_PREFIX + "java/util/concurrent/";
 
@@ -153,6 +153,14 @@ final class StaticFieldIsolation {
         if (instruction.getOpcode() == Opcodes.GETSTATIC
             || instruction.getOpcode() == Opcodes.PUTSTATIC) {
           redirectAccess(method.instructions, (FieldInsnNode) instruction);
+        } else if (instruction instanceof MethodInsnNode call
+            && call.owner.equals("java/lang/Class")
+            && (call.name + call.desc).startsWith("forName(Ljava/lang/String;)")) {
+          method.instructions.insert(
+              call,
+              new MethodInsnNode(
+                  Opcodes.INVOKESTATIC, BASE_CLASS, "initializeClass", "(Ljava/lang/Class;)V"));
+          method.instructions.insert(call, new InsnNode(Opcodes.DUP));
         }
       }
     }

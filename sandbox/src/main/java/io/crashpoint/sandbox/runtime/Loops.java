@@ -9,7 +9,8 @@ public final class Loops {
   /**
    * Returns the next value of a method's local counter {@code count}.
    *
-   * @param iterationCost an estimate of the work in the loop's body
+   * @param iterationCost an estimate of the work in the loop's body; negated if the loop has a
+   *     counter, and so probably computes instead of waiting for another thread
    */
   public static int countIteration(int count, int iterationCost) {
     if (count < BATCH_ITERATIONS - 1) {

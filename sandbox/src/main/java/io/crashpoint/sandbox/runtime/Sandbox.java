@@ -23,6 +23,9 @@ public final class Sandbox {
   /** The cost of an event, which limits a hang to 100,000 events beyond its extension. */
   private static final int EVENT_COST = 100;
 
+  /** A pass over a snapshot, byte by byte, must not count as a long busy loop. */
+  private static final int COUNTED_ITERATIONS_PER_UNIT = 16;
+
   private static final int EVENTS_PER_DEPTH_CHECK = 128;
   private static final int MAX_TARGET_FRAME_COUNT = 500;
   private static final ThreadLocal<Sandbox> CURRENT = ThreadLocal.withInitial(Sandbox::new);
@@ -168,8 +171,10 @@ public final class Sandbox {
 
   /** Charges the running task for {@code iterations}; called by {@link Loops}. */
   public void chargeIterations(int iterations, int iterationCost) {
-    if (process == null || !process.chargeLoop(iterations * iterationCost)) {
-      chargeBudget(iterations, iterationCost);
+    int spinCost =
+        iterationCost < 0 ? iterations / COUNTED_ITERATIONS_PER_UNIT : iterations * iterationCost;
+    if (process == null || !process.chargeLoop(spinCost)) {
+      chargeBudget(iterations, Math.abs(iterationCost));
     }
   }
 

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds cycles of threads in which each waits, without a timeout, for a lock of the next. */
 final class Deadlocks {
-  /** A cycle must last this long, because an interrupt can end a wait for a lock. */
+  /** A cycle that an interrupt could break must last this long. */
   private static final long CONFIRMATION_MICROS = 10_000_000;
 
   private static final int MAX_FRAME_COUNT = 8;
@@ -26,15 +26,21 @@ final class Deadlocks {
   void checkWait(ScheduledThread thread) {
     if (!findCycle(thread).isEmpty()) {
       long waitCount = thread.waitCount;
-      host.scheduleAt(
-          host.getNowMicros() + CONFIRMATION_MICROS, () -> confirmCycle(thread, waitCount));
+      host.scheduleAt(host.getNowMicros(), () -> confirmCycle(thread, waitCount, false));
     }
   }
 
-  private void confirmCycle(ScheduledThread thread, long waitCount) {
+  private void confirmCycle(ScheduledThread thread, long waitCount, boolean hasLasted) {
     List<ScheduledThread> cycle = findCycle(thread);
-    if (thread.waitCount == waitCount && !cycle.isEmpty()) {
-      scheduler.captureStacks(cycle);
+    if (thread.waitCount != waitCount || cycle.isEmpty()) {
+      return;
+    }
+    if (!scheduler.captureStacks(cycle)
+        || !cycle.equals(findCycle(thread))
+        || (!hasLasted && cycle.stream().anyMatch(member -> member.waitsInterruptibly))) {
+      host.scheduleAt(
+          host.getNowMicros() + CONFIRMATION_MICROS, () -> confirmCycle(thread, waitCount, true));
+    } else {
       host.reportDeadlock(
           cycle.stream()
               .map(member -> new BlockedThread(member.getName(), member.capturedFrames))
@@ -60,14 +66,18 @@ final class Deadlocks {
         : null;
   }
 
-  /** Returns the innermost frames of the target on the calling thread's stack. */
-  static List<StackTraceElement> captureFrames() {
-    return STACK_WALKER.walk(
-        frames ->
-            frames
-                .filter(Sandbox::isTargetFrame)
-                .limit(MAX_FRAME_COUNT)
-                .map(StackWalker.StackFrame::toStackTraceElement)
-                .toList());
+  /** Stores what the stack of the running {@code thread} shows. */
+  static void captureStack(ScheduledThread thread) {
+    thread.waitsInterruptibly =
+        STACK_WALKER.walk(
+            frames -> frames.anyMatch(frame -> frame.getMethodName().endsWith("Interruptibly")));
+    thread.capturedFrames =
+        STACK_WALKER.walk(
+            frames ->
+                frames
+                    .filter(Sandbox::isTargetFrame)
+                    .limit(MAX_FRAME_COUNT)
+                    .map(StackWalker.StackFrame::toStackTraceElement)
+                    .toList());
   }
 }

@@ -31,6 +31,7 @@ public final class ScheduledThread {
   int loopCost;
   long spinMicros;
   boolean stackRequested;
+  boolean waitsInterruptibly;
   List<StackTraceElement> capturedFrames = List.of();
   private boolean permit;
   private boolean interrupted;

@@ -1,11 +1,34 @@
 package io.crashpoint.sandbox.threads;
 
 import io.crashpoint.sandbox.runtime.Sandbox;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.util.Map;
+import java.util.Optional;
 
 /** The static fields of one class in one incarnation. The rewriter generates the subclasses. */
 public abstract class StaticFields {
+  /** Turns the name of a class into that of its subclass of this one. */
+  public static final String NAME_SUFFIX = "$$StaticFields";
+
+  /** The static method of a subclass that returns the running node's instance. */
+  public static final String GETTER = "getCurrent";
+
+  private static final ClassValue<Optional<MethodHandle>> GETTERS =
+      new ClassValue<>() {
+        @Override
+        protected Optional<MethodHandle> computeValue(Class<?> type) {
+          try {
+            Class<?> holder =
+                Class.forName(type.getName() + NAME_SUFFIX, false, type.getClassLoader());
+            return Optional.of(MethodHandles.publicLookup().unreflect(holder.getMethod(GETTER)));
+          } catch (ReflectiveOperationException sharedClass) {
+            return Optional.empty();
+          }
+        }
+      };
+
   private static final ClassValue<Constructor<?>> CONSTRUCTORS =
       new ClassValue<>() {
         @Override
@@ -32,6 +55,14 @@ public abstract class StaticFields {
       fields.initialize();
     }
     return fields;
+  }
+
+  /** Follows {@link Class#forName(String)}, which must run the initializer in this node too. */
+  public static void initializeClass(Class<?> type) throws Throwable {
+    Optional<MethodHandle> getter = GETTERS.get(type);
+    if (getter.isPresent()) {
+      getter.get().invoke();
+    }
   }
 
   static StaticFields create(Class<?> type) {

@@ -207,7 +207,7 @@ public final class ThreadScheduler implements NodeProcess {
         break;
       }
       thread.stackRequested = false;
-      thread.capturedFrames = Deadlocks.captureFrames();
+      Deadlocks.captureStack(thread);
     }
     if (!host.isAlive()) {
       throw new KillSignal();
@@ -222,13 +222,20 @@ public final class ThreadScheduler implements NodeProcess {
     }
   }
 
-  /** Lets each of the blocked {@code threads} store its stack, without ending its wait. */
-  void captureStacks(List<ScheduledThread> threads) {
+  /**
+   * Lets each of the blocked {@code threads} store its stack, without ending its wait. Returns
+   * false if the node is paused.
+   */
+  boolean captureStacks(List<ScheduledThread> threads) {
+    if (host.getNowMicros() < pauseEndMicros) {
+      return false;
+    }
     for (ScheduledThread thread : threads) {
       thread.stackRequested = true;
       runnableThreads.addFirst(thread);
     }
     dispatch();
+    return true;
   }
 
   private void requestDispatch() {

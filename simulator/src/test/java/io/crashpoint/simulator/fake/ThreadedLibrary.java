@@ -41,6 +41,14 @@ public final class ThreadedLibrary {
     void run() throws Exception;
   }
 
+  static final class Plugin {
+    static {
+      countStarts(Path.of(""), count -> {});
+    }
+
+    private Plugin() {}
+  }
+
   static final class Tick extends TimerTask {
     final CountDownLatch latch = new CountDownLatch(3);
 
@@ -161,6 +169,39 @@ public final class ThreadedLibrary {
 
   public static synchronized void countStarts(Path directory, Consumer<Object> log) {
     log.accept(++startCount);
+  }
+
+  public static void loadPlugin(Path directory, Consumer<Object> log) throws Exception {
+    Class.forName(ThreadedLibrary.class.getName() + "$Plugin");
+    log.accept(startCount);
+  }
+
+  public static void compute(Path directory, Consumer<Object> log) {
+    long start = System.nanoTime();
+    long hash = 1;
+    for (int index = 0; index < 20_000_000; index++) {
+      hash = hash * 31 + index;
+    }
+    log.accept(hash != 0 && System.nanoTime() - start < 20_000_000);
+  }
+
+  public static void interruptCycle(Path directory, Consumer<Object> log) throws Exception {
+    Object monitor = new Object();
+    ReentrantLock lock = new ReentrantLock();
+    Thread first =
+        startThread(
+            "first",
+            () -> {
+              synchronized (monitor) {
+                Thread.sleep(1);
+                lock.lockInterruptibly();
+              }
+            });
+    Thread second = startThread("second", () -> lockMonitorLast(monitor, lock));
+    Thread.sleep(1000);
+    first.interrupt();
+    second.join();
+    log.accept("resolved");
   }
 
   public static void tickForever(Path directory, Consumer<Object> log) {

@@ -68,6 +68,26 @@ class NodeThreadsTest {
   }
 
   @Test
+  void loadingAClassByNameInitializesItInEachIncarnation() {
+    runProgram(SIMULATED, "loadPlugin", "steps: [{wait: 1s}, {crash: {nodes: A}}, {wait: 5s}]");
+
+    assertThat(log).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void longComputationTakesLittleVirtualTime() {
+    runProgram(SIMULATED, "compute", WAIT);
+
+    assertThat(log).containsExactly(true);
+  }
+
+  @Test
+  void cycleThatAnInterruptBreaksIsNoDeadlock() {
+    assertThat(runProgram(SIMULATED, "interruptCycle", WAIT).verdict()).isEqualTo(Verdict.PASS);
+    assertThat(log).containsExactly("resolved");
+  }
+
+  @Test
   void killRunsNoHandler() {
     runProgram(SIMULATED, "tickForever", "steps: [{wait: 2500ms}, {crash: {nodes: A}}]");
 
@@ -146,7 +166,7 @@ class NodeThreadsTest {
 
   @Test
   void deadlockIsAViolationWithBothStacks() {
-    RunOutcome outcome = runProgram(SIMULATED, "lockInCycle", WAIT);
+    RunOutcome outcome = runProgram(SIMULATED, "lockInCycle", "steps: [{wait: 10ms}]");
 
     assertThat(outcome.violation().toString())
         .contains("thread 'first' at ThreadedLibrary.lockMonitorFirst(ThreadedLibrary.java:")
