@@ -17,8 +17,11 @@ import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,7 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader, Li
 
   private final InterceptionPolicy policy;
   private final ClassRewriter rewriter;
+  private final Map<String, Optional<byte[]>> classFilesByEntry = new ConcurrentHashMap<>();
   private @Nullable List<Long> constants;
   private final LibraryCoverage coverage = new LibraryCoverage();
   private final boolean recordsCoverage;
@@ -147,7 +151,14 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader, Li
     return bytes == null ? null : new ClassReader(bytes);
   }
 
+  /** Rewriting reads a class several times, and relocating it costs more than keeping it. */
   private byte @Nullable [] readClassFile(String name) {
+    return classFilesByEntry
+        .computeIfAbsent(getEntryName(name), entryName -> Optional.ofNullable(loadClassFile(name)))
+        .orElse(null);
+  }
+
+  private byte @Nullable [] loadClassFile(String name) {
     try (InputStream classFile = openEntry(getEntryName(name))) {
       byte[] bytes = classFile == null ? null : classFile.readAllBytes();
       if (policy.threads() == ThreadMode.NONE || policy.isUnmodified(name.replace('/', '.'))) {
