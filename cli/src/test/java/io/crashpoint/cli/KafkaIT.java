@@ -63,7 +63,8 @@ class KafkaIT {
     "k17-truncation-leaves-hole, recovered a log that holds index",
     "k18-failed-listing-hides-log, but it had acknowledged",
     "k19-truncated-epoch-returns, and reports its end as",
-    "k20-snapshot-error-cannot-be-sent, unalignedRecords"
+    "k20-snapshot-error-cannot-be-sent, unalignedRecords",
+    "k21-applies-beyond-high-watermark, expected a prefix of the saved history"
   })
   void showsEachBug(String name, String text) {
     ScenarioFactory factory =

@@ -77,7 +77,8 @@ class MicroRaftIT {
     "m8-pre-vote-deadlock, the cluster saved no write",
     "m9-download-never-finishes, E stalled",
     "m10-transfer-to-removed-member, TransferLeadershipTask.transferLeadership",
-    "m11-newer-partial-snapshot-blocks-download, C stalled"
+    "m11-newer-partial-snapshot-blocks-download, C stalled",
+    "m12-download-restarts-at-each-snapshot, while writes continued"
   })
   void showsEachBugOfTheCurrentRelease(String name, String text) throws InterruptedException {
     assertThat(searchViolations("microraft", readFinding(name), 10, text))

@@ -255,7 +255,7 @@ public final class Clients {
         workload.createCommand(
             new Random(random.nextLong()),
             commandBytes == 0
-                ? sizes.drawValueBytes(node, headerBytes)
+                ? sizes.drawValueBytes(node.getId(), headerBytes)
                 : commandBytes - headerBytes);
     byte[] command =
         new Command(callId, Command.Operation.PUT, WorkloadDriver.KEY, new byte[0], value).encode();
@@ -287,7 +287,7 @@ public final class Clients {
         new byte
             [operation == Command.Operation.DELETE
                 ? 0
-                : sizes.drawValueBytes(node, Command.getHeaderBytes(key))];
+                : sizes.drawValueBytes(node.getId(), Command.getHeaderBytes(key))];
     random.nextBytes(value);
     return new Command(callId, operation, key, new byte[0], value).encode();
   }

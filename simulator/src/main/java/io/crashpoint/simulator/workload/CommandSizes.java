@@ -2,7 +2,6 @@ package io.crashpoint.simulator.workload;
 
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Event;
 import java.util.stream.LongStream;
@@ -63,9 +62,9 @@ final class CommandSizes {
   }
 
   /** Returns the size of a value for {@code node}, in a command with {@code headerBytes} more. */
-  int drawValueBytes(ClusterNode node, int headerBytes) {
+  int drawValueBytes(int node, int headerBytes) {
     long valueBytes =
-        random.drawPercent(boundaryPercent) ? drawCommandBytes(node.getId()) - headerBytes : 0;
+        random.drawPercent(boundaryPercent) ? drawCommandBytes(node) - headerBytes : 0;
     if (valueBytes < 1 || valueBytes > maxValueBytes) {
       valueBytes = random.drawBetween(1, maxValueBytes);
     }

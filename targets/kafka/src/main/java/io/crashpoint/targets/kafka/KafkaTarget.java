@@ -3,6 +3,7 @@ package io.crashpoint.targets.kafka;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.SettingType;
+import io.crashpoint.target.SizeLimits;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.Configuration;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.apache.kafka.raft.KafkaRaftClient;
 import org.apache.kafka.raft.MetadataLogConfig;
 import org.apache.kafka.raft.QuorumConfig;
 import org.apache.kafka.snapshot.FileRawSnapshotWriter;
@@ -28,6 +30,8 @@ import org.apache.kafka.snapshot.Snapshots;
 
 /** Apache Kafka's KRaft, from version 4.4.0. */
 public final class KafkaTarget implements Target {
+  private static final int MAX_BATCH_OVERHEAD_BYTES = 128;
+
   @Override
   public ProtocolProfile getProtocolProfile() {
     return new ProtocolProfile(
@@ -44,6 +48,14 @@ public final class KafkaTarget implements Target {
         Capability.LEADERSHIP_TRANSFER,
         Capability.IO_ERROR_HANDLING,
         Capability.CLEAN_STOP);
+  }
+
+  /** A command must fit one batch with its headers; {@code prepareAppend} refuses a larger one. */
+  @Override
+  public SizeLimits getSizeLimits() {
+    int batchBytes = KafkaRaftClient.MAX_BATCH_SIZE_BYTES;
+    return new SizeLimits(
+        batchBytes - MAX_BATCH_OVERHEAD_BYTES, Long.MAX_VALUE, batchBytes, Integer.MAX_VALUE);
   }
 
   @Override

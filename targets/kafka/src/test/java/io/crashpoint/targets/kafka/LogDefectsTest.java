@@ -12,14 +12,20 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.record.internal.FileRecords;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.apache.kafka.raft.ElectionState;
 import org.apache.kafka.raft.FileQuorumStateStore;
@@ -30,6 +36,7 @@ import org.apache.kafka.raft.ValidOffsetAndEpoch;
 import org.apache.kafka.raft.VoterSet;
 import org.apache.kafka.raft.internals.KRaftControlRecordStateMachine;
 import org.apache.kafka.raft.internals.KafkaRaftMetrics;
+import org.apache.kafka.raft.internals.RecordsIterator;
 import org.apache.kafka.server.common.KRaftVersion;
 import org.apache.kafka.server.common.OffsetAndEpoch;
 import org.junit.jupiter.api.BeforeEach;
@@ -267,5 +274,32 @@ class LogDefectsTest {
     disk.reopenLog();
 
     assertThat(disk.log.lastFetchedEpoch()).as("every record has epoch 1").isEqualTo(2);
+  }
+
+  @Test
+  void k21IteratorReadsPastTheEndOfItsSlice(@TempDir Path directory) throws IOException {
+    try (FileRecords file = FileRecords.open(directory.resolve("records").toFile())) {
+      int batchBytes = 0;
+      for (int offset = 0; offset < 4; offset++) {
+        batchBytes =
+            file.append(
+                MemoryRecords.withRecords(
+                    offset, Compression.NONE, new SimpleRecord(new byte[100])));
+      }
+      List<Long> offsets = new ArrayList<>();
+      try (RecordsIterator<byte[]> batches =
+          new RecordsIterator<>(
+              file.slice(0, 3 * batchBytes),
+              RecordCodec.SERDE,
+              BufferSupplier.NO_CACHING,
+              2 * batchBytes,
+              true,
+              new LogContext())) {
+        batches.forEachRemaining(batch -> offsets.add(batch.baseOffset()));
+      }
+
+      // The slice ends before offset 3.
+      assertThat(offsets).containsExactly(0L, 1L, 2L, 3L);
+    }
   }
 }

@@ -4,6 +4,7 @@ import io.crashpoint.target.Capability;
 import io.crashpoint.target.DeclaredStore;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.SettingType;
+import io.crashpoint.target.SizeLimits;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.Configuration;
@@ -35,6 +36,12 @@ public final class MicroRaftTarget implements Target {
   public Set<Capability> getCapabilities() {
     return EnumSet.of(
         Capability.LINEARIZABLE_READS, Capability.LEADERSHIP_TRANSFER, Capability.CLEAN_STOP);
+  }
+
+  /** MicroRaft states no limit, but holds its log and its snapshots in memory. */
+  @Override
+  public SizeLimits getSizeLimits() {
+    return new SizeLimits(4 << 20, 16 << 20, 4 << 20, 5_000);
   }
 
   @Override
