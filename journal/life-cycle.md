@@ -1,0 +1,64 @@
+# Stops, upgrades and resources
+
+## Problem
+
+Three bugs from public reports survived every campaign: a clean-stop marker that outlives a truncation, partial snapshots
+that are never deleted, and a format that rejects the previous release's files. None needed a better crash point. The
+simulator never stopped a node, never ran two builds, and never counted files.
+
+## Decisions
+
+**A clean stop is a `crashed` event without a power loss.** A `Stopped` event was the first plan. The model would treat the
+two alike, since a stop promises no sync, and a new type changes the stored trace format. The cost: a diagram labels the exit
+like a kill. The stop's storage calls get their own phase, so that the search sees them as new contexts.
+
+**An upgrade is a step that switches the next start, and restarts nothing.** Every existing way to restart (stop, kill, power
+loss, an I/O error, a crash in recovery) then combines with it. The same holds for `reconfigure`, which spells out its value
+so that a finding file needs no list of choices.
+
+**Messages between builds go through the library's wire format.** Copying payloads by reflection would need no adapter code,
+but it would hide the incompatibilities that a rolling upgrade meets. An adapter without a codec upgrades all nodes at once.
+
+Two mistakes, both found by running it:
+
+- Probes recovered on the build under test while the node was still on the earlier one. With the format mutant, 9 of 60 runs
+  were inconclusive. A crash point now carries the build and settings of the node's next start: 0 of 200.
+- The earlier build was instrumented for coverage with its own site numbers, which were looked up in the other build's table.
+  About every second cold campaign on 32 threads threw inside the library. Earlier builds now have no coverage.
+
+**The leak rule measures growth, not size.** Options:
+
+| Option | Why not |
+|---|---|
+| A fixed limit on files | Any limit is wrong for some library, and a leak needs as many cycles as the limit |
+| Cycles without writes | A restart or an election appends an entry, so the log still grows |
+| A fault-free control run, excusing whatever grows there too | It excuses snapshots that are never deleted |
+| A fixed set of cycles | A marker pair repeats any steps, in scripts too, and shrinks like any steps |
+
+Chosen: repeat twice, and double up to 128 repetitions only while the extrapolated growth exceeds what the declared retention
+explains. A good library mostly stops after two. Kafka bounds its log by size and age, so the rule needs a declaration.
+
+The first version raised one alarm on a legal variant, `log-gap-covered-by-snapshot`: a node that only ever installs
+snapshots kept one old segment for each. Its own next snapshot deletes them, and the cycle's request was a no-op because the
+installed snapshot covered everything. Each repetition now writes first. The price is that such leftovers are legal.
+
+Healing and compacting after every repetition hid two kinds: a log that is held for a peer that stays away, and a descriptor
+for each segment. `heal: false` and `compact: false` were added after two such mutants had been scored as misses.
+
+The ordinary shrinker pins armed faults to addresses, which gave 138 faults and 70 steps for one leak. `LeakShrinker` leaves
+them as steps; the first leak that it shrank had five.
+
+**Damage to synced data** excuses a stop and waives progress, so `corrupt` is drawn a quarter as often as each other model,
+and never for full-size runs. Turning it on showed that the variant `alternating-hard-state-files` lost a vote when its renamed
+copy was damaged. That was the variant's fault, not the rule's; it now renames both copies. Damage to its last write in place
+would still go unnoticed, and the model spares that write because it looks torn.
+
+## What it found
+
+- `raft` could not start on a full disk even when a superseded snapshot took the space, because recovery wrote a segment
+  before it deleted that file. It now deletes first. With no such file it still needs one segment of free space; a node that
+  cannot write could not vote or acknowledge anyway.
+- Kafka, 300 runs with stops and 300 with resource limits, other storage faults off: the symptoms of K11 and K20, and one
+  false claim by the adapter. A leader that stopped before its first append reported its new epoch for an older record.
+- MicroRaft, 500 runs with stops: two stalls. One recurs with a kill in place of the stop; in the other the leader falls
+  behind in applying, as in M5. These attributions are model-labelled, from symptoms and one trace.
