@@ -42,6 +42,14 @@ The first version raised one alarm on a legal variant, `log-gap-covered-by-snaps
 snapshots kept one old segment for each. Its own next snapshot deletes them, and the cycle's request was a no-op because the
 installed snapshot covered everything. Each repetition now writes first. The price is that such leftovers are legal.
 
+217,492 runs of the good library then gave two alarms, and ten legal variants gave 15 more, all from this rule:
+
+- A crash armed in each repetition interrupted the cycle's own snapshot, which the snapshot step counts as complete, so the log
+  was never compacted. The same step accepted an installed snapshot. The cycle now requires an own snapshot in one incarnation.
+- `log-gap-covered-by-snapshot` deletes nothing until it has more entries than it retains. Later repetitions now save that many.
+- The variant with 40 leftovers gained one in every third repetition, and had not reached its bound after 64. The slack rose
+  from 8 to 48, and bytes in further files are judged by their count. A leak of less than 0.8 files a repetition is now missed in that run.
+
 Healing and compacting after every repetition hid two kinds: a log that is held for a peer that stays away, and a descriptor
 for each segment. `heal: false` and `compact: false` were added after two such mutants had been scored as misses.
 
@@ -50,7 +58,7 @@ them as steps; the first leak that it shrank had five.
 
 **Damage to synced data** excuses a stop and waives progress, so `corrupt` is drawn a quarter as often as each other model,
 and never for full-size runs. Turning it on showed that the variant `alternating-hard-state-files` lost a vote when its renamed
-copy was damaged. That was the variant's fault, not the rule's; it now renames both copies. Damage to its last write in place
+copy was damaged. That was the variant's fault, not the rule's; it now renames three copies. (Two still lost a vote in 7 of 10,000 runs, when one was unsynced and the other damaged.) Damage to its last write in place
 would still go unnoticed, and the model spares that write because it looks torn.
 
 ## What it found

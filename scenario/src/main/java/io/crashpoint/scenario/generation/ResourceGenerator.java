@@ -1,5 +1,6 @@
 package io.crashpoint.scenario.generation;
 
+import io.crashpoint.disk.Loss;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Nodes;
@@ -83,7 +84,7 @@ final class ResourceGenerator {
     switch (random.nextInt(7)) {
       case 0, 1 -> {
         steps.addLag(node);
-        addInterruption(node, settings.getSnapshotChunkCount() + 6, PhaseFilter.INSTALL);
+        addInterruption(node, settings.getSnapshotChunkCount() + 4, PhaseFilter.INSTALL);
         steps.addStep(new Step.Heal(node));
         steps.addStep(new Step.CatchUp(node));
       }
@@ -117,7 +118,7 @@ final class ResourceGenerator {
     }
     steps.addStep(new Step.Isolate(node));
     steps.addStep(new Step.StartCycle());
-    steps.addStep(new Step.Write(random.drawBetween(4, 16)));
+    steps.addStep(new Step.Write(random.drawBetween(8, 24)));
     steps.addStep(new Step.RepeatCycle(drawRepetitionCount(), false, random.drawPercent(70)));
     steps.addStep(new Step.Heal(Nodes.ALL));
   }
@@ -141,7 +142,9 @@ final class ResourceGenerator {
     steps.addLag(node);
     Duration stall =
         settings.getValue(Setting.HEARTBEAT_INTERVAL).multipliedBy(random.drawBetween(2, 4));
-    steps.addStep(new Step.StallDisk(node, stall, steps.drawExecutor()));
+    steps.addStep(
+        new Step.StallDisk(
+            node, stall.multipliedBy(2), random.drawPercent(70) ? 0 : steps.drawExecutor()));
     steps.addStep(new Step.Heal(node));
     steps.addStep(new Step.Wait(stall));
   }
@@ -151,8 +154,13 @@ final class ResourceGenerator {
       steps.addArmedFault(
           node, FaultEffect.drawIoError(FaultKind.ENOSPC, random), callCount, phase);
     } else if (settings.getLong(Setting.CRASHES) > 0) {
-      steps.addArmedFault(
-          node, steps.drawCrash(steps.drawDuration(), Nodes.NONE), callCount, phase);
+      // A power loss mostly takes the unsynced files that would be left over.
+      boolean kill = settings.getLong(Setting.PROCESS_KILL_PERCENT) > 0 && random.drawPercent(70);
+      FaultEffect effect =
+          kill
+              ? FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL)
+              : steps.drawCrash(steps.drawDuration(), Nodes.NONE);
+      steps.addArmedFault(node, effect, callCount, phase);
     }
     if (phase == PhaseFilter.RECOVERY) {
       lifecycle.addRestart(node);

@@ -71,7 +71,7 @@ final class StepList {
   /** Leaves {@code node} isolated and behind the leader's snapshot. */
   void addLag(Nodes node) {
     addStep(new Step.Isolate(node));
-    addStep(new Step.Write(random.drawBetween(4, 12)));
+    addStep(new Step.Write(random.drawBetween(8, 32)));
     addStep(new Step.Snapshot(Nodes.LEADER));
   }
 

@@ -340,7 +340,7 @@ public final class Setting<T> {
       new Setting<>(
           "faults.cycle_percent",
           PERCENT,
-          "0 | 4 | 0",
+          "0 | 6 | 0",
           "Share of runs that repeat a fault cycle, for a long history and to find resource leaks.");
 
   public static final Setting<Long> UPGRADE_FROM =

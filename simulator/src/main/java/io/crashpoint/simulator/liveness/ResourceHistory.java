@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * of the first half, so that a usage which only fluctuates has none.
  */
 public final class ResourceHistory {
-  private static final int SLACK_COUNT = 8;
+  /** So many leftovers are legal however slowly they accumulate. */
+  private static final int SLACK_COUNT = 48;
 
   /** An entry may be held by the log, by the state machine and by two snapshots. */
   private static final int COPIES_PER_ENTRY = 4;
@@ -54,6 +55,8 @@ public final class ResourceHistory {
     double allowedBytes =
         2.0 * retention.segmentBytes()
             + (double) COPIES_PER_ENTRY * (retainedCount + savedCount) * maxEntryBytes;
+    // Bytes in further files are judged by the count of those files.
+    boolean bytesJudged = compacted && measureGrowth(listAmounts(ResourceUsage::fileCount)) <= 0;
     long allowedFiles = compacted ? retainedCount : Long.MAX_VALUE;
     return Stream.of(
             checkGrowth("files", ResourceUsage::fileCount, allowedFiles),
@@ -64,7 +67,7 @@ public final class ResourceHistory {
             checkGrowth(
                 "bytes on disk",
                 ResourceUsage::byteCount,
-                compacted ? (long) allowedBytes : Long.MAX_VALUE))
+                bytesJudged ? (long) allowedBytes : Long.MAX_VALUE))
         .flatMap(Optional::stream)
         .findFirst()
         .orElse(null);
@@ -72,11 +75,9 @@ public final class ResourceHistory {
 
   private Optional<FailureCause> checkGrowth(
       String resource, ToLongFunction<ResourceUsage> getAmount, long allowedGrowth) {
-    long[] amounts = samples.stream().map(Sample::usage).mapToLong(getAmount).toArray();
+    long[] amounts = listAmounts(getAmount);
     int count = amounts.length;
-    long earlier = Arrays.stream(amounts, 0, count / 2).max().orElseThrow();
-    long recent = Arrays.stream(amounts, count - 1 - count / 32, count).min().orElseThrow();
-    if (scaleGrowth(recent - earlier) <= allowedGrowth) {
+    if (scaleGrowth(measureGrowth(amounts)) <= allowedGrowth) {
       return Optional.empty();
     }
     return Optional.of(
@@ -90,6 +91,16 @@ public final class ResourceHistory {
                     amounts[count - 1],
                     count),
             "growth of " + resource));
+  }
+
+  private long[] listAmounts(ToLongFunction<ResourceUsage> getAmount) {
+    return samples.stream().map(Sample::usage).mapToLong(getAmount).toArray();
+  }
+
+  private static long measureGrowth(long[] amounts) {
+    int count = amounts.length;
+    return Arrays.stream(amounts, count - 1 - count / 32, count).min().orElseThrow()
+        - Arrays.stream(amounts, 0, count / 2).max().orElseThrow();
   }
 
   /** Extrapolates the growth over the second half of the samples to that of a complete history. */

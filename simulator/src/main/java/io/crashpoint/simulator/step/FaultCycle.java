@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.step;
 
+import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Setting;
@@ -18,6 +19,7 @@ import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Repeats a cycle of steps, and reports a node whose resources grow with each repetition. */
@@ -29,7 +31,11 @@ final class FaultCycle {
   }
 
   private static final int ENTRY_OVERHEAD_BYTES = 200;
-  private static final int MAX_ATTEMPT_COUNT = 3;
+  private static final int MAX_ATTEMPT_COUNT = 6;
+  private static final int MAX_WRITE_STEP_COUNT = 500;
+
+  /** The first repetitions only look for growth, and so save a single entry each. */
+  private static final int SHORT_REPETITION_COUNT = 4;
 
   private final RunContext context;
   private final Cluster cluster;
@@ -68,7 +74,9 @@ final class FaultCycle {
         // A library may hold its log for a peer until a timeout.
         context.queue().runUntil(() -> false, context.getElectionTimeouts(1));
       }
-      String cause = finishRepetition(step, stepIndex);
+      String cause =
+          finishRepetition(
+              step, count > SHORT_REPETITION_COUNT ? countRetainedEntries() + 1 : 1, stepIndex);
       if (cause != null) {
         return count > step.count() ? null : "after repetition " + count + ", " + cause;
       }
@@ -82,26 +90,24 @@ final class FaultCycle {
   }
 
   /** A fault that is still armed or active may fail an attempt. */
-  private @Nullable String finishRepetition(Step.RepeatCycle step, int stepIndex) {
+  private @Nullable String finishRepetition(Step.RepeatCycle step, long entryCount, int stepIndex) {
     String cause = "the run ended";
     for (int attempt = 0;
         cause != null && attempt < MAX_ATTEMPT_COUNT && !context.queue().isHalted();
         attempt++) {
-      cause = attemptFinish(step, stepIndex);
+      cause = attemptFinish(step, entryCount, stepIndex);
     }
     return cause;
   }
 
-  /** The first write gives each member something new, so that it takes a snapshot of its own. */
-  private @Nullable String attemptFinish(Step.RepeatCycle step, int stepIndex) {
+  /** Saves {@code entryCount} entries, which the members' snapshots then make obsolete. */
+  private @Nullable String attemptFinish(Step.RepeatCycle step, long entryCount, int stepIndex) {
 
-    Step write = new Step.Write(1);
-    String cause =
-        runSteps(
-            step.heal()
-                ? List.of(new Step.Heal(Nodes.ALL), new Step.Restart(Nodes.ALL), write)
-                : List.of(write),
-            stepIndex);
+    if (step.heal()) {
+      dispatcher.runStep(new Step.Heal(Nodes.ALL), stepIndex);
+      dispatcher.runStep(new Step.Restart(Nodes.ALL), stepIndex);
+    }
+    String cause = saveEntries(entryCount, stepIndex);
     long members = LivenessCheck.getMembers(recorder.getValidator());
     measuredNodes &= step.heal() ? members : members & findReachableNodes();
     if (cause != null || measuredNodes == 0) {
@@ -109,11 +115,29 @@ final class FaultCycle {
     }
     Nodes nodes = Nodes.createNamed(measuredNodes);
     Step catchUp = new Step.CatchUp(nodes);
-    return runSteps(
-        step.compact()
-            ? List.of(catchUp, new Step.Snapshot(nodes), write, catchUp)
-            : List.of(catchUp),
-        stepIndex);
+    cause = dispatcher.runStep(catchUp, stepIndex);
+    return cause == null && step.compact() ? compactLogs(nodes, stepIndex) : cause;
+  }
+
+  /** An installed or interrupted snapshot does not oblige a node to delete anything. */
+  private @Nullable String compactLogs(Nodes nodes, int stepIndex) {
+    List<BooleanSupplier> checks = new ArrayList<>();
+    for (ClusterNode node : cluster.selectNodes(nodes)) {
+      long savedCount = node.getSavedSnapshotCount();
+      int incarnationNumber = node.getIncarnationNumber();
+      checks.add(
+          () ->
+              node.getSavedSnapshotCount() > savedCount
+                  && node.isRunning()
+                  && node.getIncarnationNumber() == incarnationNumber);
+    }
+    String cause =
+        runSteps(
+            List.of(new Step.Snapshot(nodes), new Step.Write(1), new Step.CatchUp(nodes)),
+            stepIndex);
+    return cause != null || checks.stream().allMatch(BooleanSupplier::getAsBoolean)
+        ? cause
+        : "a member crashed or saved no snapshot of its own";
   }
 
   private @Nullable String runSteps(List<Step> steps, int stepIndex) {
@@ -122,6 +146,31 @@ final class FaultCycle {
       cause = dispatcher.runStep(steps.get(index), stepIndex);
     }
     return cause;
+  }
+
+  /** Some operations are reads, which save no entry. */
+  private @Nullable String saveEntries(long entryCount, int stepIndex) {
+    TraceValidator validator = recorder.getValidator();
+    long expectedIndex = validator.getSavedIndex() + entryCount;
+    for (int attempt = 0; attempt < MAX_WRITE_STEP_COUNT; attempt++) {
+      String cause =
+          dispatcher.runStep(new Step.Write(expectedIndex - validator.getSavedIndex()), stepIndex);
+      if (cause != null || validator.getSavedIndex() >= expectedIndex) {
+        return cause;
+      }
+    }
+    return "fewer than " + entryCount + " entries were saved";
+  }
+
+  /** A node may delete nothing until it has more entries than it retains. */
+  private long countRetainedEntries() {
+    long entryCount = 0;
+    for (ClusterNode node : cluster.getNodes()) {
+      LogRetention retention = findRetention(node);
+      entryCount = Math.max(entryCount, retention == null ? 0 : retention.entryCount());
+    }
+    // A larger retention excuses a file for each repetition anyway.
+    return Math.min(entryCount, Step.RepeatCycle.LEAK_REPETITION_COUNT);
   }
 
   private long findReachableNodes() {
@@ -159,12 +208,14 @@ final class FaultCycle {
   }
 
   private @Nullable FailureCause findGrowth(ClusterNode node, boolean compacted) {
+    LogRetention retention = node.isRecovering() ? null : findRetention(node);
+    return retention == null ? null : histories.get(node.getId()).findGrowth(retention, compacted);
+  }
+
+  /** Returns null if {@code node} is down, or its target declares no retention. */
+  private static @Nullable LogRetention findRetention(ClusterNode node) {
     List<NodeSettings> settings = new ArrayList<>();
     node.withIncarnation(incarnation -> settings.add(incarnation.getSettings()));
-    LogRetention retention =
-        settings.isEmpty() || node.isRecovering()
-            ? null
-            : node.getRunningTarget().getLogRetention(settings.get(0));
-    return retention == null ? null : histories.get(node.getId()).findGrowth(retention, compacted);
+    return settings.isEmpty() ? null : node.getRunningTarget().getLogRetention(settings.get(0));
   }
 }

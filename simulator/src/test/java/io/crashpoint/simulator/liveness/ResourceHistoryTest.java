@@ -15,7 +15,7 @@ class ResourceHistoryTest {
   void reportsEachResourceThatKeepsGrowing() {
     assertThat(findGrowth(128, count -> new ResourceUsage(5 + count, 0, 1)))
         .isEqualTo("growth of files");
-    assertThat(findGrowth(128, count -> new ResourceUsage(5, 0, count / 2)))
+    assertThat(findGrowth(128, count -> new ResourceUsage(5, 0, count)))
         .isEqualTo("growth of open descriptors");
     assertThat(findGrowth(128, count -> new ResourceUsage(5, 20_000 * count, 1)))
         .isEqualTo("growth of bytes on disk");
@@ -35,6 +35,12 @@ class ResourceHistoryTest {
                 128,
                 count ->
                     new ResourceUsage(Math.min(count, 64), 1_000_000 * Math.min(count, 64), 1)))
+        .isEmpty();
+  }
+
+  @Test
+  void acceptsAFewLeftoversThatAccumulateSlowly() {
+    assertThat(findGrowth(128, count -> new ResourceUsage(count / 3, 1_000_000 * (count / 3), 1)))
         .isEmpty();
   }
 
