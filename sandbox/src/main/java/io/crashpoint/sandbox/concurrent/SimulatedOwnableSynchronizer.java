@@ -2,6 +2,7 @@ package io.crashpoint.sandbox.concurrent;
 
 import io.crashpoint.sandbox.threads.OwnedLock;
 import io.crashpoint.sandbox.threads.ScheduledThread;
+import io.crashpoint.sandbox.threads.ThreadScheduler;
 import java.io.Serializable;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,13 @@ public abstract class SimulatedOwnableSynchronizer implements Serializable, Owne
   private static final long serialVersionUID = 1;
 
   private transient @Nullable SimulatedThread owner;
+
+  protected SimulatedOwnableSynchronizer() {
+    ThreadScheduler scheduler = ThreadScheduler.findCurrent();
+    if (scheduler != null) {
+      scheduler.noteLockCreation();
+    }
+  }
 
   protected final void setExclusiveOwnerThread(@Nullable SimulatedThread thread) {
     owner = thread;

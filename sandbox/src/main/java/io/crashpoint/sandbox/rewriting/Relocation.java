@@ -100,6 +100,9 @@ public final class Relocation extends Remapper {
     if (node.name.equals(PREFIX + "java/util/concurrent/ForkJoinPool")) {
       removePoolNumbers(node);
     }
+    if (node.name.equals(PREFIX + "java/util/concurrent/locks/StampedLock")) {
+      extendSynchronizer(node);
+    }
     for (MethodNode method : node.methods) {
       for (AbstractInsnNode instruction : method.instructions) {
         if (instruction instanceof MethodInsnNode call
@@ -112,6 +115,21 @@ public final class Relocation extends Remapper {
     ClassWriter writer = new ClassWriter(0);
     node.accept(writer);
     return writer.toByteArray();
+  }
+
+  /** Gives {@code lock} the superclass through which the scheduler learns of every other lock. */
+  private static void extendSynchronizer(ClassNode lock) {
+    String previous = lock.superName;
+    lock.superName = Type.getInternalName(SimulatedOwnableSynchronizer.class);
+    for (MethodNode method : lock.methods) {
+      for (AbstractInsnNode instruction : method.instructions) {
+        if (instruction instanceof MethodInsnNode call
+            && call.name.equals("<init>")
+            && call.owner.equals(previous)) {
+          call.owner = lock.superName;
+        }
+      }
+    }
   }
 
   /** The counter of pools is used through a handle, which cannot reach an incarnation's field. */

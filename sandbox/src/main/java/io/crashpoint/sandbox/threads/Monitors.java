@@ -62,6 +62,10 @@ public final class Monitors {
     }
   }
 
+  boolean isAnyInUse() {
+    return !activeMonitors.isEmpty();
+  }
+
   public boolean isHeld(Object object) {
     Monitor monitor = findMonitor(object);
     return monitor != null && monitor.owner == scheduler.getCurrentThread();

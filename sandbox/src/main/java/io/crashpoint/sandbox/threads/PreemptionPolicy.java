@@ -7,7 +7,7 @@ public interface PreemptionPolicy {
   long NO_SWITCH = -1;
 
   /** Notes that {@code thread} uses {@code object}; returns whether threads take turns with it. */
-  boolean noteAccess(ScheduledThread thread, Object object);
+  boolean noteAccess(ScheduledThread thread, Object object, String site);
 
   /**
    * Returns the microseconds for which {@code thread} stops at a point, or {@link #NO_SWITCH}.

@@ -48,6 +48,7 @@ public final class ThreadScheduler implements NodeProcess {
   private long pauseEndMicros;
   private boolean dispatchScheduled;
   private boolean dispatching;
+  private boolean hasLocks;
 
   public ThreadScheduler(ThreadHost host, ThreadMode mode) {
     this.host = host;
@@ -98,6 +99,16 @@ public final class ThreadScheduler implements NodeProcess {
     return !liveThreads.isEmpty();
   }
 
+  /** Notes that the node has a lock of {@code java.util.concurrent}, whose holders are unknown. */
+  public void noteLockCreation() {
+    hasLocks = true;
+  }
+
+  /** Returns whether a new task might have to wait for a suspended thread. */
+  public boolean canTaskBlock() {
+    return hasLiveThreads() && (hasLocks || monitors.isAnyInUse());
+  }
+
   /** Starts a thread of the library. */
   public void startThread(ScheduledThread thread, Runnable body) {
     if (mode != ThreadMode.SIMULATED) {
@@ -140,7 +151,7 @@ public final class ThreadScheduler implements NodeProcess {
     if (policy == null || thread == null || thread.initializerDepth > 0) {
       return;
     }
-    if ((object == null || policy.noteAccess(thread, object)) && thread.stack != null) {
+    if ((object == null || policy.noteAccess(thread, object, site)) && thread.stack != null) {
       long delayMicros =
           policy.chooseDelay(thread, runnableThreads, site, methodHash, object != null);
       if (delayMicros != PreemptionPolicy.NO_SWITCH) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Preemptor implements PreemptionPolicy {
   /** Without threads of its own, one task in so many runs on a stack that can be suspended. */
-  private static final int TASKS_PER_PREEMPTIBLE_TASK = 256;
+  private static final int TASKS_PER_PREEMPTIBLE_TASK = 1024;
 
   /** A contended object makes this many of the node's next tasks preemptible. */
   private static final int TASKS_PER_CONTENTION = 16;
@@ -35,7 +35,7 @@ public final class Preemptor implements PreemptionPolicy {
   private static final int DELAY_CLASS_COUNT = 12;
   private static final int DRAWS_PER_PRIORITY_DROP = 512;
   private static final int PRIORITY_SLOT_COUNT = 256;
-  private static final int METHOD_SLOT_COUNT = 2048;
+  private static final int SLOT_COUNT = 2048;
 
   private final int node;
   private final long seed;
@@ -52,10 +52,11 @@ public final class Preemptor implements PreemptionPolicy {
   private final int switchRate;
 
   /** By a method's hash, its points so far, and how many will pass before the next drawn one. */
-  private final int[] pointCounts = new int[METHOD_SLOT_COUNT];
+  private final int[] pointCounts = new int[SLOT_COUNT];
 
-  private final int[] skipCounts = new int[METHOD_SLOT_COUNT];
+  private final int[] skipCounts = new int[SLOT_COUNT];
 
+  private final @Nullable Object[] lastObjects = new Object[SLOT_COUNT];
   private final IdentityHashMap<Object, Usage> usages = new IdentityHashMap<>();
   private final long[] priorities = new long[PRIORITY_SLOT_COUNT];
   private long taskCount;
@@ -109,7 +110,14 @@ public final class Preemptor implements PreemptionPolicy {
   }
 
   @Override
-  public boolean noteAccess(ScheduledThread thread, Object object) {
+  @SuppressWarnings("ReferenceEquality") // Threads share an object, not its value.
+  public boolean noteAccess(ScheduledThread thread, Object object, String site) {
+    // Most objects are used once, and their first identity hash code is slow.
+    int slot = site.hashCode() & (SLOT_COUNT - 1);
+    if (lastObjects[slot] != object) {
+      lastObjects[slot] = object;
+      return false;
+    }
     Usage usage = usages.get(object);
     if (usage == null) {
       if (usages.size() == MAX_TRACKED_OBJECT_COUNT) {
@@ -137,7 +145,7 @@ public final class Preemptor implements PreemptionPolicy {
       String site,
       int methodHash,
       boolean isContended) {
-    int slot = methodHash & (METHOD_SLOT_COUNT - 1);
+    int slot = methodHash & (SLOT_COUNT - 1);
     int occurrence = ++pointCounts[slot];
     boolean isDrawn = --skipCounts[slot] < 0;
     if ((!isDrawn && (policy != Preemption.PCT || !hasPrecedence(runnableThreads, thread)))

@@ -120,7 +120,7 @@ public final class Scheduler {
       executor.finishTask(0);
     } else if (threads != null
         && (hasLibraryThreads()
-            || threads.hasLiveThreads()
+            || threads.canTaskBlock()
             || (preemptor != null && preemptor.choosePreemptibleTask()))) {
       threads.startTask(executor.getThread(threads), () -> runOnThread(executor, task));
     } else {
