@@ -9,7 +9,7 @@ import io.crashpoint.sandbox.LibraryCode;
 import io.crashpoint.scenario.step.ValueType;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,7 @@ final class CauseBuilder {
   private final LibraryCode code;
   private final NodeHistory history;
   private final List<String> keyParts = new ArrayList<>();
-  private final SortedSet<String> classNames = new TreeSet<>();
+  private final Set<String> classNames = new TreeSet<>();
   private final List<Cause.Stack> stacks = new ArrayList<>();
 
   private double exceptionWeight = 0.8;

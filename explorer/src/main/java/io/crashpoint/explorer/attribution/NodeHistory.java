@@ -44,8 +44,9 @@ final class NodeHistory implements RunListener {
   private final ArrayDeque<Checkpoint> checkpoints = new ArrayDeque<>();
   private final ArrayDeque<Checkpoint> snapshotCheckpoints = new ArrayDeque<>();
   private final Map<String, NodeAction> creations = new HashMap<>();
-  private final Map<StorageCall, NodeAction> creationsByRename = new IdentityHashMap<>();
-  private final Map<StorageCall, NodeAction> operations = new IdentityHashMap<>();
+  private final IdentityHashMap<StorageCall, NodeAction> creationsByRename =
+      new IdentityHashMap<>();
+  private final IdentityHashMap<StorageCall, NodeAction> operations = new IdentityHashMap<>();
   private final Map<Class<?>, NodeAction> firstClaims = new HashMap<>();
   private List<CodeLocation> failureFrames = List.of();
   private @Nullable NodeAction request;
