@@ -29,6 +29,9 @@ but released it at the install, before the peer had the entries appended meanwhi
 lag stays under twice the lag at the install. `catchUpTimeoutMillis` of three election timeouts legally abandons a voter change during a slow
 transfer, so a target names the settings that its claim needs.
 
+A script in which a chunk takes three heartbeat intervals showed a second defect: the sender repeated the chunk after every two, and the copies
+queued up without bound. The interval now doubles with each repetition, and follows the last round trip otherwise.
+
 ## Snapshots of 2.3 GB
 
 Sharing equal pages leaves one copy of each different snapshot: 10.9 GiB for three voters. A padding that describes itself would be

@@ -70,6 +70,23 @@ steps:
         .contains("no-progress");
   }
 
+  @Test
+  void transferFinishesIfEachChunkTakesSeveralHeartbeats() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path config =
+        launcher.writeFile(
+            "config.yaml",
+"""
+runs: 6
+strategy: random
+snapshot: {bytes: 80KB, chunk_bytes: 4KiB}
+network: {bandwidth: [30KB, 24KB]}
+steps: [{elect: A}, {write: 2}, {isolate: B}, {write: 10}, {snapshot: [A, C]}, settle_under_load]
+""");
+
+    launcher.runCommand("check", config, "--output", "good").assertStatus(0);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends one snapshot to one peer. One chunk is in flight at a time, which bounds memory. */
 final class SnapshotSender {
   private static final int RESEND_HEARTBEAT_COUNT = 2;
+  private static final int MAX_RESEND_HEARTBEAT_COUNT = 16;
 
   private final NodeContext context;
   private final Outbox outbox;
@@ -17,6 +18,11 @@ final class SnapshotSender {
   private Message.@Nullable SnapshotChunk chunkInFlight;
   private int heartbeatsSinceSend;
   private boolean closed;
+
+  /** Grows with each resend, because on a slow link the copies would queue up without bound. */
+  private int resendHeartbeatCount = RESEND_HEARTBEAT_COUNT;
+
+  private boolean resent;
 
   /** Confined to the snapshot executor. */
   private @Nullable SnapshotReader reader;
@@ -37,6 +43,11 @@ final class SnapshotSender {
   }
 
   void sendChunkAt(long chunkOffset) {
+    if (chunkInFlight != null && !resent) {
+      resendHeartbeatCount =
+          Math.min(MAX_RESEND_HEARTBEAT_COUNT, RESEND_HEARTBEAT_COUNT + 2 * heartbeatsSinceSend);
+    }
+    resent = false;
     offset = chunkOffset;
     chunkInFlight = null;
     context.executors().getSnapshotQueue().submitSteps(() -> readChunk(chunkOffset));
@@ -44,7 +55,9 @@ final class SnapshotSender {
 
   /** Resends the chunk in flight if it has gone unanswered for some heartbeat intervals. */
   void handleHeartbeatTimer() {
-    if (chunkInFlight != null && ++heartbeatsSinceSend >= RESEND_HEARTBEAT_COUNT) {
+    if (chunkInFlight != null && ++heartbeatsSinceSend >= resendHeartbeatCount) {
+      resendHeartbeatCount = Math.min(MAX_RESEND_HEARTBEAT_COUNT, 2 * resendHeartbeatCount);
+      resent = true;
       sendChunk(chunkInFlight);
     }
   }
