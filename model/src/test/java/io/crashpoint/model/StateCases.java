@@ -320,6 +320,11 @@ final class StateCases {
             Script::createCluster,
             script -> script.emit(B, new Event.Failed(Event.FailureKind.STALLED, "", false))),
         addStep(
+            Rule.WRONG_WORKLOAD_STATE,
+            "diverged",
+            Script::createCluster,
+            script -> script.emit(B, new Event.Failed(Event.FailureKind.DIVERGED, "", true))),
+        addStep(
             Rule.RESOURCE_LEAK,
             "leaked",
             Script::createCluster,
