@@ -125,19 +125,18 @@ final class ReadBackRules {
     long savedIndex = PromiseRules.getSavedPart(history, obligation.acknowledgement);
     for (LogEntry entry : suffix) {
       Long savedHash = history.findCommandHash(entry.index());
+      boolean unsaved = savedHash != null && savedHash != entry.commandHash();
       if (entry.commandHash() != 0 && !history.proposedCommands.contains(entry.commandHash())) {
         return createDefect(
             "entry-altered", "a command at index " + entry.index() + " that no client proposed");
-      } else if (savedHash == null || savedHash == entry.commandHash()) {
-        continue;
-      } else if (entry.index() <= savedIndex) {
+      } else if (unsaved && entry.index() <= savedIndex) {
         return new Defect(
             Rule.DURABLE_ENTRY_LOST,
             "acknowledged-entries-missing",
             "recovered another entry at index "
                 + entry.index()
                 + " than the saved one that it had acknowledged");
-      } else if (entry.index() <= state.commitIndex()) {
+      } else if (unsaved && entry.index() <= state.commitIndex()) {
         return createDefect(
             "commit-not-saved",
             "commit index %d and an unsaved entry at index %d"

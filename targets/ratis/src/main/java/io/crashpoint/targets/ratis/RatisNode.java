@@ -26,6 +26,7 @@ import org.apache.ratis.util.JavaUtils;
 import org.apache.ratis.util.function.CheckedSupplier;
 
 /** One Ratis server with one group. */
+@SuppressWarnings("FutureReturnValueIgnored") // Only writes and reads report their outcome.
 final class RatisNode implements TargetNode {
   private static final long REQUEST_TIMEOUT_MILLIS = 3000;
 
@@ -116,7 +117,6 @@ final class RatisNode implements TargetNode {
                     REQUEST_TIMEOUT_MILLIS)));
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes reach the callback.
   private void submitRequest(
       RaftClientRequest.Type type, Message message, OperationCallback callback) {
     RaftClientRequest request =
