@@ -8,7 +8,7 @@ fuzzers: find rare features, keep the runs that reach them, and mutate what foll
 ## A set to tune on
 
 Nineteen narrow variants of catalogue mutants were written with sight of the checker, and screened with three seeds
-and 80 CPU seconds. Six took under 15 s with every strategy and were dropped. Three were found by no strategy, and
+and 80 CPU seconds. Six took under 15 s with every strategy and were dropped. Four were found by no strategy. One was later; three
 were dropped because nothing shows that they are harmful: `install-skips-wait-for-durable-log`,
 `snapshot-of-earlier-leader-accepted` and `truncation-removes-one-configuration`. Commit c9a0019 has all of them.
 The other ten are `mutants/narrow`. `random` needs over 60 s for only about half of these.
@@ -73,9 +73,9 @@ Their keys stay out of digests and plans, because a static cache in a library ma
 The profile of small runs is flat: no method has 4%. A run has about 10,000 events and 4,500 storage calls, and probes take
 a fifth to a quarter of its time. A regular expression that was compiled at each `open` took 3%, and is gone. The rate was not doubled.
 
-Compiler and heap options, as runs in 60 s relative to the launcher's, geometric mean of four machines: C1 only 0.88; less
-inlining and loop optimization 1.01; the same with earlier thresholds 1.07; later thresholds 0.69; the serial collector with
-a 48 MB young generation 1.05; a 512 MB young generation 0.94. The noise is about 20%, so none was taken.
+Compiler and heap options, as runs in 60 s relative to the launcher's, geometric mean of four machines: C1 only 0.87; less
+inlining and loop optimization 1.01; the same with earlier thresholds 1.08; later thresholds 0.70; the serial collector with
+a 48 MB young generation 1.05; a 512 MB young generation 0.92. The noise is about 20%, so none was taken.
 
 The kernel's share on a large machine was page faults: the parallel collector aims at 1% of the time, and grew its young
 generation to 7 GB. 1,500 runs on four threads of a busy 125 GB machine, single runs unless two are given:
