@@ -53,10 +53,6 @@ public final class CoverageMap {
     return true;
   }
 
-  public int getKeyCount() {
-    return keyCount;
-  }
-
   public boolean isKnown(long key, int round) {
     Table current = table;
     int storedRound = current.rounds()[current.findSlot(key)];

@@ -44,15 +44,6 @@ public record Feature(Kind kind, long hash) {
     return key >>> KIND_SHIFT == kind.ordinal() ? new Feature(kind, key) : null;
   }
 
-  /** Returns whether {@code key} is of a kind of which a long campaign keeps finding new ones. */
-  public static boolean isUnbounded(long key) {
-    return parseKey(key, Kind.CRASH_CONTEXT) != null || parseKey(key, Kind.SIGNATURE) != null;
-  }
-
-  public static Kind getKind(long key) {
-    return KINDS.get((int) (key >>> KIND_SHIFT));
-  }
-
   public Feature withKind(Kind otherKind) {
     return new Feature(otherKind, hash);
   }

@@ -29,9 +29,6 @@ public final class Planner {
   /** Rounds grow so that this fraction of the runs planned so far is open at once. */
   private static final int OPEN_FRACTION_DIVISOR = 3;
 
-  /** Beyond this, a campaign records no further context or signature, so its memory is bounded. */
-  private static final int MAX_KEY_COUNT = 4_000_000;
-
   private final CampaignConfig config;
   private final CoverageMap coverage = new CoverageMap();
   private final CoverageLimit coverageLimit =
