@@ -54,6 +54,24 @@ and 50% mutated runs. Only the last row has branch probes.
 | Mutation by model states | 77.2 | 32 | 46 |
 | Mutation by branches and comparisons | 92.1 | 33 | 38 |
 
+| Mutant | `random` | Default | Model states | Branches and comparisons |
+|---|---|---|---|---|
+| `confirmation-of-earlier-incarnation-accepted` | 32 | 20 | 49 | 35 |
+| `confirmed-before-entry-commits` | 42 | 85 | 113 | 135 |
+| `emptied-segment-not-synced` | 99 | 28 | 39 | 37 |
+| `install-keeps-configuration-at-next-index` | 35 | 61 | 77 | 78 |
+| `install-not-rechecked-after-last-chunk` | 68 | 63 | 197 | 280 |
+| `install-of-joint-snapshot-keeps-configuration` | 104 | 116 | 280 | 280 |
+| `long-truncation-shares-directory-syncs` | 107 | 40 | 51 | 66 |
+| `restart-keeps-confirmation-entry` | 42 | 67 | 105 | 119 |
+| `snapshot-published-during-install` | 74 | 162 | 193 | 201 |
+| `term-change-unfreezes-log-during-install` | 30 | 24 | 21 | 37 |
+| `truncation-lowers-only-first-pending-write` | 28 | 42 | 34 | 66 |
+| `truncation-lowers-only-last-pending-write` | 32 | 64 | 65 | 90 |
+
+Swarm runs were never measured alone: the first round's variants with them also paid for branch probes, and
+found about as much in a sixth to a fifth fewer runs a second.
+
 The guess was wrong: the loss is about what giving half of the fresh runs away would cost, so the mutated runs found
 next to nothing. My reading, not tested: most of these bugs need a coincidence within one step, such as a truncation while
 two writes are pending. The state before that step is common, and a run that reaches the coincidence fails at once. There is

@@ -44,6 +44,10 @@ public record Feature(Kind kind, long hash) {
     return key >>> KIND_SHIFT == kind.ordinal() ? new Feature(kind, key) : null;
   }
 
+  public static Kind getKind(long key) {
+    return KINDS.get((int) (key >>> KIND_SHIFT));
+  }
+
   public Feature withKind(Kind otherKind) {
     return new Feature(otherKind, hash);
   }
