@@ -43,7 +43,10 @@ public final class FailingTarget extends ForwardingTarget {
         switch (failure) {
           case "exit" -> Runtime.getRuntime().halt(42);
           case "memory" -> garbage.add(new byte[1 << 27]);
-          default -> java.util.concurrent.locks.LockSupport.park();
+          // The sandbox intercepts a wait, but not a loop in the JDK.
+          default ->
+              garbage.add(
+                  java.math.BigInteger.ONE.shiftLeft(100_000).nextProbablePrime().toByteArray());
         }
       }
     }

@@ -30,8 +30,8 @@ final class LeaseDispatcher implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(LeaseDispatcher.class);
 
-  /** Shorter than the batch that a worker executes while it waits for the next. */
-  private static final long LEDGER_TIMEOUT_NANOS = Duration.ofMillis(400).toNanos();
+  /** About one batch, which a worker has in reserve. A loaded ledger often takes half as long. */
+  private static final long LEDGER_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Longer than a failover. Afterwards the other coordinators have probably leased the reserve. */
   private static final long MAX_OUTAGE_NANOS = Duration.ofSeconds(60).toNanos();
