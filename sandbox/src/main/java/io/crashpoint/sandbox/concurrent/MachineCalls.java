@@ -1,5 +1,7 @@
 package io.crashpoint.sandbox.concurrent;
 
+import io.crashpoint.sandbox.random.SimulatedRandom;
+import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.time.ClockCalls;
 import java.io.File;
@@ -7,19 +9,28 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.RuntimeMXBean;
 import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
+import java.net.UnknownHostException;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Collections;
+import java.util.Enumeration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import javax.management.MBeanServer;
 
 /** Gives constant answers to the questions that a server library asks about its machine. */
 public final class MachineCalls {
   private static final long HEAP_BYTES = 1L << 30;
   private static final long DISK_BYTES = 1L << 40;
+  private static final String OCTET = "(25[0-5]|2[0-4][0-9]|1?[0-9]?[0-9])";
+  private static final Pattern LITERAL_ADDRESS =
+      Pattern.compile("(" + OCTET + "\\.){3}" + OCTET + "|\\p{XDigit}*:[:\\p{XDigit}]*");
 
   private MachineCalls() {}
 
@@ -53,9 +64,38 @@ public final class MachineCalls {
     return DISK_BYTES;
   }
 
+  /** Returns the seed of a {@link java.util.SplittableRandom} that was given none. */
+  public static long drawSeed() {
+    return SimulatedRandom.current().nextLong();
+  }
+
+  @Replaces(InetAddress.class)
+  public static InetAddress getLocalHost() {
+    return InetAddress.getLoopbackAddress();
+  }
+
+  /** Parses a literal address, which needs no lookup. A host name is an escape. */
+  @Replaces(InetAddress.class)
+  public static InetAddress[] getAllByName(String host) throws UnknownHostException {
+    if (!LITERAL_ADDRESS.matcher(String.valueOf(host)).matches()) {
+      throw Escapes.blockEscape("lookup of the host name " + host);
+    }
+    return InetAddress.getAllByName(host);
+  }
+
+  @Replaces(NetworkInterface.class)
+  public static Enumeration<NetworkInterface> getNetworkInterfaces() {
+    return Collections.emptyEnumeration();
+  }
+
   @Replaces(LocalDateTime.class)
   public static LocalDateTime now() {
     return LocalDateTime.ofInstant(ClockCalls.now(), ZoneOffset.UTC);
+  }
+
+  @Replaces(LocalDateTime.class)
+  public static LocalDateTime now(ZoneId zone) {
+    return LocalDateTime.ofInstant(ClockCalls.now(), zone);
   }
 
   @Replaces(ZoneId.class)
