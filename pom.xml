@@ -24,6 +24,8 @@
     <module>targets/kafka</module>
     <module>targets/microraft</module>
     <module>targets/ratis</module>
+    <module>targets/sofajraft</module>
+    <module>targets/jgroups-raft</module>
     <module>scenario</module>
     <module>sandbox</module>
     <module>simulator</module>

@@ -44,6 +44,8 @@ class ArchitectureIT {
           Map.entry("targets.raft", List.of("target", "raft")),
           Map.entry("targets.kafka", List.of("target")),
           Map.entry("targets.ratis", List.of("target")),
+          Map.entry("targets.jgroups", List.of("target")),
+          Map.entry("targets.sofajraft", List.of("target")),
           Map.entry("targets.microraft", List.of("target")),
           Map.entry("server", List.of("targets.raft", "disk", "launcher")),
           Map.entry("campaign", List.of("report")),

@@ -1,0 +1,119 @@
+package io.crashpoint.targets.jgroups;
+
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.OperationCallback;
+import io.crashpoint.target.TargetNode;
+import io.crashpoint.trace.NodeSet;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jgroups.JChannel;
+import org.jgroups.protocols.FD_ALL3;
+import org.jgroups.protocols.MERGE3;
+import org.jgroups.protocols.PING;
+import org.jgroups.protocols.UNICAST3;
+import org.jgroups.protocols.pbcast.GMS;
+import org.jgroups.protocols.pbcast.NAKACK2;
+import org.jgroups.protocols.pbcast.STABLE;
+import org.jgroups.protocols.raft.ELECTION;
+import org.jgroups.stack.Protocol;
+import org.jgroups.stack.ProtocolStack;
+
+/** One incarnation of a member: a channel whose timeouts follow the run's election timeout. */
+final class JGroupsNode implements TargetNode {
+  private final SimulatedTransport transport;
+  private final ObservedRaft raft;
+  private CompletableFuture<?> memberChange = CompletableFuture.completedFuture(null);
+
+  JGroupsNode(NodeEnvironment environment) {
+    transport = new SimulatedTransport(environment);
+    raft = new ObservedRaft(environment);
+    // Joining blocks until messages arrive, so it cannot run on the protocol executor.
+    new Thread(() -> connectChannel(environment), "main").start();
+  }
+
+  private void connectChannel(NodeEnvironment environment) {
+    long timeoutMillis = environment.getSettings().electionTimeoutMillis();
+    try {
+      JChannel channel = new EmptyChannel();
+      ProtocolStack stack = channel.getProtocolStack();
+      for (Protocol protocol :
+          List.<Protocol>of(
+              transport,
+              new PING(),
+              new MERGE3().setMinInterval(timeoutMillis).setMaxInterval(3 * timeoutMillis),
+              new FD_ALL3().setTimeout(2 * timeoutMillis).setInterval(timeoutMillis / 2),
+              new NAKACK2().useMcastXmit(false).setXmitInterval(timeoutMillis / 2),
+              new UNICAST3().setXmitInterval(timeoutMillis / 2),
+              new STABLE().setDesiredAverageGossip(10 * timeoutMillis),
+              new GMS()
+                  .printLocalAddress(false)
+                  .setJoinTimeout(timeoutMillis)
+                  .setMergeTimeout(3 * timeoutMillis)
+                  .setViewAckCollectionTimeout(timeoutMillis),
+              new ELECTION().voteTimeout(timeoutMillis),
+              raft)) {
+        stack.addProtocol(protocol.setProtocolStack(stack));
+      }
+      stack.init();
+      transport.getDiagnosticsHandler().setEnabled(false);
+      channel.name(raft.raftId()).connect("cluster");
+    } catch (Exception exception) {
+      environment.getObserver().reportFailure(exception);
+    }
+  }
+
+  @Override
+  public void receiveMessage(int sender, Object payload) {
+    if (raft.recovered) {
+      byte[] datagram = ((byte[]) payload).clone();
+      transport.receive(SimulatedTransport.createAddress(sender), datagram, 0, datagram.length);
+    }
+  }
+
+  @Override
+  public void proposeCommand(byte[] command, OperationCallback callback) {
+    callback.reportOutcome(
+        callLibrary(() -> raft.setAsync(command, 0, command.length))
+            .thenApply(index -> ByteBuffer.wrap(index).getLong()));
+  }
+
+  /** The library queues changes, so the next is requested only when the last has ended. */
+  @Override
+  public void changeVoters(long voters) {
+    long members = raft.getConfiguration().voters();
+    long missing = voters & ~members;
+    if (memberChange.isDone() && voters != members) {
+      String name =
+          NodeSet.formatNode(NodeSet.toArray(missing != 0 ? missing : members & ~voters)[0]);
+      memberChange =
+          callLibrary(() -> missing != 0 ? raft.addServer(name) : raft.removeServer(name));
+    }
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // The request may be ignored.
+  public void requestSnapshot() {
+    callLibrary(raft::snapshotAsync);
+  }
+
+  /** A member that does not lead refuses a request by an exception. */
+  private <T> CompletableFuture<T> callLibrary(Callable<CompletableFuture<T>> call) {
+    try {
+      return raft.recovered
+          ? call.call()
+          : CompletableFuture.failedFuture(new IllegalStateException("recovery has not ended"));
+    } catch (Exception exception) {
+      return CompletableFuture.failedFuture(exception);
+    }
+  }
+
+  /** The public constructors resolve the addresses of the machine's sockets. */
+  private static final class EmptyChannel extends JChannel {
+    EmptyChannel() {
+      super(false);
+      prot_stack = new ProtocolStack().setChannel(this);
+    }
+  }
+}

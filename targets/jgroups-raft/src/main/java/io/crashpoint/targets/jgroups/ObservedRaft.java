@@ -1,0 +1,194 @@
+package io.crashpoint.targets.jgroups;
+
+import io.crashpoint.target.KeyValueStateMachine;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.SnapshotSink;
+import io.crashpoint.target.SnapshotSource;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Digests;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.RecoveredState;
+import io.crashpoint.trace.SnapshotMetadata;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import org.jgroups.Address;
+import org.jgroups.conf.ClassConfigurator;
+import org.jgroups.protocols.raft.FileBasedLog;
+import org.jgroups.protocols.raft.InternalCommand;
+import org.jgroups.protocols.raft.LogEntry;
+import org.jgroups.protocols.raft.PersistentState;
+import org.jgroups.protocols.raft.RAFT;
+import org.jgroups.protocols.raft.Role;
+import org.jgroups.raft.StateMachine;
+import org.jgroups.util.Bits;
+import org.jgroups.util.ByteArrayDataInputStream;
+import org.jgroups.util.ExtendedUUID;
+import org.jgroups.util.Util;
+
+/**
+ * The library's protocol, with overrides that only observe. Its state machine interface carries no
+ * index, so the index is that of the entry which the library is reading.
+ */
+final class ObservedRaft extends RAFT implements StateMachine {
+  private static final int CHUNK_BYTES = 1 << 16;
+
+  boolean recovered;
+
+  private final NodeEnvironment environment;
+  private final KeyValueStateMachine values;
+  private long applyingIndex;
+
+  ObservedRaft(NodeEnvironment environment) {
+    this.environment = environment;
+    values = environment.getStateMachine();
+    setId(ClassConfigurator.getProtocolId(RAFT.class));
+    raftId(NodeSet.formatNode(environment.getNodeId()));
+    members(
+        Arrays.stream(NodeSet.toArray(environment.getInitialConfiguration().voters()))
+            .mapToObj(NodeSet::formatNode)
+            .toList());
+    logUseFsync(true);
+    resendInterval(environment.getSettings().heartbeatIntervalMillis());
+    sendCommitsImmediately(environment.getSettings().isLibraryEnabled("send_commits_immediately"));
+    int intervalEntries = environment.getSettings().snapshotIntervalEntries();
+    maxLogSize(intervalEntries == 0 ? Long.MAX_VALUE : intervalEntries * 32L);
+    stateMachine(this);
+    addRoleListener(
+        role ->
+            environment
+                .getObserver()
+                .reportClaim(
+                    role == Role.Leader
+                        ? new Event.BecameLeader(currentTerm())
+                        : new Event.SteppedDown()));
+  }
+
+  @Override
+  public void start() throws Exception {
+    log(
+        new FileBasedLog() {
+          @Override
+          public LogEntry get(long index) {
+            applyingIndex = recovered ? applyingIndex : index;
+            return super.get(index);
+          }
+        });
+    log().init(environment.getDataDirectory().toString(), null);
+    super.start();
+    environment.getObserver().reportRecovered(readState());
+    recovered = true;
+  }
+
+  @Override
+  protected void applyCommit(long index, boolean serializeResponse) throws Exception {
+    applyingIndex = index;
+    super.applyCommit(index, serializeResponse);
+    if (log().get(index).internal()) {
+      environment
+          .getObserver()
+          .reportClaim(new Event.ConfigurationApplied(index, getConfiguration()));
+    }
+  }
+
+  @Override
+  public byte[] apply(byte[] data, int offset, int length, boolean serializeResponse) {
+    values.applyCommand(applyingIndex, Arrays.copyOfRange(data, offset, offset + length));
+    return ByteBuffer.allocate(Long.BYTES).putLong(applyingIndex).array();
+  }
+
+  @Override
+  public void writeContentTo(DataOutput output) throws IOException {
+    SnapshotSource source = values.captureSnapshot();
+    output.writeLong(source.getTotalBytes());
+    for (byte[] chunk : source.readChunks(CHUNK_BYTES)) {
+      output.write(chunk);
+    }
+  }
+
+  @Override
+  public void readContentFrom(DataInput input) throws IOException {
+    SnapshotSink sink = values.beginRestore();
+    for (long remaining = input.readLong(); remaining > 0; remaining -= CHUNK_BYTES) {
+      byte[] chunk = new byte[(int) Math.min(remaining, CHUNK_BYTES)];
+      input.readFully(chunk);
+      sink.writeBytes(ByteBuffer.wrap(chunk));
+    }
+    sink.finishRestore();
+  }
+
+  Configuration getConfiguration() {
+    return new Configuration(toNodeSet(members()), 0, 0);
+  }
+
+  /** A snapshot has no index of its own: the library takes it to end at the log's first entry. */
+  private RecoveredState readState() throws IOException {
+    long firstIndex = log().firstAppended();
+    long voters = environment.getInitialConfiguration().voters();
+    SnapshotMetadata snapshot = null;
+    ByteBuffer snapshotBytes = log().getSnapshot();
+    if (snapshotBytes != null) {
+      PersistentState stored = new PersistentState();
+      stored.readFrom(new ByteArrayDataInputStream(snapshotBytes));
+      voters = toNodeSet(stored.getMembers());
+      snapshot =
+          new SnapshotMetadata(firstIndex, readTerm(firstIndex), new Configuration(voters, 0, 0));
+    }
+    long startIndex = Math.max(1, snapshot == null ? firstIndex : firstIndex + 1);
+    List<io.crashpoint.trace.LogEntry> entries = new ArrayList<>();
+    for (long index = startIndex; index <= lastAppended(); index++) {
+      LogEntry entry = log().get(index);
+      if (entry != null) {
+        byte[] command =
+            entry.length() == 0
+                ? new byte[0]
+                : Arrays.copyOfRange(
+                    entry.command(), entry.offset(), entry.offset() + entry.length());
+        voters = entry.internal() ? changeMembers(voters, command) : voters;
+        entries.add(
+            new io.crashpoint.trace.LogEntry(
+                index,
+                entry.term(),
+                entry.internal() || command.length == 0 ? 0 : Digests.hashCommand(command),
+                entry.internal() ? new Configuration(voters, 0, 0) : null));
+      }
+    }
+    Address candidate = log().votedFor();
+    return new RecoveredState(
+        currentTerm(),
+        candidate instanceof ExtendedUUID address
+            ? NodeSet.parseNode(Util.bytesToString(address.get(raft_id_key)))
+            : NodeSet.NO_NODE,
+        snapshot,
+        startIndex,
+        entries,
+        lastAppended(),
+        readTerm(lastAppended()),
+        commitIndex(),
+        getConfiguration(),
+        values.getDigest());
+  }
+
+  private long readTerm(long index) {
+    LogEntry entry = log().get(index);
+    return entry == null ? 0 : entry.term();
+  }
+
+  /** Returns {@code voters} after the serialized {@link InternalCommand}. */
+  private static long changeMembers(long voters, byte[] command) throws IOException {
+    ByteArrayDataInputStream input = new ByteArrayDataInputStream(command);
+    boolean addition = input.readByte() == InternalCommand.Type.addServer.ordinal();
+    long member = toNodeSet(List.of(Bits.readString(input)));
+    return addition ? voters | member : voters & ~member;
+  }
+
+  private static long toNodeSet(Collection<String> names) {
+    return names.stream().mapToLong(name -> NodeSet.createSingleton(NodeSet.parseNode(name))).sum();
+  }
+}

@@ -1,0 +1,86 @@
+package io.crashpoint.targets.sofajraft;
+
+import io.crashpoint.target.DeclaredStore;
+import java.io.IOException;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * A view of an open database that records each write in a journal, as RocksDB does in its
+ * write-ahead log. Writers take turns, so the journal has the order of the database.
+ */
+final class JournaledDatabase extends RocksDB {
+  /** The payload of the three writes is a serialized {@link WriteBatch}; the others have none. */
+  enum Call {
+    OPEN,
+    DESTROY,
+    PUT,
+    WRITE_BATCH,
+    DELETE_RANGE
+  }
+
+  private final RocksDB database;
+  private final DeclaredStore<Call> journal;
+
+  JournaledDatabase(RocksDB database, DeclaredStore<Call> journal) {
+    super(database.getNativeHandle());
+    disOwnNativeHandle();
+    this.database = database;
+    this.journal = journal;
+  }
+
+  @Override
+  public void put(ColumnFamilyHandle family, WriteOptions options, byte[] key, byte[] value)
+      throws RocksDBException {
+    try (WriteBatch batch = new WriteBatch()) {
+      batch.put(family, key, value);
+      writeBatch(Call.PUT, options, batch);
+    }
+  }
+
+  @Override
+  public void write(WriteOptions options, WriteBatch batch) throws RocksDBException {
+    writeBatch(Call.WRITE_BATCH, options, batch);
+  }
+
+  @Override
+  public void deleteRange(ColumnFamilyHandle family, byte[] beginKey, byte[] endKey)
+      throws RocksDBException {
+    try (WriteOptions options = new WriteOptions()) {
+      deleteRange(family, options, beginKey, endKey);
+    }
+  }
+
+  @Override
+  public void deleteRange(
+      ColumnFamilyHandle family, WriteOptions options, byte[] beginKey, byte[] endKey)
+      throws RocksDBException {
+    try (WriteBatch batch = new WriteBatch()) {
+      batch.deleteRange(family, beginKey, endKey);
+      writeBatch(Call.DELETE_RANGE, options, batch);
+    }
+  }
+
+  @Override
+  public void close() {
+    database.close();
+  }
+
+  private synchronized void writeBatch(Call call, WriteOptions options, WriteBatch batch)
+      throws RocksDBException {
+    byte[] payload = batch.data();
+    database.write(options, batch);
+    try {
+      if (options.sync()) {
+        journal.recordFlushingCall(call, payload);
+      } else {
+        journal.recordCall(call, payload);
+      }
+    } catch (IOException exception) {
+      throw (RocksDBException) new RocksDBException(exception.toString()).initCause(exception);
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package io.crashpoint.targets.sofajraft;
+
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.util.Endpoint;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Digests;
+import io.crashpoint.trace.LogEntry;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.RecoveredState;
+import io.crashpoint.trace.SnapshotMetadata;
+import io.crashpoint.trace.StateDigest;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between SOFAJRaft's peers, configurations and log and those of the trace. */
+final class SofaConversions {
+  private SofaConversions() {}
+
+  static PeerId createPeer(int node) {
+    return new PeerId("simulated", node + 1);
+  }
+
+  static int getNodeId(Endpoint endpoint) {
+    return endpoint.getPort() - 1;
+  }
+
+  static com.alipay.sofa.jraft.conf.Configuration createConfiguration(long voters) {
+    return new com.alipay.sofa.jraft.conf.Configuration(
+        Arrays.stream(NodeSet.toArray(voters)).mapToObj(SofaConversions::createPeer).toList());
+  }
+
+  static Configuration convertConfiguration(ConfigurationEntry entry) {
+    return convertPeers(entry.getConf().getPeers(), entry.getOldConf().getPeers());
+  }
+
+  static SnapshotMetadata convertSnapshot(SnapshotMeta meta) {
+    return new SnapshotMetadata(
+        meta.getLastIncludedIndex(),
+        meta.getLastIncludedTerm(),
+        convertPeers(
+            meta.getPeersList().stream().map(PeerId::parsePeer).toList(),
+            meta.getOldPeersList().stream().map(PeerId::parsePeer).toList()));
+  }
+
+  static byte[] copyBytes(ByteBuffer buffer) {
+    byte[] bytes = new byte[buffer.remaining()];
+    buffer.duplicate().get(bytes);
+    return bytes;
+  }
+
+  /** Reads back the state of {@code node}, a {@code NodeImpl} whose {@code init} has returned. */
+  static RecoveredState readState(
+      PrivateMembers node, @Nullable SnapshotMetadata snapshot, StateDigest state) {
+    LogManager log = node.readField("logManager", LogManager.class);
+    LogId last = log.getLastLogId(false);
+    long firstIndex = log.getFirstLogIndex();
+    List<LogEntry> entries = new ArrayList<>();
+    for (long index = firstIndex; index <= last.getIndex(); index++) {
+      com.alipay.sofa.jraft.entity.LogEntry entry = log.getEntry(index);
+      if (entry != null) {
+        entries.add(convertEntry(entry));
+      }
+    }
+    PeerId candidate = node.readField("votedId", PeerId.class);
+    return new RecoveredState(
+        node.readField("currTerm", Long.class),
+        candidate.isEmpty() ? NodeSet.NO_NODE : getNodeId(candidate.getEndpoint()),
+        snapshot,
+        firstIndex,
+        entries,
+        last.getIndex(),
+        last.getTerm(),
+        snapshot == null ? 0 : snapshot.index(),
+        convertConfiguration(node.readField("conf", ConfigurationEntry.class)),
+        state);
+  }
+
+  private static LogEntry convertEntry(com.alipay.sofa.jraft.entity.LogEntry entry) {
+    return new LogEntry(
+        entry.getId().getIndex(),
+        entry.getId().getTerm(),
+        entry.getType() == EntryType.ENTRY_TYPE_DATA
+            ? Digests.hashCommand(copyBytes(entry.getData()))
+            : 0,
+        entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION
+            ? convertPeers(entry.getPeers(), entry.getOldPeers())
+            : null);
+  }
+
+  private static Configuration convertPeers(List<PeerId> peers, @Nullable List<PeerId> oldPeers) {
+    return new Configuration(toNodeSet(peers), oldPeers == null ? 0 : toNodeSet(oldPeers), 0);
+  }
+
+  private static long toNodeSet(List<PeerId> peers) {
+    return peers.stream()
+        .mapToLong(peer -> NodeSet.createSingleton(getNodeId(peer.getEndpoint())))
+        .sum();
+  }
+}

@@ -1,0 +1,150 @@
+package io.crashpoint.targets.sofajraft;
+
+import com.alipay.sofa.jraft.FSMCaller;
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.closure.ReadIndexClosure;
+import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.rpc.RaftRpcServerFactory;
+import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.storage.LogStorage;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.OperationCallback;
+import io.crashpoint.target.TargetNode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
+/** One incarnation of a SOFAJRaft node. */
+final class SofaNode implements TargetNode {
+  private final NodeImpl node;
+  private final SofaRpcClient client;
+  private final SofaRpcServer server;
+  private final JournaledLogStorage logStorage;
+
+  /** Runs the operator's calls, which block and must not hold up replies. */
+  private final Executor operator = Executors.newSingleThreadExecutor();
+
+  private final SofaStateMachine stateMachine;
+
+  SofaNode(NodeEnvironment environment, NodeOptions options) {
+    PeerId peer = SofaConversions.createPeer(environment.getNodeId());
+    client = new SofaRpcClient(environment);
+    server = new SofaRpcServer(environment);
+    logStorage =
+        new JournaledLogStorage(environment, options.getLogUri(), options.getRaftOptions());
+    stateMachine = new SofaStateMachine(environment, () -> runOperatorCall(this::takeSnapshot));
+    SofaRpcFactory.registerClient(client);
+    RaftRpcServerFactory.addRaftRequestProcessors(server);
+    NodeManager.getInstance().addAddress(peer.getEndpoint());
+    options.setFsm(stateMachine);
+    options.setServiceFactory(
+        new DefaultJRaftServiceFactory() {
+          @Override
+          public LogStorage createLogStorage(String uri, RaftOptions raftOptions) {
+            return logStorage;
+          }
+        });
+    node = new NodeImpl("group", peer);
+    // The constructor returns first, so that a crash during the start still releases RocksDB.
+    environment.getProtocolExecutor().execute(() -> recoverNode(environment, options));
+  }
+
+  private void recoverNode(NodeEnvironment environment, NodeOptions options) {
+    if (!node.init(options)) {
+      environment.getObserver().reportFailure(new IOException("NodeImpl.init returned false"));
+      return;
+    }
+    PrivateMembers members = new PrivateMembers(NodeImpl.class, node);
+    members
+        .readField("fsmCaller", FSMCaller.class)
+        .addLastAppliedLogIndexListener(stateMachine::reportConfigurations);
+    environment
+        .getObserver()
+        .reportRecovered(
+            SofaConversions.readState(
+                members, stateMachine.loadedSnapshot, environment.getStateMachine().getDigest()));
+    stateMachine.recoveredLog.complete(members.readField("logManager", LogManager.class));
+  }
+
+  private boolean isRecovered() {
+    return stateMachine.recoveredLog.isDone();
+  }
+
+  @Override
+  public void receiveMessage(int sender, Object payload) {
+    Envelope envelope = (Envelope) payload;
+    if (envelope.reply()) {
+      client.completeCall(envelope.callId(), envelope.body());
+    } else if (isRecovered()) {
+      server.handleRequest(sender, envelope);
+    }
+  }
+
+  @Override
+  public void proposeCommand(byte[] command, OperationCallback callback) {
+    if (isRecovered()) {
+      node.apply(new Task(ByteBuffer.wrap(command), new SofaStateMachine.Write(callback)));
+    } else {
+      callback.onFailure();
+    }
+  }
+
+  @Override
+  public void requestRead(OperationCallback callback) {
+    if (!isRecovered()) {
+      callback.onFailure();
+      return;
+    }
+    node.readIndex(
+        new byte[0],
+        new ReadIndexClosure() {
+          @Override
+          public void run(Status status, long index, byte[] context) {
+            if (status.isOk()) {
+              callback.onSuccess(index);
+            } else {
+              callback.onFailure();
+            }
+          }
+        });
+  }
+
+  @Override
+  public void changeVoters(long voters) {
+    runOperatorCall(
+        () -> node.changePeers(SofaConversions.createConfiguration(voters), status -> {}));
+  }
+
+  /** The library compacts through its newest snapshot only when it is asked a second time. */
+  @Override
+  public void requestSnapshot() {
+    runOperatorCall(() -> node.snapshot(status -> takeSnapshot()));
+  }
+
+  private void takeSnapshot() {
+    node.snapshot(status -> {});
+  }
+
+  @Override
+  public void transferLeadership(int successor) {
+    runOperatorCall(() -> node.transferLeadershipTo(SofaConversions.createPeer(successor)));
+  }
+
+  private void runOperatorCall(Runnable call) {
+    if (isRecovered()) {
+      operator.execute(call);
+    }
+  }
+
+  @Override
+  public void releaseResources() {
+    logStorage.releaseNativeMemory();
+  }
+}

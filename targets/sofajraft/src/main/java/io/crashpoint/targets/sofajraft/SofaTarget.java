@@ -1,0 +1,92 @@
+package io.crashpoint.targets.sofajraft;
+
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import io.crashpoint.target.Capability;
+import io.crashpoint.target.DeclaredStore;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.NodeSettings;
+import io.crashpoint.target.SettingType;
+import io.crashpoint.target.Target;
+import io.crashpoint.target.TargetNode;
+import io.crashpoint.trace.ClaimLevel;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.ProtocolProfile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** Declares SOFAJRaft and starts its nodes. */
+public final class SofaTarget implements Target {
+  private static final String META_DIRECTORY = "meta";
+  private static final String SNAPSHOT_DIRECTORY = "snapshots";
+
+  @Override
+  public ProtocolProfile getProtocolProfile() {
+    return ProtocolProfile.JOINT_CONSENSUS.withClaimLevel(ClaimLevel.MESSAGES);
+  }
+
+  @Override
+  public Set<Capability> getCapabilities() {
+    return Set.of(Capability.LINEARIZABLE_READS, Capability.LEADERSHIP_TRANSFER);
+  }
+
+  /** The library's default for {@code sync_meta} is false, which promises no durable vote. */
+  @Override
+  public SortedMap<String, List<String>> getSettingChoices() {
+    return new TreeMap<>(
+        Map.of(
+            "replicator_pipeline", List.of("true", "true", "false"),
+            "max_entries_size", List.of("1024", "1", "8"),
+            "filter_before_copy_remote", List.of("false", "false", "true"),
+            "sync_meta", List.of("true")));
+  }
+
+  @Override
+  public Map<String, SettingType> getSettingTypes() {
+    return Map.of("max_entries_size", new SettingType.IntegerRange(1, 1 << 20));
+  }
+
+  @Override
+  public void formatNode(NodeEnvironment environment, Configuration initialConfiguration)
+      throws IOException {
+    DeclaredStore.formatJournal(environment);
+    Files.createDirectory(environment.getDataDirectory().resolve(META_DIRECTORY));
+    Files.createDirectory(environment.getDataDirectory().resolve(SNAPSHOT_DIRECTORY));
+  }
+
+  @Override
+  public TargetNode startNode(NodeEnvironment environment) throws IOException {
+    NodeSettings settings = environment.getSettings();
+    int timeoutMillis = Math.toIntExact(settings.electionTimeoutMillis());
+    NodeOptions options = new NodeOptions();
+    options.setElectionTimeoutMs(timeoutMillis);
+    options.setRpcDefaultTimeout(2 * timeoutMillis);
+    options.setSnapshotIntervalSecs(0);
+    options.setLogUri("/log");
+    options.setRaftMetaUri(environment.getDataDirectory().resolve(META_DIRECTORY).toString());
+    options.setSnapshotUri(environment.getDataDirectory().resolve(SNAPSHOT_DIRECTORY).toString());
+    options.setFilterBeforeCopyRemote(settings.isLibraryEnabled("filter_before_copy_remote"));
+    long voters = environment.getInitialConfiguration().voters();
+    if ((voters & NodeSet.createSingleton(environment.getNodeId())) != 0) {
+      options.setInitialConf(SofaConversions.createConfiguration(voters));
+    }
+    RaftOptions raftOptions = options.getRaftOptions();
+    raftOptions.setMaxElectionDelayMs(timeoutMillis);
+    raftOptions.setElectionHeartbeatFactor(
+        (int) Math.max(2, timeoutMillis / settings.heartbeatIntervalMillis()));
+    raftOptions.setMaxByteCountPerRpc(settings.snapshotChunkBytes());
+    raftOptions.setReplicatorPipeline(settings.isLibraryEnabled("replicator_pipeline"));
+    raftOptions.setMaxEntriesSize(settings.getLibraryInteger("max_entries_size", 1));
+    raftOptions.setSyncMeta(settings.isLibraryEnabled("sync_meta"));
+    // The defaults allocate megabytes for each start of a node.
+    raftOptions.setDisruptorBufferSize(1024);
+    raftOptions.setOpenStatistics(false);
+    return new SofaNode(environment, options);
+  }
+}
