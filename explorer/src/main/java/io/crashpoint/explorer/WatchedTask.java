@@ -148,7 +148,7 @@ public final class WatchedTask<T> extends FutureTask<T> {
       if (info.getLockOwnerId() < 0 || !visitedIds.add(info.getThreadId())) {
         return !isDone();
       }
-      info = ManagementFactory.getThreadMXBean().getThreadInfo(info.getLockOwnerId());
+      info = readThreadInfo(info.getLockOwnerId());
       if (info == null) {
         return !isDone();
       }
@@ -159,9 +159,15 @@ public final class WatchedTask<T> extends FutureTask<T> {
   private @Nullable ThreadInfo getThreadInfo() {
     Thread own = thread;
     Thread current = own == null ? null : SimulationThreads.findExecutingThread(own);
-    return current == null || isDone()
-        ? null
-        : ManagementFactory.getThreadMXBean().getThreadInfo(current.getId());
+    return current == null || isDone() ? null : readThreadInfo(current.getId());
+  }
+
+  /**
+   * Requests one frame, so that the JVM stops the thread first. With no frame it reads the running
+   * thread, which can crash JDK 25 while that thread switches continuations.
+   */
+  private static @Nullable ThreadInfo readThreadInfo(long threadId) {
+    return ManagementFactory.getThreadMXBean().getThreadInfo(threadId, 1);
   }
 
   /** Returns the wall-clock time for which the started task ran, or has run so far. */
