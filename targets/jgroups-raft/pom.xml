@@ -13,6 +13,7 @@
   <description>The adapter of jgroups-raft, bundled with its release 1.1.6</description>
 
   <properties>
+    <library.version>1.1.6.Final</library.version>
     <target.directory>${crashpoint.home}/targets/jgroups-raft</target.directory>
   </properties>
 
@@ -25,7 +26,7 @@
     <dependency>
       <groupId>org.jgroups</groupId>
       <artifactId>jgroups-raft</artifactId>
-      <version>1.1.6.Final</version>
+      <version>${library.version}</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -13,6 +13,7 @@
   <description>The adapter of SOFAJRaft, bundled with its release 1.4.1</description>
 
   <properties>
+    <library.version>1.4.1</library.version>
     <target.directory>${crashpoint.home}/targets/sofajraft</target.directory>
   </properties>
 
@@ -25,7 +26,7 @@
     <dependency>
       <groupId>com.alipay.sofa</groupId>
       <artifactId>jraft-core</artifactId>
-      <version>1.4.1</version>
+      <version>${library.version}</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

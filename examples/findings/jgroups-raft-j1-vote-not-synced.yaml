@@ -1,0 +1,7 @@
+# A power loss drops a granted vote.
+version: 1
+target: jgroups-raft
+steps:
+  - write: 1
+  - catch_up: all
+  - crash: {nodes: B, kind: power-loss, loss: all}

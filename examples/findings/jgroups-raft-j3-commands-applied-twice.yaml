@@ -1,0 +1,10 @@
+# B is killed after it wrote a snapshot and before it compacted its log.
+version: 1
+target: jgroups-raft
+steps:
+  - write: 5
+  - catch_up: all
+  - snapshot: {nodes: B, optional: true}
+  - wait: 1s
+addressed_faults:
+  - {node: B, incarnation: 1, phase: follower, role: entries.raft.tmp, call: create, occurrence: 1, kind: process-kill}

@@ -1,0 +1,14 @@
+# A is killed between the two deletions of a truncation, and recovers a voter change that it dropped.
+version: 1
+target: sofajraft
+steps:
+  - elect: A
+  - write: 3
+  - isolate: A
+  - change_voters: {to: [A, B], until: requested}
+  - elect: B
+  - write: 1
+  - heal: A
+  - wait: 3s
+addressed_faults:
+  - {node: A, incarnation: 1, phase: follower, role: delete-range, call: data-sync, occurrence: 1, kind: process-kill}
