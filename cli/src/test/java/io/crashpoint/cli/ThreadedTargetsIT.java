@@ -68,7 +68,7 @@ class ThreadedTargetsIT {
     int status =
         Main.createCommandLine()
             .setOut(new PrintWriter(output))
-            .execute("verify-target", "--target", target, "--runs", "1");
+            .execute("verify-target", "--target", target, "--runs", "2");
     assertThat(output.toString().lines())
         .allMatch(line -> line.startsWith("passed") || line.startsWith("off"));
     assertThat(status).isEqualTo(ExitStatus.PASS);
