@@ -47,6 +47,8 @@ installed snapshot covered everything. Each repetition now writes first. The pri
 - A crash armed in each repetition interrupted the cycle's own snapshot, which the snapshot step counts as complete, so the log
   was never compacted. The same step accepted an installed snapshot. The cycle now requires an own snapshot in one incarnation.
 - `log-gap-covered-by-snapshot` deletes nothing until it has more entries than it retains. Later repetitions now save that many.
+- With a cycle in every run, 2 of 10,000 runs of that variant still raised it, under a crash in each repetition. Later repetitions now
+  also wait until the usage is stable, so that the crash cannot cancel queued deletions.
 - The variant with 40 leftovers gained one in every third repetition, and had not reached its bound after 64. The slack rose
   from 8 to 48, and bytes in further files are judged by their count. A leak of less than 0.8 files a repetition is now missed in that run.
 

@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.step;
 
+import io.crashpoint.disk.ResourceUsage;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.step.Nodes;
@@ -32,9 +33,10 @@ final class FaultCycle {
 
   private static final int ENTRY_OVERHEAD_BYTES = 200;
   private static final int MAX_ATTEMPT_COUNT = 6;
+  private static final int MAX_WAIT_ELECTION_TIMEOUTS = 200;
   private static final int MAX_WRITE_STEP_COUNT = 500;
 
-  /** The first repetitions only look for growth, and so save a single entry each. */
+  /** The first repetitions only look for growth, so each saves one entry and awaits no deletion. */
   private static final int SHORT_REPETITION_COUNT = 4;
 
   private final RunContext context;
@@ -45,6 +47,8 @@ final class FaultCycle {
 
   /** The nodes that were members, and reached the leader, after every repetition. */
   private long measuredNodes = -1;
+
+  private long repetitionNumber;
 
   FaultCycle(RunContext context, Cluster cluster, Recorder recorder, StepDispatcher dispatcher) {
     this.context = context;
@@ -67,6 +71,7 @@ final class FaultCycle {
     }
     long repetitionCount = step.count();
     for (long count = 1; count <= repetitionCount; count++) {
+      repetitionNumber = count;
       for (int index = firstIndex; index < stepIndex; index++) {
         dispatcher.runStep(steps.get(index), index);
       }
@@ -135,6 +140,9 @@ final class FaultCycle {
         runSteps(
             List.of(new Step.Snapshot(nodes), new Step.Write(1), new Step.CatchUp(nodes)),
             stepIndex);
+    if (cause == null && repetitionNumber > SHORT_REPETITION_COUNT) {
+      cause = waitForStableUsage(cluster.selectNodes(nodes));
+    }
     return cause != null || checks.stream().allMatch(BooleanSupplier::getAsBoolean)
         ? cause
         : "a member crashed or saved no snapshot of its own";
@@ -171,6 +179,20 @@ final class FaultCycle {
     }
     // A larger retention excuses a file for each repetition anyway.
     return Math.min(entryCount, Step.RepeatCycle.LEAK_REPETITION_COUNT);
+  }
+
+  /** A slow disk may still have deletions queued, which the next crash would cancel. */
+  private @Nullable String waitForStableUsage(List<ClusterNode> nodes) {
+    List<ResourceUsage> previous = List.of();
+    for (int count = 0; count < MAX_WAIT_ELECTION_TIMEOUTS; count++) {
+      List<ResourceUsage> usages = nodes.stream().map(ClusterNode::measureUsage).toList();
+      if (usages.equals(previous)) {
+        return null;
+      }
+      previous = usages;
+      context.queue().runUntil(() -> false, context.getElectionTimeouts(1));
+    }
+    return "a member's files kept changing";
   }
 
   private long findReachableNodes() {

@@ -273,6 +273,6 @@ final class KafkaNode implements TargetNode {
               client.close();
               log.close();
             },
-            environment.getProtocolExecutor()::execute);
+            environment.getProtocolExecutor());
   }
 }
