@@ -75,7 +75,7 @@ public final class LivenessCheck {
     long bound = corrupted ? context.getElectionTimeouts(10) : getBoundMicros();
     if (!waitUntil(() -> isWriteSaved() && findLaggingMember() == null, this::addWrite, bound)) {
       reportStall(
-          isWriteSaved() || cluster.getLeader() == null ? findLaggingMember() : cluster.getLeader(),
+          isWriteSaved() ? findLaggingMember() : findBlockingNode(),
           isWriteSaved() ? "the node did not apply a saved write" : "the cluster saved no write",
           bound);
     } else if (!corrupted) {
@@ -252,6 +252,14 @@ public final class LivenessCheck {
       }
     }
     return null;
+  }
+
+  /** A node that an I/O error has stalled can block a quorum, which is no fault of the others. */
+  private @Nullable ClusterNode findBlockingNode() {
+    return cluster.getNodes().stream()
+        .filter(node -> node.isRunning() && node.wasIoErrorInjected())
+        .findFirst()
+        .orElseGet(() -> cluster.getLeader() == null ? findLaggingMember() : cluster.getLeader());
   }
 
   private void reportStall(@Nullable ClusterNode stalledNode, String problem, long timeoutMicros) {
