@@ -15,6 +15,9 @@ them one byte over, so refused) and the usual other steps, 3 of 10 seeds found t
 over 1 MiB short (a script with one 16 MiB command takes about 0.25 s), raised `d` to 4 MB and the limit's share to 30%. These changes
 were measured only together; `benchmarks/RESULTS.md` has the result.
 
+Before those changes, `benchmarks/detection --variants recovered-state,no-sizes --seeds 3 --cap 100` on 58 mutants gave geometric means of 7.06
+search seconds with sizes and load and 6.69 without, on one-core virtual machines of differing speed. I did not repeat it after them.
+
 Constants come from the bytecode through the target's class loader. Wrapping the target instead would have hidden its class from
 callers that ask for its loader, and a new parameter of `ScenarioFactory` would let two callers expand one seed differently.
 
