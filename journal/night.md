@@ -22,3 +22,13 @@ full-size profile stands in while the queue is empty.
 
 The corpus travels in the campaign's configuration and fingerprint, so a fleet plans from the same input as its client.
 It holds only runs with coarse novelty. Nearly every run finds a new signature, so those would not bound it.
+
+## Measured
+
+At fcde063, `benchmarks/detection --variants nightly --seeds 1 --first-seed 521 --cap 120`, with only the C1 compiler on a busy
+machine, found 60 of the 63 mutants of the catalogue and `unseen` that need no upgrade. The other three had 441 to 810 runs by
+then. With more time the same seed found them after 1,685, 2,430 and 2,636 runs; the default needed 2,745 for the second.
+
+A default campaign of 3,000 runs (133 search seconds) left a corpus of 545 seeds. A second one of 600 runs (45 s), which
+could repeat 300 of them, reached the same number of situations and library sites. That is a third of the CPU, not a tenth, and a
+fresh campaign of 600 runs was not run for comparison.
