@@ -139,6 +139,19 @@ class ClaimLevelTest {
   }
 
   @Test
+  void letsALeaderReplaceAnAcknowledgedEntryBeforeItReportsItsElection() {
+    Script script =
+        acknowledge(createScript(ClaimLevel.MESSAGES), 2)
+            .deliver(C, A, new Message(Kind.APPEND_REQUEST, 2, 2, 2, false));
+    apply(script, A, 2, 13, FIRST_STATE).emit(C, new Event.BecameLeader(2));
+    assertThat(
+            listCauses(
+                restart(
+                    script, 1, ABC, new LogEntry(1, 1, 11, null), new LogEntry(2, 1, 12, null))))
+        .isEmpty();
+  }
+
+  @Test
   void letsACoordinatorWithAStaleLogAppointTheLeader() {
     ProtocolProfile appointed =
         ProtocolProfile.JOINT_CONSENSUS.withLeaderElection(

@@ -37,6 +37,8 @@ final class PromiseRules {
           castVote(node, new Vote(message.term(), receiver));
         }
       }
+      // A library may notify of its leadership only after followers have applied its entries.
+      case APPEND_REQUEST, HEARTBEAT -> history.raiseTerm(message.term());
       case APPEND_RESPONSE, SNAPSHOT_RESPONSE -> {
         if (message.success() && message.index() > 0) {
           LifecycleRules.requireRecovered(model, node, "acknowledged");
