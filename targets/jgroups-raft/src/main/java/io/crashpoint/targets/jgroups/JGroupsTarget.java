@@ -23,9 +23,10 @@ public final class JGroupsTarget implements Target {
         ClaimLevel.MESSAGES);
   }
 
+  /** With immediate commits, each response can cause several requests, and a run may not end. */
   @Override
   public SortedMap<String, List<String>> getSettingChoices() {
-    return new TreeMap<>(Map.of("send_commits_immediately", List.of("false", "true")));
+    return new TreeMap<>(Map.of("send_commits_immediately", List.of("false")));
   }
 
   @Override
