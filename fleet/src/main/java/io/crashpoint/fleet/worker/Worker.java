@@ -38,8 +38,8 @@ public final class Worker {
   private static final long CONTACT_INTERVAL_MILLIS = 1_000;
   private static final long LOG_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
-  /** Bounds memory while the ledger is unavailable: about two minutes of results. */
-  private static final int MAX_UNSENT_BATCHES_PER_THREAD = 128;
+  /** Bounds memory while the ledger is unavailable: a minute of the shortest batches. */
+  private static final int MAX_UNSENT_BATCHES_PER_THREAD = 600;
 
   /** After a stop request, the time that the batches in progress get. */
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(12);

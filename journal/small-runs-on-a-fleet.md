@@ -1,0 +1,62 @@
+# Small runs on a fleet
+
+## Problem
+
+Small runs on 1,000 workers are up to 100,000 results a second; 9,100 had been measured. Workers idled through a failover, a
+batch's answer waited a second at the 99th percentile, and rounds were sized by hand.
+
+## What a small result is
+
+The first guess was that rows cost the most. But a batch already was one row. Results of the default campaign, read from a ledger, had
+1,320 bytes at run 5,000, with 13 new crash contexts and 13 new signatures each, and both counts fall only with the run count to
+the power 0.3. So the coverage map, which every worker, coordinator and client holds, never stops growing. The old load generator
+drew two probes a run and hid that. `SmallResults` has the measured shape.
+
+`StageBenchmark` gives thread CPU a result, on a machine that other work kept busy. One run each. The two columns also differ by the
+planner's hit feedback, which was removed between them: 15% of the first profile, and a tenth of the keys.
+
+| At run 1,500,000 | Before | After | Change |
+|---|---|---|---|
+| Planning, on one thread | 16.6 µs | 6.0 µs | The key limit: fewer cache misses and queued follow-ups |
+| Planner's live heap | 870 MiB, growing | 268 MiB; 370 MiB from 2,600,000 runs on | The key limit. Open rounds are the rest |
+| Keys that each worker downloads | 11.7 a run | 0 | The key limit |
+| Stored bytes | 551 | 247 | Deflate level 1, on the worker |
+| Packing; unpacking | 6.7; 7.3 µs | 11.8; 8.5 µs | Its price. Unpacking now runs on all cores, a round ahead of the planner |
+
+Options for the map: dropping every later key would end guided runs and freeze the count of recovered states; a cache with eviction
+would have to be equal on every worker in every round. Chosen: the first million keys of a kind go to the workers, and later
+signatures pass through an UltraLogLog sketch on the planner, which changes only for a new key and also estimates the count.
+
+## The second of waiting
+
+One request both completed a batch and asked for the next, and an idle worker's request waits up to a second for work. They are now two
+requests on two threads. With 100 real workers the 99th percentile is 80 to 260 ms.
+
+## Failover
+
+A deep prefetch would delay every round and every merge check, also when nothing fails, and was not built. Instead each coordinator
+copies the unleased batches once a second, and leases its hash share of them while the ledger does not answer. Leases never mattered
+for correctness. What limits this is the open work:
+
+| The primary is paused; commits resume after 28 s | Busy in the next minute | Why |
+|---|---|---|
+| 100 workers on machines, 85 s after they were first all busy | 57% | The open rounds ran out after 14 s |
+| 3 workers on one machine, after 133 s | 92% | |
+
+Open runs are half of the closed ones, and slow batches keep executed rounds open. So a campaign needs about three minutes at its
+full rate before it bridges a failover. The first row used a timeout of 400 ms before leasing from memory, the second 1 s.
+
+## Rounds
+
+The formula was right, and only its ceiling of 1,000 needed tuning away. A growing lag with small rounds would close rounds more evenly, but
+changes every runner's contract, and was not built. The ramp from 8 open runs took 90 s on 100 cold workers. Half of that is cold JVMs
+taking turns: each of the first rounds waits up to 12 s for a worker's first batch, and its backup goes to another cold worker.
+Preferring warm workers is the next thing to try.
+
+## The load test missed its goal
+
+1,000 clients offered 110,000 results a second to two 8-core coordinators and three 4-core store members. After a ramp of 45 s the rate
+averaged 70,000, and its best 15 s were 87,000. The coordinators used 4.7 cores and the primary 1.6. In the best intervals a round of
+100,000 closed every 1.15 s, so the planner's thread is the likely limit: it also publishes the batches and saves the page's snapshot.
+The worst intervals coincide with repeated batches, 2% in all: a loaded ledger took over 400 ms, so one coordinator leased from memory what the
+other leased from the ledger. The timeout is now 1 s; the load test was not repeated.
