@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 /** What the coordinators' pages show about each campaign, so that any of them can serve it. */
 public final class PageTable {
   /**
+   * The stored data of one page.
+   *
    * @param snapshotAgeMillis the time since a coordinator last saved {@code snapshot}
    * @param resultAgeMillis the time since the snapshot's run count last rose, or since the first
    *     snapshot
