@@ -63,6 +63,19 @@ and never for full-size runs. Turning it on showed that the variant `alternating
 copy was damaged. That was the variant's fault, not the rule's; it now renames three copies. (Two still lost a vote in 7 of 10,000 runs, when one was unsynced and the other damaged.) Damage to its last write in place
 would still go unnoticed, and the model spares that write because it looks torn.
 
+## Cost and reach
+
+Before the leak rule was made stricter, with `faults.cycle_percent` at 4 (now 6), on virtual machines:
+
+- 59 other mutants, two seeds each, a cap of 60 s: the geometric mean of search time was 10.7 s with these faults and 9.8 s
+  without (`--variants recovered-state,no-life-cycle`).
+- Four reported mutants that the blind campaign had missed, 10 seeds, a cap of 130 s, no longer blind:
+  `recovery-checks-segments-against-current-size` 10, `full-segments-stay-open-until-compaction` 10,
+  `snapshot-not-resent-after-disk-loss` 6, `stalled-transfer-blocks-compaction` 4. The last two need an install, which only
+  small segments provoke, and then the same leader throughout.
+
+`check --upgrade-from` with the library of 0.1.0 passed 35,909 runs after the fixes, but for the wait for stable usage.
+
 ## What it found
 
 - `raft` could not start on a full disk even when a superseded snapshot took the space, because recovery wrote a segment
