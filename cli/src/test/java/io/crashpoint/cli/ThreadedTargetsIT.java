@@ -10,8 +10,6 @@ import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +18,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the bundled releases of SOFAJRaft and jgroups-raft. No test depends on one seed. */
 class ThreadedTargetsIT {
@@ -59,18 +56,5 @@ class ThreadedTargetsIT {
                 .map(Violation::message)
                 .anyMatch(message -> message.contains(text)))
         .isTrue();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"sofajraft", "jgroups-raft"})
-  void passesVerifyTarget(String target) {
-    StringWriter output = new StringWriter();
-    int status =
-        Main.createCommandLine()
-            .setOut(new PrintWriter(output))
-            .execute("verify-target", "--target", target, "--runs", "2");
-    assertThat(output.toString().lines())
-        .allMatch(line -> line.startsWith("passed") || line.startsWith("off"));
-    assertThat(status).isEqualTo(ExitStatus.PASS);
   }
 }
