@@ -19,7 +19,7 @@ $unsafe{HtmlReport.renderStyle()}
 .status { display: inline-block; margin-right: 10px; color: var(--accent); font-weight: 700; }
 .status::first-letter { text-transform: uppercase; }
 #state { display: inline-block; }
-header .counts { display: grid; grid-template-columns: repeat(auto-fill, minmax(140px, 1fr)); gap: 10px 16px; margin: 12px 0 0; padding: 0; border: 0; }
+header .counts { display: grid; grid-template-columns: repeat(auto-fit, minmax(140px, 1fr)); gap: 10px 16px; margin: 12px 0 0; padding: 0; border: 0; }
 header .counts dd { font-size: 18px; }
 .fact { white-space: nowrap; }
 progress { display: block; width: 100%; height: 14px; accent-color: var(--accent); }
