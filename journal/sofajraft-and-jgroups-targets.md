@@ -29,8 +29,8 @@ retransmission protocols over a transport without sockets. That took five consta
 interfaces, the local host, literal addresses, an unseeded `SplittableRandom` and `LocalDateTime.now(zone)`.
 
 With `send_commits_immediately` among the choices, the ninth run of a campaign was still exchanging append
-responses after more than a minute. Without it, the longest of 641 runs took 2.7 CPU seconds. The guess, not verified, is
-that each response causes a commit message to every lagging follower.
+responses after more than a minute. Without it, the longest of 641 runs took 2.7 CPU seconds. Stack samples of two such runs showed
+`Leader.sendCommitMessageToFollower`: a response causes a commit message to every lagging follower.
 
 ## Left open
 
