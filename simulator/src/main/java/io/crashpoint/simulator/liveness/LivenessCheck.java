@@ -119,11 +119,13 @@ public final class LivenessCheck {
   }
 
   /**
-   * Returns a bound on the time that a slow disk needs for the whole log, which it may still have
-   * queued.
+   * Returns a bound on the time that a slow disk needs for the longest log, saved or not, which it
+   * may still have queued.
    */
   private long getBacklogMicros() {
-    return SYNCS_PER_ENTRY * validator.getSavedIndex() * context.getMicros(Setting.DISK_LATENCY);
+    return SYNCS_PER_ENTRY
+        * getLastIndex(cluster.resolveNodes(Nodes.ALL))
+        * context.getMicros(Setting.DISK_LATENCY);
   }
 
   /**
