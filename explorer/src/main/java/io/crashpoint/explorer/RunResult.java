@@ -1,5 +1,6 @@
 package io.crashpoint.explorer;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
@@ -84,6 +85,7 @@ public record RunResult(
   }
 
   /** Returns whether the run was repeated with a mask, to get past a muted finding. */
+  @JsonIgnore
   public boolean isMasked() {
     return findings.stream().anyMatch(finding -> !finding.seed().equals(seed))
         && !SeedToken.parse(seed).schedule().masks().isEmpty();

@@ -20,7 +20,8 @@ public final class LibraryLog {
   /** {@code text} may hold any part of any number of lines. */
   void appendText(long timeMicros, int node, String text) {
     StringBuilder partialLine = partialLines.computeIfAbsent(node, unused -> new StringBuilder());
-    for (char character : text.toCharArray()) {
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
       if (character == '\n') {
         lines.add(new Line(timeMicros, node, partialLine.toString()));
         partialLine.setLength(0);
