@@ -17,7 +17,8 @@ class ExitStatusIT {
   private static final String NO_CRASHES = "runs: 4\nstrategy: random\nsteps: [{write: 1}]\n";
 
   private static final String NO_FAULTS =
-      "faults: {crashes: 0, io_errors: 0, lost_disk_percent: 0, disk_rollback_percent: 0, random_steps: 0, installs: 0, voter_changes: 0, partitions: 0, leader_changes: 0}";
+      "faults: {crashes: 0, io_errors: 0, lost_disk_percent: 0, disk_rollback_percent: 0, random_steps: 0, installs: 0, voter_changes: 0, partitions: 0, leader_changes: 0,"
+          + " clean_stops: 0, reconfigurations: 0, rejoin_percent: 0, state_machine_errors: 0, resource_limits: 0, cycle_percent: 0}";
 
   @TempDir Path directory;
 

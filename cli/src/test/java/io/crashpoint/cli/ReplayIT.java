@@ -88,7 +88,9 @@ class ReplayIT {
             .output();
 
     String explanation = output.substring(0, output.indexOf("  replay "));
-    assertThat(checkOutput).contains(explanation);
+    // Only check attributes a finding; it prints the cause between the headline and the promise.
+    assertThat(checkOutput.replaceFirst("(?ms)^  cause .*?(?=^  promise )", ""))
+        .contains(explanation);
     assertThat(explanation)
         .containsSubsequence(
             "violation[durable-entry-lost]",
