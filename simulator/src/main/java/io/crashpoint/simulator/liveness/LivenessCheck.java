@@ -105,7 +105,23 @@ public final class LivenessCheck {
             .mapToLong(LivenessCheck::getBlockedMicros)
             .max()
             .orElse(0);
-    return context.getLivenessBoundMicros() + blockedMicros + getBacklogMicros();
+    return Math.max(context.getLivenessBoundMicros(), getBurstMicros())
+        + blockedMicros
+        + getBacklogMicros();
+  }
+
+  /**
+   * Returns a bound on the time to replicate all bursts one entry at a time. A node that is down
+   * may hold them.
+   */
+  private long getBurstMicros() {
+    long entryCount =
+        context.scenario().steps().stream()
+            .mapToLong(step -> step instanceof Step.Burst burst ? burst.count() : 0)
+            .sum();
+    return entryCount
+        * SYNCS_PER_ENTRY
+        * (context.getMicros(Setting.DISK_LATENCY) + context.getMicros(Setting.NETWORK_DELAY));
   }
 
   /** Returns how long {@code step} may still hold up tasks or messages when faults end. */

@@ -1,0 +1,31 @@
+# Soaks of the life-cycle, size and thread faults
+
+Each feature had passed a few thousand runs. Their false alarms came at about one in 100,000, so only large soaks showed them.
+The soak mixes default runs (39), runs with a rollback (60), with a lost disk (6) and of full size (1).
+
+| Alarm | Wrong side | State |
+|---|---|---|
+| No leader: a lost voter had the newest log, and its peers needed its vote in a voter set of two | Library | Fixed: it may campaign |
+| `resource-leak`, twice in 735,000 runs: deletions were still queued | Checker | Fixed |
+| `no-progress` after a burst of 70,000 unsaved entries on a slow disk | Checker | The bound counts the longest log |
+| The same, twice in 1,603,343 runs at 2ad3fae | Checker | My first fix was too narrow: it counted no round trips, and no entries of a node that is down. The bound now counts the scenario's bursts. No soak has run since |
+
+Open at 2ad3fae:
+
+- `examples/nightly.yaml --runs 200000 --seed 20270351` has one violation among its first 107,866 runs. The machine was released
+  before the report, so its rule is unknown.
+- With seed 20270352, runs 135,224 and 159,409 are inconclusive: an addressed fault of a guided run was not injected.
+- Three runs of one guided family are inconclusive: a probe's violation did not show in the whole cluster, after 2,100,000 events.
+- One run had not ended after 91 s.
+- `entry-above-batch-limit-never-sent` makes runs so slow that its campaign ends undecided. `empty-snapshot-keeps-previous-state`
+  needs a snapshot of zero bytes, and `snapshot-remainder-overflows-int` one above 2 GiB; the default campaign has neither.
+
+## Blind misses fixed by kind
+
+The blind score on `mutants/reported` was 19 of 30. Three kinds had no owner among the planned faults:
+
+| Kind | Cause | Change |
+|---|---|---|
+| An error in a later read of a recovery | Only a role's first read had the same address on every JDK | A short stack walk finds unbuffered reads. Found in 1 of 3 seeds; in 3 of 3, within 35 runs, once each read's number became part of its site |
+| An exception from the state machine | No such fault | `fail_state_machine`; found in the first run |
+| A message storm without progress | The run's event limit came before the liveness bound, so it was inconclusive | A storm ends the wait like a timeout |
