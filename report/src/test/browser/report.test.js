@@ -79,7 +79,7 @@ test("markup in an exception and a profile name stays text", async () => {
 });
 
 test("an incomplete campaign shows its growth and the situation that it missed", async () => {
-  const config = writeConfig("coverage", { runs: 100, faults: { io_errors: 0, lost_disk_percent: 0 }, require: { situations: ["lost-disk"] } });
+  const config = writeConfig("coverage", { runs: 100, faults: { io_errors: 0, lost_disk_percent: 0, rejoin_percent: 0 }, require: { situations: ["lost-disk"] } });
   const { page } = await openReport("coverage", 3, [config]);
 
   assert.match(await page.innerText("#checks"), /incomplete\s+situations\s+lost-disk/);
