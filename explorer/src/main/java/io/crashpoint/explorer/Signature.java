@@ -18,7 +18,7 @@ public record Signature(long classHash, long stateHash) {
     return hashes.length == 0 ? NONE : new Signature(hashes[0], hashes[1]);
   }
 
-  /** Returns the stored form. */
+  /** Returns the form in a ledger's results: empty for {@link #NONE}, otherwise both hashes. */
   @JsonValue
   long[] encode() {
     return equals(NONE) ? new long[0] : new long[] {classHash, stateHash};

@@ -23,6 +23,11 @@ public final class ProbeEvaluator {
   /** Losses to try at the end of a recovery; within it, only the two extreme ones. */
   private static final int MAX_END_CRASH_COUNT = 8;
 
+  // The damage classes of a signature. Torn data has one for each size class of the unsynced bytes.
+  private static final int WHOLE_OPERATIONS_CLASS = 0;
+  private static final int UNSYNCED_STATE_CLASS = 1;
+  private static final int FIRST_TORN_DATA_CLASS = 2;
+
   private final Prober prober;
   private final DiskModel model;
   private final KnownFeatures contexts;
@@ -148,10 +153,10 @@ public final class ProbeEvaluator {
     CallAddress address = crashPoint.address();
     long damage =
         switch (CrashDamageKind.classifyCrash(effect)) {
-          case NONE, PARTIAL_OPERATIONS -> 0;
-          case UNSYNCED_STATE -> 1;
+          case NONE, PARTIAL_OPERATIONS -> WHOLE_OPERATIONS_CLASS;
+          case UNSYNCED_STATE -> UNSYNCED_STATE_CLASS;
           case TORN_DATA ->
-              2
+              FIRST_TORN_DATA_CLASS
                   + CrashContext.classifySize(
                       crashPoint.disk().listFiles().stream()
                           .mapToLong(FileSummary::unsyncedBytes)
