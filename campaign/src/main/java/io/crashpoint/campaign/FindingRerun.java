@@ -58,7 +58,7 @@ final class FindingRerun {
         build.createCampaign(
             file.config()
                 .withProfile(profile.withoutFaults("rerun of " + file.id()))
-                .withOption(Option.STRATEGY, Strategy.RANDOM.ordinal()));
+                .withOption(Option.STRATEGY, Strategy.RANDOM));
     executor = new RunExecutor(campaign, build.target());
     recorded =
         Schedule.createFresh(0, file.config().getLong(Option.SEED)).withFaults(profile.faults());

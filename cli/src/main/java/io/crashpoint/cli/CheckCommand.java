@@ -161,12 +161,11 @@ final class CheckCommand implements Callable<Integer> {
     return timeLimit == null ? config : config.withOpenEnd();
   }
 
-  private static CampaignConfig overrideOption(
-      CampaignConfig config, Option option, @Nullable String text) {
+  private static <T> CampaignConfig overrideOption(
+      CampaignConfig config, Option<T> option, @Nullable String text) {
     return text == null
         ? config
         : config.withOption(
-            option,
-            Option.encodeValue(Main.parseOption("--" + option.getKey(), text, option.getType())));
+            option, Main.parseOption("--" + option.getKey(), text, option.getType()));
   }
 }

@@ -58,7 +58,7 @@ class MicroRaftIT {
 
   private static CampaignConfig readFinding(String name) {
     return ConfigReader.read(FINDINGS.resolve("microraft-" + name + ".yaml"))
-        .withOption(Option.STRATEGY, Strategy.RANDOM.ordinal());
+        .withOption(Option.STRATEGY, Strategy.RANDOM);
   }
 
   private static CampaignConfig createCampaign(String store) {

@@ -57,8 +57,8 @@ public final class Fingerprints {
     HashStream64 hash = Hashing.komihash5_0().hashStream();
     hash.putString(checkerId).putString(campaign.buildId()).putString(campaign.config().text());
     campaign.config().corpus().forEach(hash::putString);
-    for (Option option : Option.values()) {
-      hash.putLong(campaign.config().getLong(option));
+    for (Option<?> option : Option.listOptions()) {
+      hash.putString(campaign.config().getValue(option).toString());
     }
     return RunResult.formatDigest(hash.getAsLong());
   }

@@ -9,6 +9,7 @@ import io.crashpoint.explorer.plan.Round;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.config.Strategy;
 import io.crashpoint.scenario.seed.Schedule;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,7 +32,7 @@ final class LocalResultStoreTest {
             new Campaign("raft", "other", CONFIG),
             new Campaign("raft", "build", CONFIG.withOption(Option.SEED, 2)),
             new Campaign("raft", "build", CONFIG.withOption(Option.RUNS, 2)),
-            new Campaign("raft", "build", CONFIG.withOption(Option.STRATEGY, 1)),
+            new Campaign("raft", "build", CONFIG.withOption(Option.STRATEGY, Strategy.RANDOM)),
             new Campaign(
                 "raft",
                 "build",

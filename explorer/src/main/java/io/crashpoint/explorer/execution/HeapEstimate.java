@@ -16,7 +16,7 @@ public record HeapEstimate(long runBytes) {
         config.profiles().stream()
             .flatMap(profile -> profile.getChoices(Setting.SNAPSHOT_BYTES).stream())
             .reduce(
-                config.isEnabled(Option.ENLARGED_PERCENT)
+                config.getLong(Option.ENLARGED_PERCENT) > 0
                     ? 2 * Settings.FULL_SIZE_SNAPSHOT_BYTES
                     : 0,
                 Math::max);

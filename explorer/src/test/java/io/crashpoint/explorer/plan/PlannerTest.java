@@ -92,7 +92,7 @@ class PlannerTest {
         runCampaign(
             createPlanner("runs: 400"),
             task -> createPass(task, task.runId() == 200 ? 77 : 5, task.runId() + 100));
-    int round = tasks.get(200).round() + (int) Option.ROUND_LAG.getDefaultValue();
+    int round = tasks.get(200).round() + Option.ROUND_LAG.getDefaultValue().intValue();
     assertThat(
             tasks.stream()
                 .filter(task -> task.round() >= round && task.originSignature() != 0)

@@ -11,6 +11,7 @@ import io.crashpoint.explorer.plan.Round;
 import io.crashpoint.fleet.protocol.CampaignSpecification;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.fleet.protocol.Messages;
+import io.crashpoint.fleet.protocol.OptionCodec;
 import io.crashpoint.fleet.protocol.Prefetcher;
 import io.crashpoint.ledger.CampaignState;
 import io.crashpoint.ledger.Fingerprints;
@@ -140,7 +141,7 @@ public final class RemoteRunner implements CampaignRunner {
             campaign.target(),
             campaign.buildId(),
             config.text(),
-            config.options(),
+            OptionCodec.encodeOptions(config),
             IntStream.range(0, config.profiles().size())
                 .mapToObj(index -> factory.formatSeed(Schedule.createFresh(index, 0)))
                 .toList(),

@@ -19,7 +19,6 @@ import io.crashpoint.ledger.Completion;
 import io.crashpoint.ledger.CompletionOutcome;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.PageTable;
-import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.seed.SeedToken;
 import java.io.IOException;
@@ -451,7 +450,7 @@ final class CoordinatorTest {
             "raft",
             "build",
             "full_size: true",
-            new TreeMap<>(Map.of(Option.RUNS, runCount)),
+            new TreeMap<>(Map.of("RUNS", runCount)),
             List.of(SEED),
             List.of(),
             List.of(),

@@ -2,9 +2,10 @@ package io.crashpoint.scenario.config;
 
 import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.PhaseFilter;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param text the file's content, from which {@link ConfigReader#parse} builds an equal
  *     configuration
  * @param target the target that the file names, or null
- * @param options the options that the file or the command line gives
+ * @param options the values that the file or the command line gives, each of its option's type
  * @param finding in a finding file, the recorded id, rule, seed, build, trace_digest and message;
  *     otherwise empty
  * @param corpus the seeds that run before any other, from the baseline
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record CampaignConfig(
     String text,
     @Nullable String target,
-    SortedMap<Option, Long> options,
+    Map<Option<?>, Object> options,
     List<Profile> profiles,
     SortedMap<String, String> finding,
     Policy policy,
@@ -32,23 +33,28 @@ public record CampaignConfig(
   /** The largest run count, which stands for no limit. */
   static final long OPEN_END_RUN_COUNT = 1_000_000_000;
 
-  public long getLong(Option option) {
-    if (option == Option.RUNS && !options.containsKey(option) && isEnabled(Option.MIN_RUNS)) {
-      return getLong(Option.MIN_RUNS);
+  @SuppressWarnings("unchecked") // See options.
+  public <T> T getValue(Option<T> option) {
+    if (option == Option.RUNS && !options.containsKey(option) && getLong(Option.MIN_RUNS) > 0) {
+      return (T) getValue(Option.MIN_RUNS);
     }
-    return options.getOrDefault(option, option.getDefaultValue());
+    return (T) options.getOrDefault(option, option.getDefaultValue());
   }
 
-  public int getInt(Option option) {
+  public long getLong(Option<Long> option) {
+    return getValue(option);
+  }
+
+  public int getInt(Option<Long> option) {
     return Math.toIntExact(getLong(option));
   }
 
-  public boolean isEnabled(Option option) {
-    return getLong(option) != 0;
+  public boolean isEnabled(Option<Boolean> option) {
+    return getValue(option);
   }
 
   public Strategy getStrategy() {
-    return isSweep() ? Strategy.EXHAUSTIVE : Strategy.values()[getInt(Option.STRATEGY)];
+    return isSweep() ? Strategy.EXHAUSTIVE : getValue(Option.STRATEGY);
   }
 
   /**
@@ -70,22 +76,26 @@ public record CampaignConfig(
   }
 
   public Nodes getSweepNodes() {
-    return Nodes.decode(getLong(Option.SWEEP_NODES));
+    return getValue(Option.SWEEP_NODES);
   }
 
   public PhaseFilter getSweepPhase() {
-    return PhaseFilter.values()[getInt(Option.SWEEP_PHASE)];
+    return getValue(Option.SWEEP_PHASE);
   }
 
   public boolean isSweep() {
-    return isEnabled(Option.SWEEP_NODES);
+    return !getSweepNodes().isEmpty();
   }
 
   /** Returns this configuration with {@code option} overridden; {@link #text} does not change. */
-  public CampaignConfig withOption(Option option, long value) {
-    SortedMap<Option, Long> changed = new TreeMap<>(options);
+  public <T> CampaignConfig withOption(Option<T> option, T value) {
+    Map<Option<?>, Object> changed = new LinkedHashMap<>(options);
     changed.put(option, value);
     return new CampaignConfig(text, target, changed, profiles, finding, policy, corpus);
+  }
+
+  public CampaignConfig withOption(Option<Long> option, long value) {
+    return withOption(option, Long.valueOf(value));
   }
 
   /**

@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -87,13 +86,13 @@ public final class ConfigReader {
                 OWN_KEYS.stream(),
                 PolicyReader.KEYS.stream(),
                 IneffectiveKeys.REMOVED_KEYS.keySet().stream(),
-                Arrays.stream(Option.values()).map(Option::getKey),
+                Option.listOptions().stream().map(Option::getKey),
                 ProfileReader.listKeys())
             .flatMap(Function.identity())
             .toList();
     PolicyReader policy = new PolicyReader();
     String target = null;
-    SortedMap<Option, Long> options = new TreeMap<>();
+    Map<Option<?>, Object> options = new LinkedHashMap<>();
     SortedMap<String, String> finding = new TreeMap<>();
     List<YamlValue> inherited = new ArrayList<>();
     List<YamlValue> profileValues = List.of();
@@ -113,12 +112,9 @@ public final class ConfigReader {
         case "finding" ->
             entry.getEntries("").forEach(field -> finding.put(field.key(), field.getText()));
         default ->
-            Arrays.stream(Option.values())
-                .filter(option -> option.getKey().equals(entry.key()))
-                .findFirst()
+            Option.findOption(entry.key())
                 .ifPresentOrElse(
-                    option ->
-                        options.put(option, Option.encodeValue(entry.getValue(option.getType()))),
+                    option -> options.put(option, entry.getValue(option.getType())),
                     () -> inherited.add(entry));
       }
     }

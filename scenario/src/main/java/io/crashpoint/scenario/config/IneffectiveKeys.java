@@ -7,7 +7,6 @@ import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.scenario.step.ValueType;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,7 +25,7 @@ final class IneffectiveKeys {
           "was removed, because logical found no bug sooner; delete the key, and the search uses the full signature");
 
   /** The options that only the recovered-state strategy reads. */
-  private static final Set<Option> SEARCH_OPTIONS =
+  private static final Set<Option<?>> SEARCH_OPTIONS =
       Set.of(
           Option.GUIDED_PERCENT,
           Option.PROBES,
@@ -49,9 +48,7 @@ final class IneffectiveKeys {
       if (removal != null) {
         throw entry.createError(removal);
       }
-      Arrays.stream(Option.values())
-          .filter(option -> option.getKey().equals(entry.key()))
-          .forEach(option -> checkOption(config, option, entry));
+      Option.findOption(entry.key()).ifPresent(option -> checkOption(config, option, entry));
     }
     checkProfiles(config.profiles(), entries);
     // A finding file is a record of a run, not a request.
@@ -121,13 +118,13 @@ final class IneffectiveKeys {
                     && !setting.equals(Setting.FULL_SIZE));
   }
 
-  private static void checkOption(CampaignConfig config, Option option, YamlValue entry) {
+  private static void checkOption(CampaignConfig config, Option<?> option, YamlValue entry) {
     if (option.getKey().startsWith("sweep.") && option != Option.SWEEP_NODES && !config.isSweep()) {
       throw entry.createError("has no effect without a node in sweep.nodes");
     }
     if (option == Option.STRATEGY
         && config.isSweep()
-        && config.getLong(option) != Option.encodeValue(Strategy.EXHAUSTIVE)) {
+        && config.getValue(Option.STRATEGY) != Strategy.EXHAUSTIVE) {
       throw entry.createError("has no effect beside sweep, which is always exhaustive");
     }
     if (SEARCH_OPTIONS.contains(option) && config.getStrategy() != Strategy.RECOVERED_STATE) {

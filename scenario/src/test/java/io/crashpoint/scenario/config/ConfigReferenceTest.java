@@ -37,7 +37,7 @@ class ConfigReferenceTest {
             text,
             "options",
             "Key | Values | Default | Meaning",
-            Arrays.stream(Option.values())
+            Option.listOptions().stream()
                 .map(
                     option ->
                         List.of(

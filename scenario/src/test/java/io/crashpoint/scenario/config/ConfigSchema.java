@@ -66,7 +66,7 @@ final class ConfigSchema {
 
   static String formatSchema() throws IOException {
     ObjectNode schema = (ObjectNode) JSON.readTree(SKELETON);
-    for (Option option : Option.values()) {
+    for (Option<?> option : Option.listOptions()) {
       putProperty(
           schema,
           option.getKey(),
