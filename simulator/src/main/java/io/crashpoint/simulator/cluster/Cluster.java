@@ -42,11 +42,11 @@ public final class Cluster {
     this.context = context;
     this.recorder = recorder;
 
+    network = new Network(context, packet -> getNode(packet.receiver()).receivePacket(packet));
     nodes =
         IntStream.range(0, context.scenario().settings().getNodeCount())
             .mapToObj(id -> new ClusterNode(this, context, recorder, id))
             .toList();
-    network = new Network(context, packet -> getNode(packet.receiver()).receivePacket(packet));
     faultInjector = new FaultInjector(context.scenario().faults());
     stateMachineFaults = new StateMachineFaults(faultInjector);
     diskFaults = new DiskFaults(context, recorder, faultInjector);

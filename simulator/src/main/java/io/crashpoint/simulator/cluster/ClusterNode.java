@@ -19,7 +19,6 @@ import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.fault.FileRoles;
 import io.crashpoint.simulator.fault.InjectedFault;
-import io.crashpoint.simulator.network.Network;
 import io.crashpoint.simulator.network.Packet;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.Incarnation;
@@ -48,6 +47,7 @@ public final class ClusterNode implements IncarnationHost {
   private final int id;
   private final StorageInterceptor storage;
 
+  private final NodeTransport transport;
   private final RandomStream stalls;
   private final @Nullable Preemptor preemptor;
   private final NodeDisk disk = new NodeDisk();
@@ -61,7 +61,6 @@ public final class ClusterNode implements IncarnationHost {
   private @Nullable Incarnation incarnation;
   private int incarnationNumber;
   private long sequence;
-  private long eventCount;
   private boolean corrupted;
   private boolean retired;
   private long savedSnapshotCount;
@@ -80,6 +79,7 @@ public final class ClusterNode implements IncarnationHost {
             new FileRoles(context.target().getTarget()),
             context.scenario().masks());
 
+    transport = new NodeTransport(context, cluster.getNetwork(), recorder, this);
     stalls = context.createRandom("stalls", id);
     preemptor =
         Preemptor.create(
@@ -147,7 +147,7 @@ public final class ClusterNode implements IncarnationHost {
 
   private void exitProcess(Incarnation stopping, long downtimeMicros) {
     if (stopping.isAlive()) {
-      DiskState state = stopping.end();
+      DiskState state = stopping.endProcess();
       recorder.getStatistics().noteSituation(Situation.CLEAN_STOP, true);
       recordEvent(new Event.Crashed(false));
       scheduleRestart(
@@ -175,7 +175,7 @@ public final class ClusterNode implements IncarnationHost {
     recorder
         .getStatistics()
         .noteSituation(Situation.CRASH_IN_STOP, phases.getPhase() == Phase.STOP);
-    DiskState state = incarnation.end();
+    DiskState state = incarnation.endProcess();
     cluster.reportFault(new InjectedFault(id, address, effect, armingStep, state));
     recordEvent(new Event.Crashed(powerLoss));
     storage.setPreviousFault(effect.kind());
@@ -188,18 +188,6 @@ public final class ClusterNode implements IncarnationHost {
     scheduleRestart(state.createImage(model, effect.loss()), effect.downtimeMicros());
   }
 
-  /**
-   * Cuts the power, and replaces the disk with an empty one or with the copy from the previous
-   * incarnation's start.
-   */
-  void loseDisk(boolean olderCopy) {
-    if (olderCopy) {
-      replaceDisk(disk.getPreviousStartImage(), Event.DiskOrigin.ROLLED_BACK);
-    } else {
-      replaceDisk(DiskImage.EMPTY, Event.DiskOrigin.REPLACED);
-    }
-  }
-
   /** Copies what the node's files hold at this instant, synced or not. */
   void copyDisk() {
     disk.setCopy(
@@ -208,12 +196,8 @@ public final class ClusterNode implements IncarnationHost {
             : disk.getImage());
   }
 
-  /** Cuts the power, and restores the latest copy of the disk. */
-  void rollBackDisk() {
-    replaceDisk(disk.getLatestCopy(), Event.DiskOrigin.ROLLED_BACK);
-  }
-
-  private void replaceDisk(DiskImage replacement, Event.DiskOrigin origin) {
+  /** Cuts the power; the node restarts on {@code replacement}. */
+  void replaceDisk(DiskImage replacement, Event.DiskOrigin origin) {
     crash(FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL), null, -1);
     disk.replaceImage(replacement, origin);
   }
@@ -235,7 +219,7 @@ public final class ClusterNode implements IncarnationHost {
 
   @Override
   public void handleFailure(Event.FailureKind kind, FailureCause cause) {
-    DiskState state = Objects.requireNonNull(incarnation).end();
+    DiskState state = Objects.requireNonNull(incarnation).endProcess();
     cluster.reportFailure(cause);
     recorder.getListener().onFailure(id, cause);
     boolean ioFault = storage.hasIoFault();
@@ -257,40 +241,13 @@ public final class ClusterNode implements IncarnationHost {
 
   @Override
   public void sendMessage(int receiver, Object payload, Message message, long departureMicros) {
-    Network network = cluster.getNetwork();
-    long messageId = network.createMessageId();
-    recordEvent(new Event.MessageSent(messageId, receiver, message));
-    Object sent =
-        context.getSetting(Setting.UPGRADE_FROM) == 0
-            ? payload
-            : new BuildPayload(runningTarget, payload);
-    network.sendPacket(new Packet(messageId, id, receiver, sent, message), departureMicros);
+    transport.sendMessage(receiver, payload, message, departureMicros);
   }
 
   void receivePacket(Packet packet) {
-    if (packet.payload() instanceof BuildPayload tagged && !tagged.canReach(runningTarget)) {
-      return;
-    }
     if (incarnation != null) {
-      Incarnation receiver = incarnation;
-      receiver.submitCall(
-          node -> {
-            receiver.recordEvent(
-                new Event.MessageReceived(packet.id(), packet.sender(), packet.message()));
-
-            node.receiveMessage(packet.sender(), convertPayload(packet.payload()));
-          });
+      transport.deliverPacket(packet, incarnation);
     }
-  }
-
-  private Object convertPayload(Object payload) {
-    if (payload instanceof BuildPayload tagged) {
-      recorder
-          .getStatistics()
-          .noteSituation(Situation.MIXED_BUILDS, tagged.sender() != runningTarget);
-      return tagged.convertPayload(runningTarget);
-    }
-    return payload;
   }
 
   @Override
@@ -301,8 +258,7 @@ public final class ClusterNode implements IncarnationHost {
     }
     recorder.recordEvent(id, incarnationNumber, sequence++, event);
     phases.recordEvent(event);
-    eventCount++;
-    cluster.getDiskFaults().runDueActions(this);
+    cluster.getDiskFaults().runDueActions(id);
     if (event instanceof Event.BecameLeader || event instanceof Event.SteppedDown) {
       cluster.updateLeader();
     } else if (recorder.getStatistics().isSnapshotSaved(event)) {
@@ -337,7 +293,7 @@ public final class ClusterNode implements IncarnationHost {
   /** Releases the native resources of the last incarnation. No task may be running. */
   public void releaseResources() {
     if (incarnation != null) {
-      incarnation.end();
+      incarnation.endProcess();
       incarnation.releaseResources();
     }
   }
@@ -403,9 +359,8 @@ public final class ClusterNode implements IncarnationHost {
     return isRunning() && !phases.isRecovered();
   }
 
-  /** Returns the number of events in all incarnations. */
-  long getEventCount() {
-    return eventCount;
+  NodeDisk getDisk() {
+    return disk;
   }
 
   public int getId() {

@@ -1,21 +1,22 @@
 package io.crashpoint.simulator.cluster;
 
+import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
+import io.crashpoint.simulator.fault.Countdown;
 import io.crashpoint.simulator.fault.FaultInjector;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Runs the steps that copy a disk or replace it, now or after a count of the node's events. */
 public final class DiskFaults {
-  /**
-   * An action that runs within the event of {@code node} that brings its count to {@code dueCount}.
-   */
-  private record Trigger(
-      ClusterNode node, long dueCount, Runnable action, Step step, int stepIndex) {}
+  /** An action that runs within the event at which {@code countdown} is due. */
+  private record Trigger(Countdown<Step> countdown, Runnable action) {}
 
   private final RunContext context;
   private final Recorder recorder;
@@ -40,7 +41,11 @@ public final class DiskFaults {
   public void loseDisk(ClusterNode node, Step.LoseDisk step, int stepIndex) {
     if (reserveLoss(step, stepIndex)) {
       recorder.getStatistics().noteSituation(Situation.LOST_DISK, true);
-      node.loseDisk(step.olderCopy());
+      if (step.olderCopy()) {
+        node.replaceDisk(node.getDisk().getPreviousStartImage(), Event.DiskOrigin.ROLLED_BACK);
+      } else {
+        node.replaceDisk(DiskImage.EMPTY, Event.DiskOrigin.REPLACED);
+      }
     }
   }
 
@@ -51,7 +56,7 @@ public final class DiskFaults {
     Runnable rollback =
         () -> {
           recorder.getStatistics().noteSituation(Situation.DISK_ROLLBACK, true);
-          node.rollBackDisk();
+          node.replaceDisk(node.getDisk().getLatestCopy(), Event.DiskOrigin.ROLLED_BACK);
         };
     if (step.afterEvents() == 0) {
       rollback.run();
@@ -87,14 +92,16 @@ public final class DiskFaults {
 
   private void addTrigger(
       ClusterNode node, long eventCount, Runnable action, Step step, int stepIndex) {
-    triggers.add(new Trigger(node, node.getEventCount() + eventCount, action, step, stepIndex));
+    triggers.add(
+        new Trigger(
+            new Countdown<>(NodeSet.createSingleton(node.getId()), step, stepIndex, eventCount),
+            action));
   }
 
   /** Runs the actions that are due at the event that {@code node} has just recorded. */
-  void runDueActions(ClusterNode node) {
+  void runDueActions(int node) {
     for (int index = triggers.size() - 1; index >= 0; index--) {
-      Trigger trigger = triggers.get(index);
-      if (trigger.node() == node && trigger.dueCount() <= node.getEventCount()) {
+      if (triggers.get(index).countdown().countOccurrence(node)) {
         triggers.remove(index).action().run();
       }
     }
@@ -104,9 +111,7 @@ public final class DiskFaults {
   void disarmSteps() {
     for (Trigger trigger : triggers) {
       injector.recordSkippedStep(
-          trigger.step(),
-          trigger.stepIndex(),
-          "its node had fewer than after_events events before settle");
+          trigger.countdown(), "its node had fewer than after_events events before settle");
     }
     triggers.clear();
   }

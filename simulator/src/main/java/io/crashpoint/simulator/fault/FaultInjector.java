@@ -20,22 +20,10 @@ public final class FaultInjector {
   /** A fault to inject, and the index of the step that armed it, or -1. */
   public record Injection(FaultEffect effect, int armingStep) {}
 
-  private static final class Countdown {
-    final long nodes;
-    final Injection injection;
-    final Step.Crash step;
-    long remainingCalls;
-
-    Countdown(long nodes, Step.Crash step, int stepIndex) {
-      this.nodes = nodes;
-      this.step = step;
-      injection = new Injection(step.getEffect(), stepIndex);
-      remainingCalls = step.atCall();
-    }
-  }
+  private record ArmedCrash(Countdown<Step.Crash> countdown, FaultEffect effect) {}
 
   private final List<Fault> pendingFaults;
-  private final List<Countdown> countdowns = new ArrayList<>();
+  private final List<ArmedCrash> armedCrashes = new ArrayList<>();
 
   private @Nullable String firstSkippedStep;
 
@@ -45,7 +33,8 @@ public final class FaultInjector {
 
   /** Arms the crash {@code step} for the {@link NodeSet} {@code nodes}. */
   public void armStep(long nodes, Step.Crash step, int stepIndex) {
-    countdowns.add(new Countdown(nodes, step, stepIndex));
+    armedCrashes.add(
+        new ArmedCrash(new Countdown<>(nodes, step, stepIndex, step.atCall()), step.getEffect()));
   }
 
   /**
@@ -53,18 +42,20 @@ public final class FaultInjector {
    * end.
    */
   public void disarmSteps() {
-    for (Countdown countdown : countdowns) {
-      if (countdown.step.isFaultRequired()) {
-        long callCount = countdown.step.atCall() - countdown.remainingCalls;
-        recordSkippedStep(
-            countdown.step,
-            countdown.injection.armingStep(),
-            countdown.remainingCalls > 0
-                ? "the count of matching storage calls before settle was only " + callCount
-                : "no storage call from at_call until settle can fail with this kind of error");
-      }
+    for (ArmedCrash armed : armedCrashes) {
+      Countdown<Step.Crash> countdown = armed.countdown();
+      recordSkippedStep(
+          countdown,
+          countdown.getCount() < countdown.getStep().atCall()
+              ? "the count of matching storage calls before settle was only " + countdown.getCount()
+              : "no storage call from at_call until settle can fail with this kind of error");
     }
-    countdowns.clear();
+    armedCrashes.clear();
+  }
+
+  /** Records that the step of {@code countdown} injected no fault. */
+  public void recordSkippedStep(Countdown<?> countdown, String reason) {
+    recordSkippedStep(countdown.getStep(), countdown.getStepIndex(), reason);
   }
 
   /** Records that {@code step} injected no fault; ignores an optional step. */
@@ -108,7 +99,7 @@ public final class FaultInjector {
 
   /** Counts the call at {@code address}; returns the fault to inject at it, or null. */
   public @Nullable Injection findInjection(CallAddress address) {
-    Countdown due = advanceCountdowns(address);
+    ArmedCrash due = advanceCountdowns(address);
     for (int index = 0; index < pendingFaults.size(); index++) {
       CallAddress expected = pendingFaults.get(index).address();
       if (expected.occurrence() == address.occurrence()
@@ -121,25 +112,24 @@ public final class FaultInjector {
     if (due == null) {
       return null;
     }
-    countdowns.remove(due);
-    return due.injection;
+    armedCrashes.remove(due);
+    return new Injection(due.effect(), due.countdown().getStepIndex());
   }
 
-  /** Counts the call at {@code address}; returns the first countdown that is due, or null. */
-  private @Nullable Countdown advanceCountdowns(CallAddress address) {
+  /** Counts the call at {@code address}; returns the first armed crash that is due, or null. */
+  private @Nullable ArmedCrash advanceCountdowns(CallAddress address) {
     if (!address.isJdkIndependent()) {
       return null;
     }
-    Countdown due = null;
-    for (Countdown countdown : countdowns) {
+    ArmedCrash due = null;
+    for (ArmedCrash armed : armedCrashes) {
       // A crash before a read repeats the disk of the crash before the next mutation.
-      if ((address.call().isMutation() || countdown.injection.effect().kind() == FaultKind.EIO)
-          && NodeSet.contains(countdown.nodes, address.node())
-          && countdown.step.phase().matchesPhase(address.phase())
-          && --countdown.remainingCalls <= 0
+      if ((address.call().isMutation() || armed.effect().kind() == FaultKind.EIO)
+          && armed.countdown().getStep().phase().matchesPhase(address.phase())
+          && armed.countdown().countOccurrence(address.node())
           && due == null
-          && isApplicable(countdown.injection.effect(), address)) {
-        due = countdown;
+          && isApplicable(armed.effect(), address)) {
+        due = armed;
       }
     }
     return due;

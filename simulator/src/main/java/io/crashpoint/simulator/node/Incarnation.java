@@ -6,11 +6,6 @@ import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.disk.device.SimulatedDisk;
-import io.crashpoint.sandbox.runtime.ConsoleStream;
-import io.crashpoint.sandbox.runtime.RunState;
-import io.crashpoint.sandbox.runtime.Sandbox;
-import io.crashpoint.sandbox.threads.SharedLocks;
-import io.crashpoint.sandbox.threads.ThreadScheduler;
 import io.crashpoint.sandbox.time.ClockCalls;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
@@ -39,24 +34,15 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One life of a node's process: the environment that the adapter sees. Once it has ended, nothing
- * that it does has an effect.
+ * A node's process from one start to its end: the environment that the adapter sees. Once it has
+ * ended, nothing that it does has an effect.
  */
-public final class Incarnation implements NodeEnvironment, NodeObserver, Scheduler.TaskRunner {
-  private static final Event TIMER_FIRED = new Event.TimerFired();
-
-  /**
-   * Tasks in a row without any event, after which a library that only reposts tasks counts as hung.
-   */
-  private static final int MAX_SILENT_TASK_COUNT = 1_000_000;
-
-  private static final int ENTRY_OVERHEAD_BYTES = 100;
-
+public final class Incarnation implements NodeEnvironment, NodeObserver {
   private final RunContext context;
   private final IncarnationHost host;
   private final int nodeId;
   private final Random libraryRandom;
-  private final long extraIterations;
+  private final SandboxTaskRunner runner;
   private final NodeClock clock;
   private final SimulatedDisk disk;
   private final KeyValueStateMachine stateMachine;
@@ -66,9 +52,6 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
   private final Scheduler scheduler;
   private @Nullable TargetNode targetNode;
   private @Nullable String storageRole;
-  private @Nullable Throwable runError;
-  private int silentTaskCount;
-  private boolean alive = true;
 
   /** {@code number} counts the node's starts; formatting and probes use 0. */
   public Incarnation(
@@ -79,13 +62,7 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
     long index = (long) number * NodeSet.MAX_NODE_COUNT + nodeId;
     libraryRandom =
         new Random(RandomStream.deriveSeed(context.scenario().seed(), "library", index));
-    // One task may pass twice over a snapshot and the whole log, byte by byte.
-    extraIterations =
-        2
-            * (context.getSetting(Setting.SNAPSHOT_BYTES)
-                + 2 * context.scenario().countSizedBytes()
-                + context.scenario().countOperations()
-                    * (ENTRY_OVERHEAD_BYTES + context.getSetting(Setting.VALUE_BYTES)));
+    runner = new SandboxTaskRunner(context, host, this);
     clock = NodeClock.drawClock(context, nodeId);
     disk = new SimulatedDisk(image, this::interceptCall, context.pagePool());
     disk.setClock(() -> ClockCalls.getWallMillis(this));
@@ -109,7 +86,7 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
             context.createRandom("timing", index),
             context.getMicros(Setting.DISK_LATENCY),
             context.target().getThreadMode(),
-            this);
+            runner);
     scheduler.setPreemptor(host.getPreemptor());
   }
 
@@ -136,7 +113,7 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
     runAdapterCall(
         () -> {
           openWorkload();
-          if (alive) {
+          if (isAlive()) {
             targetNode = context.target().getTarget().startNode(this);
           }
         });
@@ -160,7 +137,7 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
   }
 
   private void observeWorkload(WorkloadDriver.Observation observation) {
-    if (alive) {
+    if (isAlive()) {
       host.observeWorkload(observation);
     }
   }
@@ -172,81 +149,10 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
         .submitFromOutside(() -> call.accept(Objects.requireNonNull(targetNode)));
   }
 
-  @Override
-  public void runTask(Runnable task) {
-    Sandbox sandbox = context.sandbox();
-    enterSandbox();
-    try {
-      task.run();
-    } catch (Throwable exception) {
-      reportException(Event.FailureKind.THREW, exception);
-    } finally {
-      if (sandbox.isBudgetExceeded()
-          || (!scheduler.hasLibraryThreads() && ++silentTaskCount > MAX_SILENT_TASK_COUNT)) {
-        endWithFailure(FailureClassifier.HANG);
-      }
-      SharedLocks.releaseAll(sandbox);
-      sandbox.exit();
-    }
-    if (runError != null) {
-      discardThreads();
-      FailureClassifier.throwRunError(runError);
-    }
-    if (!alive && targetNode != null) {
-      releaseResources();
-    }
-  }
-
-  private void enterSandbox() {
-    context.sandbox().enter(this, scheduler.getThreads());
-    context.sandbox().extendBudget(extraIterations);
-  }
-
-  @Override
-  public void renewBudget() {
-    if (context.sandbox().isBudgetExceeded()) {
-      endWithFailure(FailureClassifier.HANG);
-    }
-    enterSandbox();
-  }
-
-  @Override
-  public void handleTaskException(Throwable exception) {
-    reportException(Event.FailureKind.THREW, exception);
-  }
-
-  @Override
-  public void handleThreadException(String threadName, Throwable exception) {
-    if (FailureClassifier.isRunError(exception)) {
-      handleTaskException(exception);
-    } else {
-      writeLog("Exception in thread \"" + threadName + "\" ");
-      exception.printStackTrace(ConsoleStream.getStream());
-    }
-  }
-
-  /** Frees the stacks of the threads. Whatever their unwinding does leaves no mark on the run. */
-  private void discardThreads() {
-    ThreadScheduler threads = scheduler.getThreads();
-    if (threads != null && threads.hasLiveThreads()) {
-      Sandbox sandbox = context.sandbox();
-      Object runState = sandbox.saveRunState();
-      sandbox.suspendTask(new RunState(0));
-      enterSandbox();
-      threads.discardThreads();
-      sandbox.restoreRunState(runState);
-    }
-  }
-
-  @Override
-  public void onTimer() {
-    recordEvent(TIMER_FIRED);
-  }
-
   /** Fences the incarnation, and returns its disk at this instant. */
-  public DiskState end() {
+  public DiskState endProcess() {
     DiskState state = disk.captureState();
-    alive = false;
+    runner.markEnded();
     disk.fence();
     return state;
   }
@@ -255,9 +161,9 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
   public void releaseResources() {
     TargetNode node = targetNode;
     targetNode = null;
-    discardThreads();
+    runner.discardThreads();
     if (node != null) {
-      enterSandbox();
+      runner.enterSandbox();
       scheduler.setInlineExecutor(scheduler.getProtocolExecutor());
       try {
         node.releaseResources();
@@ -267,9 +173,13 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
     }
   }
 
-  @Override
   public boolean isAlive() {
-    return alive;
+    return runner.isAlive();
+  }
+
+  /** Returns whether the adapter has started a node whose resources are not yet released. */
+  boolean hasTargetNode() {
+    return targetNode != null;
   }
 
   public Scheduler getScheduler() {
@@ -281,16 +191,14 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
   }
 
   public void recordEvent(Event event) {
-    if (alive) {
-      context.sandbox().chargeEvent();
-      silentTaskCount = 0;
+    if (isAlive()) {
+      runner.chargeEvent();
       host.recordEvent(event);
     }
   }
 
   private @Nullable IoFault interceptCall(StorageCall call) {
-    context.sandbox().chargeEvent();
-    silentTaskCount = 0;
+    runner.chargeEvent();
     boolean isSync =
         call.kind() == CallKind.SYNC
             || call.kind() == CallKind.DATA_SYNC
@@ -304,7 +212,7 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
       storageRole = role;
     }
     IoFault fault = host.interceptCall(call);
-    if (!alive) {
+    if (!isAlive()) {
       throw new CrashSignal();
     }
     if (suspends) {
@@ -315,23 +223,6 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
       scheduler.addSyncLatency();
     }
     return fault;
-  }
-
-  private void reportException(Event.FailureKind kind, Throwable exception) {
-    if (FailureClassifier.isRunError(exception)) {
-      // It is thrown after the task, so that the library can neither catch nor wrap it.
-      runError = Objects.requireNonNullElse(runError, exception);
-      alive = false;
-    } else if (alive) {
-      endWithFailure(FailureClassifier.classifyException(kind, exception, context));
-    }
-  }
-
-  @Override
-  public void endWithFailure(FailureClassifier.Failure failure) {
-    if (alive) {
-      host.handleFailure(failure.kind(), failure.cause());
-    }
   }
 
   @Override
@@ -351,7 +242,7 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
 
   @Override
   public void writeLog(String text) {
-    if (alive) {
+    if (isAlive()) {
       host.writeLog(text);
     }
   }
@@ -403,9 +294,8 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
 
   @Override
   public void sendMessage(int receiver, Object payload, Message message) {
-    if (alive) {
-      context.sandbox().chargeEvent();
-      silentTaskCount = 0;
+    if (isAlive()) {
+      runner.chargeEvent();
       host.sendMessage(receiver, payload, message, scheduler.getTaskTimeMicros());
     }
   }
@@ -432,6 +322,6 @@ public final class Incarnation implements NodeEnvironment, NodeObserver, Schedul
 
   @Override
   public void reportFailure(Throwable cause) {
-    reportException(Event.FailureKind.STOPPED, cause);
+    runner.reportException(Event.FailureKind.STOPPED, cause);
   }
 }

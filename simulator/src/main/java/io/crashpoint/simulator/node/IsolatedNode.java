@@ -99,7 +99,7 @@ public final class IsolatedNode implements IncarnationHost {
       formatter.handleFailure(
           Event.FailureKind.STALLED, new FailureCause("formatNode did not return", ""));
     }
-    DiskState formattedDisk = formatter.incarnation.end();
+    DiskState formattedDisk = formatter.incarnation.endProcess();
     formatter.incarnation.releaseResources();
     if (formatter.failure != null) {
       throw new IllegalStateException(
@@ -145,7 +145,7 @@ public final class IsolatedNode implements IncarnationHost {
           new FailureCause("recovery did not finish", "the node did not apply a saved write"));
     }
     ReadSet readSet = probe.incarnation.getDisk().getReadSet();
-    List<FileSummary> files = probe.incarnation.end().listFiles();
+    List<FileSummary> files = probe.incarnation.endProcess().listFiles();
     probe.incarnation.releaseResources();
     context.checkEscape();
     return new Recovery(
@@ -189,7 +189,7 @@ public final class IsolatedNode implements IncarnationHost {
 
   @Override
   public void handleFailure(Event.FailureKind kind, FailureCause cause) {
-    incarnation.end();
+    incarnation.endProcess();
     if (state == null) {
       failure =
           new Event.Failed(

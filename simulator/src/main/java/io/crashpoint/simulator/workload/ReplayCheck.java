@@ -42,7 +42,7 @@ public final class ReplayCheck implements IncarnationHost {
   }
 
   public void releaseResources() {
-    replay.end();
+    replay.endProcess();
     replay.releaseResources();
   }
 
@@ -104,7 +104,7 @@ public final class ReplayCheck implements IncarnationHost {
 
   @Override
   public void handleFailure(Event.FailureKind kind, FailureCause cause) {
-    replay.end();
+    replay.endProcess();
     replayFailure = cause;
   }
 }

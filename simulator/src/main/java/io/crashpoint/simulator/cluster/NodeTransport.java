@@ -1,0 +1,58 @@
+package io.crashpoint.simulator.cluster;
+
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.simulator.network.Network;
+import io.crashpoint.simulator.network.Packet;
+import io.crashpoint.simulator.node.Incarnation;
+import io.crashpoint.simulator.recording.Recorder;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.Target;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
+
+/** Connects one node to the network, and converts payloads between the builds of an upgrade. */
+final class NodeTransport {
+  private final Network network;
+  private final Recorder recorder;
+  private final ClusterNode node;
+  private final boolean upgrading;
+
+  NodeTransport(RunContext context, Network network, Recorder recorder, ClusterNode node) {
+    this.network = network;
+    this.recorder = recorder;
+    this.node = node;
+    upgrading = context.getSetting(Setting.UPGRADE_FROM) != 0;
+  }
+
+  void sendMessage(int receiver, Object payload, Message message, long departureMicros) {
+    long messageId = network.createMessageId();
+    node.recordEvent(new Event.MessageSent(messageId, receiver, message));
+    Object sent = upgrading ? new BuildPayload(node.getRunningTarget(), payload) : payload;
+    network.sendPacket(
+        new Packet(messageId, node.getId(), receiver, sent, message), departureMicros);
+  }
+
+  /** Delivers {@code packet} to {@code receiver}, unless its build cannot decode the payload. */
+  void deliverPacket(Packet packet, Incarnation receiver) {
+    if (packet.payload() instanceof BuildPayload tagged
+        && !tagged.canReach(node.getRunningTarget())) {
+      return;
+    }
+    receiver.submitCall(
+        targetNode -> {
+          receiver.recordEvent(
+              new Event.MessageReceived(packet.id(), packet.sender(), packet.message()));
+          targetNode.receiveMessage(packet.sender(), convertPayload(packet.payload()));
+        });
+  }
+
+  private Object convertPayload(Object payload) {
+    if (payload instanceof BuildPayload tagged) {
+      Target receiver = node.getRunningTarget();
+      recorder.getStatistics().noteSituation(Situation.MIXED_BUILDS, tagged.sender() != receiver);
+      return tagged.convertPayload(receiver);
+    }
+    return payload;
+  }
+}

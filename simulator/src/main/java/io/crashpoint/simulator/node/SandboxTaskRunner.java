@@ -1,0 +1,154 @@
+package io.crashpoint.simulator.node;
+
+import io.crashpoint.sandbox.runtime.ConsoleStream;
+import io.crashpoint.sandbox.runtime.RunState;
+import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.threads.SharedLocks;
+import io.crashpoint.sandbox.threads.ThreadScheduler;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.trace.Event;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the tasks of one incarnation inside the sandbox, and ends the incarnation when a task throws
+ * or exceeds the loop budget.
+ */
+final class SandboxTaskRunner implements Scheduler.TaskRunner {
+  private static final Event TIMER_FIRED = new Event.TimerFired();
+
+  /**
+   * Tasks in a row without any event, after which a library that only reposts tasks counts as hung.
+   */
+  private static final int MAX_SILENT_TASK_COUNT = 1_000_000;
+
+  private static final int ENTRY_OVERHEAD_BYTES = 100;
+
+  private final RunContext context;
+  private final IncarnationHost host;
+  private final Incarnation incarnation;
+  private final long extraIterations;
+  private @Nullable Throwable runError;
+  private int silentTaskCount;
+  private boolean alive = true;
+
+  SandboxTaskRunner(RunContext context, IncarnationHost host, Incarnation incarnation) {
+    this.context = context;
+    this.host = host;
+    this.incarnation = incarnation;
+    // One task may pass twice over a snapshot and the whole log, byte by byte.
+    extraIterations =
+        2
+            * (context.getSetting(Setting.SNAPSHOT_BYTES)
+                + 2 * context.scenario().countSizedBytes()
+                + context.scenario().countOperations()
+                    * (ENTRY_OVERHEAD_BYTES + context.getSetting(Setting.VALUE_BYTES)));
+  }
+
+  @Override
+  public void runTask(Runnable task) {
+    Sandbox sandbox = context.sandbox();
+    enterSandbox();
+    try {
+      task.run();
+    } catch (Throwable exception) {
+      reportException(Event.FailureKind.THREW, exception);
+    } finally {
+      if (sandbox.isBudgetExceeded()
+          || (!incarnation.getScheduler().hasLibraryThreads()
+              && ++silentTaskCount > MAX_SILENT_TASK_COUNT)) {
+        endWithFailure(FailureClassifier.HANG);
+      }
+      SharedLocks.releaseAll(sandbox);
+      sandbox.exit();
+    }
+    if (runError != null) {
+      discardThreads();
+      FailureClassifier.throwRunError(runError);
+    }
+    if (!alive && incarnation.hasTargetNode()) {
+      incarnation.releaseResources();
+    }
+  }
+
+  void enterSandbox() {
+    context.sandbox().enter(incarnation, incarnation.getScheduler().getThreads());
+    context.sandbox().extendBudget(extraIterations);
+  }
+
+  @Override
+  public void renewBudget() {
+    if (context.sandbox().isBudgetExceeded()) {
+      endWithFailure(FailureClassifier.HANG);
+    }
+    enterSandbox();
+  }
+
+  @Override
+  public void handleTaskException(Throwable exception) {
+    reportException(Event.FailureKind.THREW, exception);
+  }
+
+  @Override
+  public void handleThreadException(String threadName, Throwable exception) {
+    if (FailureClassifier.isRunError(exception)) {
+      handleTaskException(exception);
+    } else {
+      incarnation.writeLog("Exception in thread \"" + threadName + "\" ");
+      exception.printStackTrace(ConsoleStream.getStream());
+    }
+  }
+
+  /** Frees the stacks of the threads. Their unwinding has no effect on the run. */
+  void discardThreads() {
+    ThreadScheduler threads = incarnation.getScheduler().getThreads();
+    if (threads != null && threads.hasLiveThreads()) {
+      Sandbox sandbox = context.sandbox();
+      Object runState = sandbox.saveRunState();
+      sandbox.suspendTask(new RunState(0));
+      enterSandbox();
+      threads.discardThreads();
+      sandbox.restoreRunState(runState);
+    }
+  }
+
+  @Override
+  public void onTimer() {
+    incarnation.recordEvent(TIMER_FIRED);
+  }
+
+  void reportException(Event.FailureKind kind, Throwable exception) {
+    if (FailureClassifier.isRunError(exception)) {
+      // It is thrown after the task, so that the library can neither catch nor wrap it.
+      runError = Objects.requireNonNullElse(runError, exception);
+      alive = false;
+    } else if (alive) {
+      endWithFailure(FailureClassifier.classifyException(kind, exception, context));
+    }
+  }
+
+  @Override
+  public void endWithFailure(FailureClassifier.Failure failure) {
+    if (alive) {
+      host.handleFailure(failure.kind(), failure.cause());
+    }
+  }
+
+  /**
+   * Charges an event, a message or a storage call, each of which shows that the node is not hung.
+   */
+  void chargeEvent() {
+    context.sandbox().chargeEvent();
+    silentTaskCount = 0;
+  }
+
+  void markEnded() {
+    alive = false;
+  }
+
+  @Override
+  public boolean isAlive() {
+    return alive;
+  }
+}
