@@ -27,8 +27,10 @@ import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.trace.Event;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -122,6 +124,45 @@ class SearchIT {
       assertThat(Simulation.runScenario(target, parsed, RunListener.NONE).traceDigest())
           .isEqualTo(Simulation.runScenario(target, generated, RunListener.NONE).traceDigest());
     }
+  }
+
+  /** A guided run replaces the steps after its fault, and must still reach that fault. */
+  @Test
+  void laterStepsDoNotChangeTheTraceBeforeThem() {
+    String script =
+        "network: {bandwidth: 100KB}\nsnapshot: {bytes: 100, chunk_bytes: 1MB}\ntraffic: {keys: 1000}\n"
+            + "steps: [{elect: A}, {isolate: B}, {write: 40}, {snapshot: A}, heal, {catch_up: B}, {write: %d}]\n"
+            + "library: {retained_entries: 0, segment_bytes: 256}";
+    assertThat(listEventTimes(script.formatted(1), 6))
+        .isNotEmpty()
+        .isEqualTo(listEventTimes(script.formatted(200), 6));
+  }
+
+  /** Returns the time of each event of the first {@code stepCount} steps, in microseconds. */
+  private static List<Long> listEventTimes(String config, int stepCount) {
+    List<Long> times = new ArrayList<>();
+    Simulation.runScenario(
+        target,
+        createExecutor(target, config)
+            .getScenarioFactory()
+            .createScenario(Schedule.createFresh(0, 1)),
+        new RunListener() {
+          private int currentStep;
+
+          @Override
+          public void onStep(int stepIndex, long timeMicros) {
+            currentStep = stepIndex;
+          }
+
+          @Override
+          public void onEvent(
+              long timeMicros, int node, int incarnation, long sequence, Event event) {
+            if (currentStep < stepCount) {
+              times.add(timeMicros);
+            }
+          }
+        });
+    return times;
   }
 
   @Test

@@ -88,8 +88,10 @@ public final class Simulation {
     ReplayCheck replay =
         context.target().getWorkload() == null ? null : new ReplayCheck(context, cluster);
     try {
+      context.startedSteps().setCount(0);
       cluster.startNewNodes(scenario.settings().getInitialVoters());
       for (int index = 0; index < scenario.steps().size() && !context.queue().isHalted(); index++) {
+        context.startedSteps().setCount(index + 1);
         listener.onStep(index, context.queue().getNowMicros());
         runner.runStep(scenario.steps().get(index), index);
       }

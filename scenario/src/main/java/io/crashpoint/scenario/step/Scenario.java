@@ -38,6 +38,11 @@ public record Scenario(
     return new Scenario(seed, settings, library, steps, script, faults, otherMasks);
   }
 
+  public Scenario withFirstSteps(int stepCount) {
+    return new Scenario(
+        seed, settings, library, steps.subList(0, stepCount), script, faults, masks);
+  }
+
   /** Returns the number of client operations and redeliveries that the steps ask for. */
   public long countOperations() {
     long total = 0;

@@ -101,27 +101,11 @@ public final class LivenessCheck {
   /** Returns the virtual time within which the cluster must have made progress. */
   long getBoundMicros() {
     long blockedMicros =
-        context.scenario().steps().stream()
+        context.startedSteps().getSteps().stream()
             .mapToLong(LivenessCheck::getBlockedMicros)
             .max()
             .orElse(0);
-    return Math.max(context.getLivenessBoundMicros(), getBurstMicros())
-        + blockedMicros
-        + getBacklogMicros();
-  }
-
-  /**
-   * Returns a bound on the time to replicate all bursts one entry at a time. A node that is down
-   * may hold them.
-   */
-  private long getBurstMicros() {
-    long entryCount =
-        context.scenario().steps().stream()
-            .mapToLong(step -> step instanceof Step.Burst burst ? burst.count() : 0)
-            .sum();
-    return entryCount
-        * SYNCS_PER_ENTRY
-        * (context.getMicros(Setting.DISK_LATENCY) + context.getMicros(Setting.NETWORK_DELAY));
+    return context.getRecoveryBoundMicros() + blockedMicros + getBacklogMicros();
   }
 
   /** Returns how long {@code step} may still hold up tasks or messages when faults end. */
@@ -156,7 +140,7 @@ public final class LivenessCheck {
         statistics.getEventCount()
             + MAX_EVENT_COUNT
             + EVENTS_PER_OPERATION
-                * (context.scenario().countOperations()
+                * (context.startedSteps().countOperations()
                     + context.scenario().settings().getSnapshotChunkCount());
     BooleanSupplier storm =
         () ->

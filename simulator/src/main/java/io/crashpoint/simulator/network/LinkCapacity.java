@@ -11,18 +11,15 @@ import io.crashpoint.simulator.run.RunContext;
 final class LinkCapacity {
   private static final long HEADER_BYTES = 32;
 
+  private final RunContext context;
   private final long bytesPerSecond;
-  private final long chunkBytes;
   private final long appendBytes;
   private final long[] busyUntilMicros;
 
   LinkCapacity(RunContext context, int linkCount) {
+    this.context = context;
     bytesPerSecond = context.getSetting(Setting.BANDWIDTH);
     appendBytes = context.getSetting(Setting.VALUE_BYTES) / 2;
-    chunkBytes =
-        Math.min(
-            context.getSetting(Setting.SNAPSHOT_CHUNK_BYTES),
-            Math.max(context.getSetting(Setting.SNAPSHOT_BYTES), context.getValueBytes()));
     busyUntilMicros = new long[linkCount];
   }
 
@@ -33,7 +30,7 @@ final class LinkCapacity {
     }
     long bodyBytes =
         switch (packet.message().kind()) {
-          case SNAPSHOT_CHUNK -> chunkBytes;
+          case SNAPSHOT_CHUNK -> estimateChunkBytes();
           case APPEND_REQUEST -> appendBytes;
           default -> 0;
         };
@@ -41,5 +38,11 @@ final class LinkCapacity {
         Math.max(busyUntilMicros[link], departureMicros)
             + (HEADER_BYTES + bodyBytes) * ValueType.SECOND / bytesPerSecond;
     return busyUntilMicros[link];
+  }
+
+  private long estimateChunkBytes() {
+    return Math.min(
+        context.getSetting(Setting.SNAPSHOT_CHUNK_BYTES),
+        Math.max(context.getSetting(Setting.SNAPSHOT_BYTES), context.getValueBytes()));
   }
 }

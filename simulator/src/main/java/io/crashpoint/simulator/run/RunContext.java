@@ -13,13 +13,23 @@ import java.time.Duration;
 
 /** What all incarnations of one run, or of one probe, share. */
 public record RunContext(
-    LoadedTarget target, Scenario scenario, EventQueue queue, Sandbox sandbox, PagePool pagePool) {
+    LoadedTarget target,
+    Scenario scenario,
+    EventQueue queue,
+    Sandbox sandbox,
+    PagePool pagePool,
+    StartedSteps startedSteps) {
   /** Starts virtual time and the sandbox's counters from zero. */
   public static RunContext create(LoadedTarget target, Scenario scenario, PagePool pagePool) {
     Sandbox sandbox = Sandbox.getCurrent();
     sandbox.resetRun();
     return new RunContext(
-        restrictClaims(target, scenario), scenario, new EventQueue(), sandbox, pagePool);
+        restrictClaims(target, scenario),
+        scenario,
+        new EventQueue(),
+        sandbox,
+        pagePool,
+        new StartedSteps(scenario));
   }
 
   /** Returns {@code target} with the claims that hold for every build of {@code scenario}. */
@@ -33,12 +43,12 @@ public record RunContext(
 
   /** Returns this run as a node with another build or other settings sees it. */
   public RunContext withDeployment(LoadedTarget nodeTarget, Scenario nodeScenario) {
-    return new RunContext(nodeTarget, nodeScenario, queue, sandbox, pagePool);
+    return new RunContext(nodeTarget, nodeScenario, queue, sandbox, pagePool, startedSteps);
   }
 
   /** Returns this context with a virtual time of its own, which starts from zero. */
   public RunContext withNewQueue() {
-    return new RunContext(target, scenario, new EventQueue(), sandbox, pagePool);
+    return new RunContext(target, scenario, new EventQueue(), sandbox, pagePool, startedSteps);
   }
 
   public static Configuration getInitialConfiguration(Scenario scenario) {
@@ -81,7 +91,7 @@ public record RunContext(
   public long getSnapshotTimeMicros() {
     long blockCount =
         scenario.settings().getSnapshotChunkCount() + getSetting(Setting.SNAPSHOT_BYTES) / 65_536;
-    return 10 * blockCount * (getMicros(Setting.NETWORK_DELAY) + getMicros(Setting.DISK_LATENCY))
+    return getRoundTripsMicros(blockCount)
         + getTransmissionMicros(getSetting(Setting.SNAPSHOT_BYTES));
   }
 
@@ -92,18 +102,32 @@ public record RunContext(
         + scenario.settings().getNodeCount() * (getSnapshotTimeMicros() + getValueTransferMicros());
   }
 
+  /**
+   * Returns the liveness bound or, if that is longer, the time to replicate or recover all bursts
+   * one entry at a time.
+   */
+  public long getRecoveryBoundMicros() {
+    return Math.max(
+        getLivenessBoundMicros(), getRoundTripsMicros(startedSteps.countBurstEntries()));
+  }
+
+  /** Bounds the time in which {@code itemCount} items are sent and synced one after another. */
+  private long getRoundTripsMicros(long itemCount) {
+    return 10 * itemCount * (getMicros(Setting.NETWORK_DELAY) + getMicros(Setting.DISK_LATENCY));
+  }
+
   /** Bounds the transfer of the keys and values, which can far exceed {@code snapshot.bytes}. */
   private long getValueTransferMicros() {
     long chunkCount = getValueBytes() / getSetting(Setting.SNAPSHOT_CHUNK_BYTES);
-    return 10 * chunkCount * (getMicros(Setting.NETWORK_DELAY) + getMicros(Setting.DISK_LATENCY))
+    return getRoundTripsMicros(chunkCount)
         + getTransmissionMicros(
-            getValueBytes() + scenario.countOperations() * getSetting(Setting.VALUE_BYTES));
+            getValueBytes() + startedSteps.countOperations() * getSetting(Setting.VALUE_BYTES));
   }
 
   /** Returns a bound on the bytes of the values in one state. */
   public long getValueBytes() {
-    long keyCount = Math.min(getSetting(Setting.KEYS), scenario.countOperations());
-    return keyCount * getSetting(Setting.VALUE_BYTES) + scenario.countSizedBytes();
+    long keyCount = Math.min(getSetting(Setting.KEYS), startedSteps.countOperations());
+    return keyCount * getSetting(Setting.VALUE_BYTES) + startedSteps.countSizedBytes();
   }
 
   /**
