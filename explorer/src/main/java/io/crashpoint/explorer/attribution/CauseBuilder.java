@@ -79,7 +79,7 @@ final class CauseBuilder {
                 origin == null ? " by formatting or through a mapping" : "",
                 reliance == null ? "the node relies on it" : "the " + reliance.getName(),
                 afterRestart ? " that follows a restart" : ""),
-        afterRestart ? sync + " in the recovery" : sync + " after this " + kind);
+        afterRestart ? sync + " in the recovery" : sync + " after this " + kind).withUnsyncedRole(role);
   }
 
   /** A crash shows {@code symptom} from {@code start} on, and nothing at the checkpoint before. */

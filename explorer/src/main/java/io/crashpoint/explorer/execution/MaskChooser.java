@@ -1,5 +1,6 @@
 package io.crashpoint.explorer.execution;
 
+import java.util.Optional;
 import io.crashpoint.explorer.RunFinding;
 import io.crashpoint.explorer.attribution.Attributor;
 import io.crashpoint.explorer.finding.Cause;
@@ -26,12 +27,15 @@ import org.jspecify.annotations.Nullable;
  * finding is still seen and counted; it is then repeated with a mask for that violation.
  */
 final class MaskChooser {
-  private static final int MAX_MASK_COUNT = 8;
+  private static final int MAX_MASK_COUNT = 12;
+  private static final int MAX_MASKS_PER_CAUSE = 5;
+  private static final int MAX_SKIPPED_FAULT_COUNT = 2;
 
   private final LoadedTarget target;
   private final ScenarioFactory factory;
   private final Policy policy;
   private final List<RunFinding> findings = new ArrayList<>();
+  private final boolean enabled;
   private boolean finished;
 
   /** A script and a sweep test exactly what they say, so they get no mask. */
@@ -40,10 +44,14 @@ final class MaskChooser {
     this.target = target;
     this.factory = factory;
     policy = config.policy();
-    finished =
-        policy.mutes().isEmpty()
-            || config.isSweep()
-            || !config.profiles().get(schedule.profileIndex()).isGenerated();
+    enabled =
+        !policy.mutes().isEmpty()
+            && !config.isSweep()
+            && config.profiles().get(schedule.profileIndex()).isGenerated();
+  }
+
+  boolean isEnabled() {
+    return enabled;
   }
 
   /**
@@ -51,12 +59,12 @@ final class MaskChooser {
    * stands.
    *
    * @param schedule includes the faults that the strategy chose
-   * @param injectedFaults those at storage calls, in order
+   * @param candidates has observed that run
    */
   @Nullable List<Mask> chooseMasks(
-      Schedule schedule, RunOutcome outcome, List<Fault> injectedFaults) {
+      Schedule schedule, RunOutcome outcome, MaskCandidates candidates) {
     List<Mask> masks = schedule.masks();
-    if (finished) {
+    if (!enabled || finished) {
       return null;
     }
     if (!masks.isEmpty() && isUndecided(outcome, masks)) {
@@ -67,15 +75,20 @@ final class MaskChooser {
       return null;
     }
     List<Cause> causes = Attributor.findCauses(target, factory.createScenario(schedule), outcome);
-    Mask mask = createMask(causes.get(0), outcome, injectedFaults);
-    if (mask == null
-        || masks.contains(mask)
+    long recurrenceCount =
+        findings.stream().filter(finding -> finding.id().equals(causes.get(0).id())).count();
+    Optional<Mask> mask =
+        candidates.listMasks(outcome, causes, recurrenceCount >= MAX_SKIPPED_FAULT_COUNT).stream()
+            .filter(candidate -> !masks.contains(candidate))
+            .findFirst();
+    if (mask.isEmpty()
+        || recurrenceCount >= MAX_MASKS_PER_CAUSE
         || causes.stream().anyMatch(cause -> policy.findMute(cause.id()).isEmpty())) {
       return null;
     }
     causes.forEach(
         cause -> findings.add(cause.createFinding(factory.formatSeed(schedule), outcome)));
-    return Stream.concat(masks.stream(), Stream.of(mask)).toList();
+    return Stream.concat(masks.stream(), mask.stream()).toList();
   }
 
   /** A node that fails again and again at a masked site may stall the cluster: no second bug. */
@@ -86,26 +99,6 @@ final class MaskChooser {
     }
     return (violation.rule() == Rule.NO_PROGRESS || violation.cause().equals("stalled"))
         && masks.stream().anyMatch(mask -> mask.kind() == Mask.Kind.ALLOW_FAILURE);
-  }
-
-  private static @Nullable Mask createMask(
-      Cause cause, RunOutcome outcome, List<Fault> injectedFaults) {
-    Violation violation = Objects.requireNonNull(outcome.violation());
-    if (violation.rule() == Rule.NODE_FAILED) {
-      return Mask.createAllowedFailure(outcome.failureSite());
-    }
-    return cause.repair().isEmpty()
-        ? null
-        : injectedFaults.stream()
-            .filter(fault -> fault.address().node() == violation.node())
-            .filter(
-                fault ->
-                    cause.needsIoError()
-                        ? fault.effect().kind().getIoFault() != null
-                        : fault.effect().kind() != FaultKind.SLOW_CALL)
-            .reduce((first, second) -> second)
-            .map(fault -> Mask.createSkippedFault(fault.address()))
-            .orElse(null);
   }
 
   /** Returns the muted findings that the run has passed, each with the seed that shows it. */

@@ -1,5 +1,6 @@
 package io.crashpoint.explorer.execution;
 
+import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.disk.device.PagePool;
 import io.crashpoint.explorer.BlockedRunException;
 import io.crashpoint.explorer.Campaign;
@@ -133,14 +134,18 @@ public final class RunExecutor {
     boolean derivable =
         profile.isGenerated() && !profile.isFullSize() && !schedule.enlarged() && !config.isSweep();
     RunObserver observer = new RunObserver(target, isKnown);
-    StrategyDriver driver = new StrategyDriver(strategy, observer);
+    MaskCandidates maskCandidates = new MaskCandidates(scenario.settings().getNodeCount());
+    StrategyDriver driver = new StrategyDriver(strategy, observer, maskChooser.isEnabled() ? maskCandidates : RunListener.NONE);
     RunOutcome outcome;
     SearchReport report;
     try (observer) {
       outcome = Simulation.runScenario(target, scenario, driver, driver.getFaultPolicy(), pagePool);
       List<Fault> injected = observer.selectInjectedFaults(schedule.faults());
       Schedule repeated;
-      if (schedule.faultsOptional()
+      // A mask, of this run or the one that it is derived from, changes the storage calls.
+      boolean faultsOptional =
+          (schedule.faultsOptional() && schedule.masks().isEmpty()) || (maskChooser.isEnabled() && outcome.unreachedFaultCount() > 0);
+      if (faultsOptional
           && outcome.violation() == null
           && injected.size() < schedule.faults().size()) {
         // The strategy sees only the points after the last fault, so it has seen none.
@@ -150,7 +155,7 @@ public final class RunExecutor {
             maskChooser.chooseMasks(
                 schedule.withAddedFaults(driver.getFaultPolicy().getFaults()),
                 outcome,
-                driver.getAddressedFaults());
+                maskCandidates);
         repeated = masks == null ? null : schedule.withMasks(masks);
       }
       if (repeated != null) {

@@ -1,5 +1,6 @@
 package io.crashpoint.explorer.execution;
 
+import io.crashpoint.trace.Event;
 import io.crashpoint.explorer.CrashPointCounts;
 import io.crashpoint.explorer.feedback.RunObserver;
 import io.crashpoint.explorer.probe.RecordingFaultPolicy;
@@ -23,12 +24,13 @@ final class StrategyDriver implements RunListener {
   private final SearchStrategy strategy;
   private final RunObserver observer;
   private final RecordingFaultPolicy faultPolicy = new RecordingFaultPolicy(this::chooseFault);
-  private final List<Fault> addressedFaults = new ArrayList<>();
+  private final RunListener maskListener;
   private int stepIndex;
   private long crashPointCount;
   private long injectedCrashCount;
 
-  StrategyDriver(SearchStrategy strategy, RunObserver observer) {
+  StrategyDriver(SearchStrategy strategy, RunObserver observer, RunListener maskListener) {
+    this.maskListener = maskListener;
     this.observer = observer;
     this.strategy = strategy;
   }
@@ -41,7 +43,7 @@ final class StrategyDriver implements RunListener {
   @Override
   public void onCrashPoint(CrashPoint point) {
     crashPointCount++;
-
+    maskListener.onCrashPoint(point);
     if (point.allFaultsInjected()) {
       strategy.onCrashPoint(point, faultPolicy.getPosition(stepIndex));
     }
@@ -57,9 +59,7 @@ final class StrategyDriver implements RunListener {
   public void onFault(InjectedFault fault) {
     injectedCrashCount += fault.address() != null && fault.effect().kind().isCrash() ? 1 : 0;
     observer.onFault(fault);
-    if (fault.address() != null) {
-      addressedFaults.add(new Fault(fault.address(), fault.effect()));
-    }
+    maskListener.onFault(fault);
     strategy.onFault(fault);
   }
 
@@ -68,9 +68,9 @@ final class StrategyDriver implements RunListener {
     strategy.onRecovery(node, state, check);
   }
 
-  /** Returns every fault that was injected at a storage call, in order. */
-  List<Fault> getAddressedFaults() {
-    return addressedFaults;
+  @Override
+  public void onEvent(long timeMicros, int node, int incarnation, long sequence, Event event) {
+    maskListener.onEvent(timeMicros, node, incarnation, sequence, event);
   }
 
   RecordingFaultPolicy getFaultPolicy() {

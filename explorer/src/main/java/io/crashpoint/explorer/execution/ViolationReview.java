@@ -56,7 +56,7 @@ final class ViolationReview {
 
   /**
    * Confirms {@code violations} until the run has a new finding that fails the campaign, and leaves
-   * the rest to later runs. So a run whose findings are all muted leaves none unattributed.
+   * the rest to later runs. So a run whose findings are all muted leaves none unattributed, and keeps its own outcome.
    *
    * @param scheduleOfViolation gives the schedule that repeats a probe's crashes
    */
@@ -64,6 +64,8 @@ final class ViolationReview {
       List<UnconfirmedViolation> violations,
       Function<UnconfirmedViolation, Schedule> scheduleOfViolation,
       Predicate<Feature> isKnown) {
+    Schedule ownSchedule = schedule;
+    RunOutcome ownOutcome = outcome;
     boolean deferring =
         hasUnmutedFinding() && !isKnown.test(FindingId.createFeature(FindingId.compute(outcome)));
     for (UnconfirmedViolation violation : violations) {
@@ -86,6 +88,10 @@ final class ViolationReview {
       refuted = outcome.violation() == null;
       attributeOutcome();
       deferring = refuted || hasUnmutedFinding();
+    }
+    if (!deferring) {
+      schedule = ownSchedule;
+      outcome = ownOutcome;
     }
   }
 

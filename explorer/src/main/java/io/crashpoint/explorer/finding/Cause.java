@@ -14,9 +14,10 @@ import java.util.Objects;
  *     index or line number
  * @param summary one sentence
  * @param repair the change that made the replay pass; empty if none was found
+ * @param unsyncedRole the role of the file that lacks a sync; empty for any other cause
  * @param stacks the calls and events that the cause consists of, the most suspect first
  */
-public record Cause(String id, String key, String summary, String repair, List<Stack> stacks) {
+public record Cause(String id, String key, String summary, String repair, String unsyncedRole, List<Stack> stacks) {
   /** The kind of a cause that starts with a failed call. */
   public static final String MISHANDLED_ERROR = "mishandled-error";
 
@@ -41,6 +42,10 @@ public record Cause(String id, String key, String summary, String repair, List<S
         outcome.statistics().getEventCount());
   }
 
+  public Cause withUnsyncedRole(String role) {
+    return new Cause(id, key, summary, repair, role, stacks);
+  }
+
   public boolean needsIoError() {
     return id.startsWith(MISHANDLED_ERROR);
   }
@@ -54,6 +59,7 @@ public record Cause(String id, String key, String summary, String repair, List<S
         key,
         summary,
         repair,
+        "",
         stacks);
   }
 }

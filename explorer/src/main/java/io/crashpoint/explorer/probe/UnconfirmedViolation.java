@@ -1,5 +1,7 @@
 package io.crashpoint.explorer.probe;
 
+import java.util.ArrayList;
+import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.LostEffect;
@@ -69,10 +71,14 @@ public record UnconfirmedViolation(
 
   /**
    * Returns {@code planned} with the {@code chosenFaults} that precede the crash, the crash, and
-   * steps in which the node recovers before the run ends or replaces its disk.
+   * steps in which the node recovers before the run ends or replaces its disk. A probe knows no masks, so they end at the crash.
    */
   public Schedule createSchedule(Schedule planned, List<Fault> chosenFaults) {
-    return planned
+    List<Mask> masks = new ArrayList<>(planned.masks());
+    if (!masks.isEmpty()) {
+      masks.add(Mask.createUnmasking(crashPoint.address()));
+    }
+    return planned.withMasks(masks)
         .withAddedFaults(chosenFaults.subList(0, crashPoint.chosenFaultCount()))
         .withFault(
             getFault(), new Branch(crashPoint.stepIndex() + 1, crashPoint.address().node(), 0));

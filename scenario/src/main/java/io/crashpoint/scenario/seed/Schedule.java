@@ -52,13 +52,14 @@ public record Schedule(
         profileIndex, seed, allBranches, faults, reduction, enlarged, faultsOptional, masks);
   }
 
-  /** Returns this schedule at full size, at which a library may make other storage calls. */
+  /** Returns this schedule at full size and without masks; a library may then make other storage calls. */
   public Schedule withEnlargement() {
-    return new Schedule(profileIndex, seed, branches, faults, reduction, true, true, masks);
+    return new Schedule(profileIndex, seed, branches, faults, reduction, true, true, List.of());
   }
 
+  /** Returns this schedule for another build, without the masks for the bugs of this one. */
   public Schedule withOptionalFaults() {
-    return new Schedule(profileIndex, seed, branches, faults, reduction, enlarged, true, masks);
+    return new Schedule(profileIndex, seed, branches, faults, reduction, enlarged, true, List.of());
   }
 
   /** Returns this schedule with {@code addedFaults} after its own. */

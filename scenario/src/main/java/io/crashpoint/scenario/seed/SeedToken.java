@@ -88,7 +88,7 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
     }
     if (!schedule.masks().isEmpty()) {
       writeFields(output, schedule.masks().size());
-      schedule.masks().forEach(mask -> writeFields(output, mask.kind().ordinal(), mask.hash()));
+      schedule.masks().forEach(mask -> writeFields(output, mask.kind().ordinal(), mask.key()));
     }
     Reduction reduction = schedule.reduction();
     if (reduction != null) {

@@ -1,37 +1,87 @@
 package io.crashpoint.scenario.step;
 
 import io.crashpoint.trace.Digests;
+import io.crashpoint.trace.NodeSet;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.stream.LongStream;
 
 /**
- * Takes one known bug out of a run's way: it cancels the fault at one storage call, or makes the
- * failures at one site legal, so that the node restarts as after a kill.
+ * Takes a run past one known bug. Except for an allowed failure, a mask changes only the faults, so
+ * every rule applies to the masked run.
  */
-public record Mask(Kind kind, long hash) {
-  /** What {@code hash} identifies. */
+public record Mask(Kind kind, long key) {
+  /** What a mask does to that which {@code key} identifies. */
   public enum Kind {
+    /** Cancels the fault at one storage call. */
     SKIP_FAULT,
-    ALLOW_FAILURE
+    /** Makes the failures at one site legal; the node restarts as after a kill. */
+    ALLOW_FAILURE,
+    /** A power loss keeps the unsynced writes and names of the files with one role. */
+    SYNC_FILES,
+    /** No storage call of one node fails in one phase. */
+    SKIP_ERRORS,
+    /** Cancels the crashes and clean stops of one incarnation. */
+    SKIP_RESTARTS,
+    /** Kills one node's process before its tasks of one instant. */
+    KILL_NODE,
+    /** From one storage call on, no mask changes the faults of its node. */
+    UNMASK_NODE
   }
 
   public static Mask createSkippedFault(CallAddress address) {
-    return new Mask(
-        Kind.SKIP_FAULT,
+    return createAtCall(Kind.SKIP_FAULT, address);
+  }
+
+  public static Mask createUnmasking(CallAddress address) {
+    return createAtCall(Kind.UNMASK_NODE, address);
+  }
+
+  private static Mask createAtCall(Kind kind, CallAddress address) {
+    return createHashed(
+        kind,
         LongStream.of(
-                address.node(),
-                address.incarnation(),
-                address.phase().ordinal(),
-                CallAddress.hashRole(address.role()),
-                address.call().ordinal(),
-                address.occurrence())
-            .reduce(0, Digests::combine));
+            address.node(),
+            address.incarnation(),
+            address.phase().ordinal(),
+            CallAddress.hashRole(address.role()),
+            address.call().ordinal(),
+            address.occurrence()));
   }
 
   /** {@code failureSite} names an exception and the method that threw it. */
   public static Mask createAllowedFailure(String failureSite) {
-    return new Mask(
-        Kind.ALLOW_FAILURE, failureSite.chars().asLongStream().reduce(0, Digests::combine));
+    return createHashed(Kind.ALLOW_FAILURE, failureSite.chars().asLongStream());
+  }
+
+  public static Mask createSyncedFiles(String role) {
+    return createHashed(Kind.SYNC_FILES, role.chars().asLongStream());
+  }
+
+  public static Mask createSkippedErrors(int node, Phase phase) {
+    return createHashed(Kind.SKIP_ERRORS, LongStream.of(node, phase.ordinal()));
+  }
+
+  public static Mask createSkippedRestarts(int node, int incarnation) {
+    return createHashed(Kind.SKIP_RESTARTS, LongStream.of(node, incarnation));
+  }
+
+  public static Mask createKill(int node, long timeMicros) {
+    return new Mask(Kind.KILL_NODE, timeMicros * NodeSet.MAX_NODE_COUNT + node);
+  }
+
+  private static Mask createHashed(Kind kind, LongStream parts) {
+    return new Mask(kind, parts.reduce(0, Digests::combine));
+  }
+
+  /** Returns the node of a {@link Kind#KILL_NODE}. */
+  public int decodeNode() {
+    return Math.floorMod(key, NodeSet.MAX_NODE_COUNT);
+  }
+
+  /** Returns the virtual time of a {@link Kind#KILL_NODE}. */
+  public long decodeTimeMicros() {
+    return key / NodeSet.MAX_NODE_COUNT;
   }
 
   /** Parses the result of {@link #toString}; throws {@link IllegalArgumentException} otherwise. */
@@ -43,13 +93,12 @@ public record Mask(Kind kind, long hash) {
       }
     }
     throw new IllegalArgumentException(
-        "expected skip-fault- or allow-failure- and 16 hexadecimal digits, but found '"
-            + text
-            + "'");
+        "expected one of %s, a hyphen and 16 hexadecimal digits, but found '%s'"
+            .formatted(Arrays.stream(Kind.values()).map(ValueType::formatName).toList(), text));
   }
 
   @Override
   public String toString() {
-    return ValueType.formatName(kind) + "-" + HexFormat.of().toHexDigits(hash);
+    return ValueType.formatName(kind) + "-" + HexFormat.of().toHexDigits(key);
   }
 }

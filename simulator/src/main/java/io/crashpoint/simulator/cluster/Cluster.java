@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.cluster;
 
+import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Nodes;
@@ -50,6 +51,11 @@ public final class Cluster {
     faultInjector = new FaultInjector(context.scenario().faults());
     stateMachineFaults = new StateMachineFaults(faultInjector);
     diskFaults = new DiskFaults(context, recorder, faultInjector);
+    for (Mask mask : context.scenario().masks()) {
+      if (mask.kind() == Mask.Kind.KILL_NODE) {
+        context.queue().scheduleAt(mask.decodeTimeMicros(), () -> selectNodes(Nodes.createSingleton(mask.decodeNode())).forEach(ClusterNode::killProcess));
+      }
+    }
   }
 
   /** Returns the {@link NodeSet} that {@code selector} denotes now. */
@@ -94,7 +100,7 @@ public final class Cluster {
   }
 
   public void crashNodes(Nodes selector, FaultEffect effect) {
-    selectNodes(selector).forEach(node -> node.crash(effect, null, -1));
+    selectNodes(selector).stream().filter(node -> !node.isRestartMasked()).forEach(node -> node.crash(effect, null, -1));
   }
 
   /** Sets what is called after each start of a node but its first. */

@@ -185,7 +185,17 @@ public final class ClusterNode implements IncarnationHost {
       model = DiskModel.LINUX;
     }
     corrupted |= model == DiskModel.CORRUPT;
-    scheduleRestart(state.createImage(model, effect.loss()), effect.downtimeMicros());
+    scheduleRestart(storage.createImage(state, model, effect.loss()), effect.downtimeMicros());
+  }
+
+  /** Kills the node's process if it is running, whatever the masks. */
+  public void killProcess() {
+    crash(FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL), null, -1);
+  }
+
+  /** Returns whether a mask cancels the crashes and clean stops of the current incarnation. */
+  public boolean isRestartMasked() {
+    return storage.isRestartMasked(incarnationNumber);
   }
 
   /** Copies what the node's files hold at this instant, synced or not. */

@@ -1,5 +1,8 @@
 package io.crashpoint.simulator.cluster;
 
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.device.DiskState;
+import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.disk.Loss;
@@ -29,7 +32,7 @@ final class StorageInterceptor {
   private final Recorder recorder;
   private final int nodeId;
   private final FileRoles roles;
-  private final List<Mask> masks;
+  private List<Mask> masks;
   private @Nullable FaultKind previousFault;
   private boolean ioErrorInjected;
   private Loss lossAtStop = Loss.NONE;
@@ -91,7 +94,10 @@ final class StorageInterceptor {
     if (chosen != null) {
       injection = new FaultInjector.Injection(chosen, -1);
     }
-    if (injection != null && masks.contains(Mask.createSkippedFault(address))) {
+    if (!masks.isEmpty() && masks.contains(Mask.createUnmasking(address))) {
+      masks = List.of();
+    }
+    if (injection != null && isMasked(address, injection.effect().kind())) {
       injection = null;
     }
     IoFault error = injection == null ? null : injection.effect().kind().getIoFault();
@@ -121,7 +127,7 @@ final class StorageInterceptor {
     if (error == null || error == IoFault.SHORT_WRITE) {
       IoFault limitError =
           cluster.getNode(nodeId).getLimits().findError(call, incarnation.getDisk());
-      if (limitError != null) {
+      if (limitError != null && !isMasked(address, FaultKind.ENOSPC)) {
         error = limitError;
         ioErrorInjected = true;
         recorder
@@ -132,6 +138,30 @@ final class StorageInterceptor {
     }
     recordCall(call, declaredRole, error != null);
     return error;
+  }
+
+  boolean isRestartMasked(int incarnationNumber) {
+    return masks.contains(Mask.createSkippedRestarts(nodeId, incarnationNumber));
+  }
+
+  private boolean isMasked(CallAddress address, FaultKind kind) {
+    return masks.contains(Mask.createSkippedFault(address))
+        || (kind.isCrash() && isRestartMasked(address.incarnation()))
+        || (kind.getIoFault() != null
+            && masks.contains(Mask.createSkippedErrors(nodeId, address.phase())));
+  }
+
+  /** Returns what a crash leaves of {@code state}; a mask may treat some files as synced. */
+  DiskImage createImage(DiskState state, DiskModel model, Loss loss) {
+    if (masks.isEmpty()) {
+      return state.createImage(model, loss);
+    }
+    return state.createImage(
+        model,
+        loss,
+        state.listLostEffects(model, loss).stream()
+            .filter(lost -> masks.contains(Mask.createSyncedFiles(roles.getRole(lost.path()).name())))
+            .toList());
   }
 
   private void recordCall(StorageCall call, @Nullable String declaredRole, boolean failed) {

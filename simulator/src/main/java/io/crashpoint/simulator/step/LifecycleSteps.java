@@ -82,7 +82,7 @@ final class LifecycleSteps {
   private @Nullable String stopNodes(Step.Stop step) {
     Map<Boolean, List<ClusterNode>> nodesBySupport =
         cluster.selectNodes(step.nodes()).stream()
-            .filter(ClusterNode::isRunning)
+            .filter(node -> node.isRunning() && !node.isRestartMasked())
             .collect(
                 Collectors.partitioningBy(
                     node ->
@@ -117,9 +117,7 @@ final class LifecycleSteps {
     for (ClusterNode node : listMachines(rolling ? selector : Nodes.ALL)) {
       node.getDeployment().upgradeBuild();
       if (!rolling && node.getRunningTarget() != target) {
-        cluster.crashNodes(
-            Nodes.createSingleton(node.getId()),
-            FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL));
+        node.killProcess();
       }
     }
     return null;

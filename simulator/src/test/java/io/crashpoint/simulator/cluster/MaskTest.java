@@ -1,0 +1,48 @@
+package io.crashpoint.simulator.cluster;
+
+import io.crashpoint.scenario.step.Phase;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.step.Mask;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.fake.FakeRuns;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MaskTest {
+  @Test
+  void skippedRestartsCancelTheCrashesAndStopsOfOneIncarnation() {
+    String script =
+        "steps: [{crash: A}, {write: 1}, {crash: A}, {crash: {nodes: A, at_call: 1}}, {write: 1}]";
+
+    assertThat(runScript(script).statistics().getCrashCount()).isEqualTo(3);
+    assertThat(runScript(script, Mask.createSkippedRestarts(0, 2)).statistics().getCrashCount())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void skippedErrorsCoverOnePhase() {
+    String script = "steps: [{write: 1}, {crash: {nodes: A, kind: eio, at_call: 1}}, {write: 1}]";
+
+    assertThat(hasIoError(runScript(script, Mask.createSkippedErrors(0, Phase.LEADER)))).isFalse();
+    assertThat(hasIoError(runScript(script, Mask.createSkippedErrors(0, Phase.RECOVERY)))).isTrue();
+  }
+
+  @Test
+  void killIgnoresANodeOutsideTheCluster() {
+    String script = "steps: [{wait: 1s}]";
+    Mask kill = Mask.parse(Mask.createKill(0, 500_000).toString());
+
+    assertThat(runScript(script, kill, Mask.createKill(9, 600_000)).statistics().getCrashCount())
+        .isEqualTo(1);
+  }
+
+  private static boolean hasIoError(RunOutcome outcome) {
+    return (outcome.statistics().getSituations() & Situation.IO_ERROR.getBit()) != 0;
+  }
+
+  private static RunOutcome runScript(String script, Mask... masks) {
+    return FakeRuns.runScenario(FakeRuns.createScenario(script).withMasks(List.of(masks)));
+  }
+}
