@@ -71,15 +71,16 @@ final class CauseBuilder {
             ? "a sync of the file"
             : "a directory sync";
     return createCause(
-        "unsynced-" + kind,
-        "A power loss can undo the %s of %s%s, which is not synced before %s%s."
-            .formatted(
-                kind,
-                role,
-                origin == null ? " by formatting or through a mapping" : "",
-                reliance == null ? "the node relies on it" : "the " + reliance.getName(),
-                afterRestart ? " that follows a restart" : ""),
-        afterRestart ? sync + " in the recovery" : sync + " after this " + kind).withUnsyncedRole(role);
+            "unsynced-" + kind,
+            "A power loss can undo the %s of %s%s, which is not synced before %s%s."
+                .formatted(
+                    kind,
+                    role,
+                    origin == null ? " by formatting or through a mapping" : "",
+                    reliance == null ? "the node relies on it" : "the " + reliance.getName(),
+                    afterRestart ? " that follows a restart" : ""),
+            afterRestart ? sync + " in the recovery" : sync + " after this " + kind)
+        .withUnsyncedRole(role);
   }
 
   /** A crash shows {@code symptom} from {@code start} on, and nothing at the checkpoint before. */

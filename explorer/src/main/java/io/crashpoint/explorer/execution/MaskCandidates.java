@@ -1,16 +1,15 @@
 package io.crashpoint.explorer.execution;
 
-import io.crashpoint.simulator.recording.RunListener;
-import io.crashpoint.simulator.fault.InjectedFault;
-import io.crashpoint.simulator.fault.CrashPoint;
-import io.crashpoint.simulator.RunOutcome;
-import io.crashpoint.scenario.step.Mask;
-import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.explorer.finding.Cause;
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.Violation;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Mask;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.fault.InjectedFault;
+import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.Event;
-import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

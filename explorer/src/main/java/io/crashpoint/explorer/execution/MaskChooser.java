@@ -1,6 +1,5 @@
 package io.crashpoint.explorer.execution;
 
-import java.util.Optional;
 import io.crashpoint.explorer.RunFinding;
 import io.crashpoint.explorer.attribution.Attributor;
 import io.crashpoint.explorer.finding.Cause;
@@ -12,13 +11,11 @@ import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Policy;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
-import io.crashpoint.scenario.step.Fault;
-import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.simulator.RunOutcome;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

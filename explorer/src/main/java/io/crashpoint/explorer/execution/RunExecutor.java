@@ -1,6 +1,5 @@
 package io.crashpoint.explorer.execution;
 
-import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.disk.device.PagePool;
 import io.crashpoint.explorer.BlockedRunException;
 import io.crashpoint.explorer.Campaign;
@@ -28,6 +27,7 @@ import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -135,7 +135,9 @@ public final class RunExecutor {
         profile.isGenerated() && !profile.isFullSize() && !schedule.enlarged() && !config.isSweep();
     RunObserver observer = new RunObserver(target, isKnown);
     MaskCandidates maskCandidates = new MaskCandidates(scenario.settings().getNodeCount());
-    StrategyDriver driver = new StrategyDriver(strategy, observer, maskChooser.isEnabled() ? maskCandidates : RunListener.NONE);
+    StrategyDriver driver =
+        new StrategyDriver(
+            strategy, observer, maskChooser.isEnabled() ? maskCandidates : RunListener.NONE);
     RunOutcome outcome;
     SearchReport report;
     try (observer) {
@@ -144,7 +146,8 @@ public final class RunExecutor {
       Schedule repeated;
       // A mask, of this run or the one that it is derived from, changes the storage calls.
       boolean faultsOptional =
-          (schedule.faultsOptional() && schedule.masks().isEmpty()) || (maskChooser.isEnabled() && outcome.unreachedFaultCount() > 0);
+          (schedule.faultsOptional() && schedule.masks().isEmpty())
+              || (maskChooser.isEnabled() && outcome.unreachedFaultCount() > 0);
       if (faultsOptional
           && outcome.violation() == null
           && injected.size() < schedule.faults().size()) {

@@ -1,19 +1,16 @@
 package io.crashpoint.explorer.execution;
 
-import io.crashpoint.trace.Event;
 import io.crashpoint.explorer.CrashPointCounts;
 import io.crashpoint.explorer.feedback.RunObserver;
 import io.crashpoint.explorer.probe.RecordingFaultPolicy;
 import io.crashpoint.explorer.strategy.SearchStrategy;
 import io.crashpoint.model.RecoveryCheck;
-import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.trace.Event;
 import io.crashpoint.trace.RecoveredState;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

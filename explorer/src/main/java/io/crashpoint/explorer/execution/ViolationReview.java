@@ -56,7 +56,8 @@ final class ViolationReview {
 
   /**
    * Confirms {@code violations} until the run has a new finding that fails the campaign, and leaves
-   * the rest to later runs. So a run whose findings are all muted leaves none unattributed, and keeps its own outcome.
+   * the rest to later runs. So a run whose findings are all muted leaves none unattributed, and
+   * keeps its own outcome.
    *
    * @param scheduleOfViolation gives the schedule that repeats a probe's crashes
    */

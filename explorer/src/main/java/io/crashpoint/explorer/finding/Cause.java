@@ -17,7 +17,8 @@ import java.util.Objects;
  * @param unsyncedRole the role of the file that lacks a sync; empty for any other cause
  * @param stacks the calls and events that the cause consists of, the most suspect first
  */
-public record Cause(String id, String key, String summary, String repair, String unsyncedRole, List<Stack> stacks) {
+public record Cause(
+    String id, String key, String summary, String repair, String unsyncedRole, List<Stack> stacks) {
   /** The kind of a cause that starts with a failed call. */
   public static final String MISHANDLED_ERROR = "mishandled-error";
 

@@ -1,7 +1,5 @@
 package io.crashpoint.explorer.probe;
 
-import java.util.ArrayList;
-import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.LostEffect;
@@ -13,7 +11,9 @@ import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.trace.Digests;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -71,14 +71,16 @@ public record UnconfirmedViolation(
 
   /**
    * Returns {@code planned} with the {@code chosenFaults} that precede the crash, the crash, and
-   * steps in which the node recovers before the run ends or replaces its disk. A probe knows no masks, so they end at the crash.
+   * steps in which the node recovers before the run ends or replaces its disk. A probe knows no
+   * masks, so they end at the crash.
    */
   public Schedule createSchedule(Schedule planned, List<Fault> chosenFaults) {
     List<Mask> masks = new ArrayList<>(planned.masks());
     if (!masks.isEmpty()) {
       masks.add(Mask.createUnmasking(crashPoint.address()));
     }
-    return planned.withMasks(masks)
+    return planned
+        .withMasks(masks)
         .withAddedFaults(chosenFaults.subList(0, crashPoint.chosenFaultCount()))
         .withFault(
             getFault(), new Branch(crashPoint.stepIndex() + 1, crashPoint.address().node(), 0));

@@ -1,12 +1,12 @@
 package io.crashpoint.explorer.execution;
 
-import io.crashpoint.model.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.TestTargets;
+import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.seed.SeedToken;
@@ -61,7 +61,8 @@ class MaskChooserTest {
               }
             });
 
-    assertThat(runWithMutes(target)).anyMatch(result -> hasMask(result.seed(), Mask.Kind.KILL_NODE));
+    assertThat(runWithMutes(target))
+        .anyMatch(result -> hasMask(result.seed(), Mask.Kind.KILL_NODE));
   }
 
   /** Mutes findings until no new one appears; every run must then pass and replay. */

@@ -52,7 +52,10 @@ public record Schedule(
         profileIndex, seed, allBranches, faults, reduction, enlarged, faultsOptional, masks);
   }
 
-  /** Returns this schedule at full size and without masks; a library may then make other storage calls. */
+  /**
+   * Returns this schedule at full size and without masks; a library may then make other storage
+   * calls.
+   */
   public Schedule withEnlargement() {
     return new Schedule(profileIndex, seed, branches, faults, reduction, true, true, List.of());
   }

@@ -1,8 +1,8 @@
 package io.crashpoint.simulator.cluster;
 
-import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.fault.FaultInjector;
@@ -53,7 +53,13 @@ public final class Cluster {
     diskFaults = new DiskFaults(context, recorder, faultInjector);
     for (Mask mask : context.scenario().masks()) {
       if (mask.kind() == Mask.Kind.KILL_NODE) {
-        context.queue().scheduleAt(mask.decodeTimeMicros(), () -> selectNodes(Nodes.createSingleton(mask.decodeNode())).forEach(ClusterNode::killProcess));
+        context
+            .queue()
+            .scheduleAt(
+                mask.decodeTimeMicros(),
+                () ->
+                    selectNodes(Nodes.createSingleton(mask.decodeNode()))
+                        .forEach(ClusterNode::killProcess));
       }
     }
   }
@@ -100,7 +106,9 @@ public final class Cluster {
   }
 
   public void crashNodes(Nodes selector, FaultEffect effect) {
-    selectNodes(selector).stream().filter(node -> !node.isRestartMasked()).forEach(node -> node.crash(effect, null, -1));
+    selectNodes(selector).stream()
+        .filter(node -> !node.isRestartMasked())
+        .forEach(node -> node.crash(effect, null, -1));
   }
 
   /** Sets what is called after each start of a node but its first. */

@@ -1,12 +1,12 @@
 package io.crashpoint.simulator.cluster;
 
-import io.crashpoint.disk.DiskModel;
-import io.crashpoint.disk.device.DiskState;
-import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.CallKind;
+import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.StorageCall;
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
@@ -160,7 +160,8 @@ final class StorageInterceptor {
         model,
         loss,
         state.listLostEffects(model, loss).stream()
-            .filter(lost -> masks.contains(Mask.createSyncedFiles(roles.getRole(lost.path()).name())))
+            .filter(
+                lost -> masks.contains(Mask.createSyncedFiles(roles.getRole(lost.path()).name())))
             .toList());
   }
 

@@ -1,9 +1,6 @@
 package io.crashpoint.simulator.step;
 
-import io.crashpoint.disk.Loss;
 import io.crashpoint.scenario.step.Durations;
-import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;

@@ -1,10 +1,10 @@
 package io.crashpoint.simulator.cluster;
 
-import io.crashpoint.scenario.step.Phase;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.step.Mask;
+import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.fake.FakeRuns;
 import java.util.List;
