@@ -120,6 +120,9 @@ class FileInterceptionTest {
     "exempted-path, Files.writeString with a Path on the real disk",
     "path-from-exempted, Files.writeString with a Path on the real disk",
     "reflected-constructor, reflective call of java.io.FileOutputStream.<init>",
+    "reflected-printer, reflective call of java.io.PrintWriter.<init>",
+    "handle-constructor, reflective call of java.io.FileOutputStream.<init>",
+    "handle-path, reflective call of java.nio.file.Files.createFile",
     "reflected-method, reflective call of java.io.File.mkdir",
     "reflected-path, Files.writeString with a Path on the real disk"
   })

@@ -68,7 +68,12 @@ final class RealFileRewriter extends CallInstrumenter {
 
   @Override
   boolean instrumentsCall(MethodInsnNode call) {
-    return isReflective(call) || findCheck(call) != null;
+    return isReflective(call) || isHandleLookup(call) || findCheck(call) != null;
+  }
+
+  private static boolean isHandleLookup(MethodInsnNode call) {
+    return call.owner.equals("java/lang/invoke/MethodHandles$Lookup")
+        && call.name.matches("find(Constructor|Static|Virtual)|unreflect(Constructor)?");
   }
 
   private static boolean isReflective(MethodInsnNode call) {
@@ -114,6 +119,15 @@ final class RealFileRewriter extends CallInstrumenter {
 
   @Override
   void emitCall(MethodInsnNode call, MethodVisitor next, int freeSlot) {
+    if (isHandleLookup(call)) {
+      call.accept(next);
+      CallRewriter.emitRuntimeCall(
+          next,
+          RealFiles.class,
+          "guardHandle",
+          "(Ljava/lang/invoke/MethodHandle;)Ljava/lang/invoke/MethodHandle;");
+      return;
+    }
     int[] slots = storeArguments(call, next, freeSlot);
     if (isReflective(call)) {
       next.visitInsn(Opcodes.DUP);

@@ -5,10 +5,12 @@ import io.crashpoint.sandbox.threads.BlockedThread;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.InvalidSettingException;
 import io.crashpoint.trace.Event;
+import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,9 @@ final class FailureClassifier {
       new Failure(
           Event.FailureKind.HUNG,
           new FailureCause("a task exceeded its loop budget", "loop budget"));
+
+  private static final Pattern HOST_PATH =
+      Pattern.compile("/(var/)?tmp(/[^/]+)?|/(dev|etc|proc|sys)/.*");
 
   private static final int MAX_REASON_LENGTH = 500;
   private static final int MAX_CAUSE_DEPTH = 20;
@@ -73,12 +78,34 @@ final class FailureClassifier {
       return HANG;
     }
     try {
+      recordMissingHostPath(exception, context);
       return new Failure(kind, describeException(exception, context.target()));
     } catch (RuntimeException descriptionFailure) {
       // The exception's getMessage, toString and getCause are library code too.
       Class<?> type = exception.getClass();
       return new Failure(kind, new FailureCause(type.getName(), type.getSimpleName()));
     }
+  }
+
+  /** A failure on a missing directory that every host has is not a bug of the library. */
+  private static void recordMissingHostPath(Throwable exception, RunContext context) {
+    Stream.iterate(exception, Objects::nonNull, Throwable::getCause)
+        .limit(MAX_CAUSE_DEPTH)
+        .map(
+            cause ->
+                cause instanceof NoSuchFileException missing
+                    ? String.valueOf(missing.getFile())
+                    : "")
+        .filter(HOST_PATH.asMatchPredicate())
+        .findFirst()
+        .ifPresent(
+            path ->
+                context
+                    .sandbox()
+                    .recordEscape(
+                        "it needs the host's path "
+                            + path
+                            + "; create its directory in formatNode, or configure a path below the data directory"));
   }
 
   /** Describes a deadlock by its threads' stacks, and groups it by where they wait. */

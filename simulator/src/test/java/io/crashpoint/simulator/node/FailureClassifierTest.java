@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.simulator.RunOutcome;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +30,15 @@ class FailureClassifierTest {
   void missingClassIsAnErrorOfTheRun() {
     assertThatThrownBy(() -> reportFailure(new NoClassDefFoundError("Missing")))
         .hasMessageContaining("jars are incomplete");
+  }
+
+  @Test
+  void missingHostDirectoryIsAnErrorOfTheRun() {
+    assertThatThrownBy(
+            () -> reportFailure(new IllegalStateException(new NoSuchFileException("/tmp/spill"))))
+        .hasMessageContaining("needs the host's path /tmp/spill");
+    assertThat(reportFailure(new NoSuchFileException("/data/tmp/spill")).verdict())
+        .isEqualTo(Verdict.VIOLATION);
   }
 
   @Test
