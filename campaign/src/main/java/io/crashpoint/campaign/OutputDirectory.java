@@ -129,7 +129,7 @@ public final class OutputDirectory implements Closeable {
     if (Files.isDirectory(path.resolve(FINDINGS))) {
       try (Stream<Path> files = Files.list(path.resolve(FINDINGS))) {
         for (Path file : files.toList()) {
-          if (file.getFileName().toString().matches("[a-z-]+-[0-9a-f]{6,10}\\.(yaml|log)")
+          if (file.getFileName().toString().matches("[a-z-]+-[0-9a-f]{6,12}\\.(yaml|log)")
               && (inputFile == null || !Files.isSameFile(file, inputFile))) {
             reports.add(file);
           }

@@ -5,12 +5,16 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
@@ -22,63 +26,125 @@ import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.IincInsnNode;
 import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /**
- * Hashes what a library's classes do. Formatting, comments, line numbers, local names, message
- * texts, the order of members and methods that nothing calls do not change a hash.
+ * The methods of a library and the references between them. A method is named "Class.method", with
+ * the simple name of its top-level class, and includes its overloads and lambdas.
+ *
+ * <p>Formatting, comments, line numbers, local names, message texts, the order of members and
+ * methods that nothing calls do not change a hash.
  */
 public final class LibraryCode {
-  private record MethodHash(String topLevelName, String methodName, long hash) {}
+  /**
+   * One method.
+   *
+   * @param references the methods and fields that it uses, as "Class.member"
+   */
+  public record Method(long hash, int instructionCount, Set<String> references) {
+    private static final Method ABSENT = new Method(0, 0, Set.of());
+
+    private Method merge(Method other) {
+      return new Method(
+          hash + other.hash,
+          instructionCount + other.instructionCount,
+          Stream.concat(references.stream(), other.references.stream())
+              .collect(Collectors.toUnmodifiableSet()));
+    }
+  }
+
+  private record Index(
+      SortedMap<String, Method> libraryMethods, SortedMap<String, Method> adapterMethods) {}
 
   private final TargetBundle bundle;
-  private @Nullable Map<String, Long> hashesByName;
+  private final Map<String, List<String>> callersByMethod = new ConcurrentHashMap<>();
+  private final Map<Class<?>, List<String>> reportersByType = new ConcurrentHashMap<>();
+  private @Nullable Index index;
 
   LibraryCode(TargetBundle bundle) {
     this.bundle = bundle;
   }
 
+  /** Returns an empty method if the library has none with {@code name}. */
+  public Method getMethod(String name) {
+    return getIndex().libraryMethods().getOrDefault(name, Method.ABSENT);
+  }
+
   /** Returns the hash of the top-level classes with {@code simpleName} and their nested classes. */
   public long hashClass(String simpleName) {
-    return getHashes().getOrDefault(simpleName, 0L);
+    return sumHashes(getIndex().libraryMethods().subMap(simpleName + ".", simpleName + "/"));
   }
 
   public long hashLibrary() {
-    return getHashes().values().stream().mapToLong(Long::longValue).sum();
+    return sumHashes(getIndex().libraryMethods());
   }
 
-  private synchronized Map<String, Long> getHashes() {
-    if (hashesByName == null) {
-      Set<String> usedNames = new HashSet<>(List.of("new", "static"));
-      List<MethodHash> methods = hashMethods(bundle.libraryJars(), usedNames);
-      var unused = hashMethods(bundle.adapterJars(), usedNames);
-      hashesByName =
-          methods.stream()
-              .filter(method -> usedNames.contains(method.methodName()))
-              .collect(
-                  Collectors.groupingBy(
-                      MethodHash::topLevelName, Collectors.summingLong(MethodHash::hash)));
+  /** Returns the library's methods that refer to {@code method}. */
+  public List<String> listCallers(String method) {
+    return callersByMethod.computeIfAbsent(
+        method, unused -> listUsers(getIndex().libraryMethods(), method::equals));
+  }
+
+  /** Returns the library's methods that call an adapter method that creates a {@code claimType}. */
+  public List<String> listReporters(Class<?> claimType) {
+    return reportersByType.computeIfAbsent(claimType, this::findReporters);
+  }
+
+  private List<String> findReporters(Class<?> claimType) {
+    List<String> callbacks =
+        listUsers(getIndex().adapterMethods(), (claimType.getSimpleName() + ".<init>")::equals)
+            .stream()
+            .map(LibraryCode::getMemberName)
+            .toList();
+    return listUsers(
+        getIndex().libraryMethods(), reference -> callbacks.contains(getMemberName(reference)));
+  }
+
+  private static List<String> listUsers(
+      Map<String, Method> methods, Predicate<String> isReference) {
+    return methods.entrySet().stream()
+        .filter(entry -> entry.getValue().references().stream().anyMatch(isReference))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private static long sumHashes(Map<String, Method> methods) {
+    return methods.values().stream().mapToLong(Method::hash).sum();
+  }
+
+  private static String getMemberName(String reference) {
+    return reference.substring(reference.indexOf('.') + 1);
+  }
+
+  private synchronized Index getIndex() {
+    if (index == null) {
+      index = new Index(readMethods(bundle.libraryJars()), readMethods(bundle.adapterJars()));
+      Set<String> usedNames = new HashSet<>(List.of("new", "static", "<clinit>"));
+      Stream.of(index.libraryMethods(), index.adapterMethods())
+          .flatMap(methods -> methods.values().stream())
+          .flatMap(method -> method.references().stream())
+          .forEach(reference -> usedNames.add(getMemberName(reference)));
+      index.libraryMethods().keySet().removeIf(name -> !usedNames.contains(getMemberName(name)));
     }
-    return hashesByName;
+    return index;
   }
 
-  /** Also adds the name of each member that {@code jars} refer to to {@code usedNames}. */
-  private static List<MethodHash> hashMethods(List<Path> jars, Set<String> usedNames) {
-    List<MethodHash> methods = new ArrayList<>();
+  private static SortedMap<String, Method> readMethods(List<Path> jars) {
+    SortedMap<String, Method> methods = new TreeMap<>();
     for (Path jar : jars) {
       try (ZipFile zipFile = new ZipFile(jar.toFile())) {
         for (ZipEntry entry : zipFile.stream().filter(TargetBundle::isClassFile).toList()) {
           ClassNode type = new ClassNode();
           new ClassReader(zipFile.getInputStream(entry).readAllBytes())
               .accept(type, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
-          String topLevelName = type.name.replaceAll(".*/|\\$.*", "");
+          String className = getTopLevelName(type.name);
           for (MethodNode method : type.methods) {
-            // A lambda is used if the method that contains it is.
             String name = method.name.replaceFirst("^lambda\\$(.*)\\$[0-9]+$", "$1");
-            methods.add(new MethodHash(topLevelName, name, hashMethod(method, usedNames)));
+            methods.merge(className + "." + name, readMethod(method), Method::merge);
           }
         }
       } catch (IOException exception) {
@@ -88,15 +154,19 @@ public final class LibraryCode {
     return methods;
   }
 
-  private static long hashMethod(MethodNode method, Set<String> usedNames) {
+  private static Method readMethod(MethodNode method) {
     HashStream64 hash = Hashing.komihash5_0().hashStream();
+    Set<String> references = new HashSet<>();
+    method.tryCatchBlocks.forEach(block -> hash.putString(String.valueOf(block.type)));
     for (AbstractInsnNode instruction : method.instructions) {
       hash.putInt(instruction.getOpcode());
-      String name = getMemberName(instruction);
-      if (name != null) {
-        usedNames.add(name);
+      String reference = getReference(instruction);
+      if (reference != null) {
+        references.add(reference.intern());
         // A compiler numbers lambdas in the order of the source.
-        hash.putString(name.indexOf('$') < 0 ? name : "");
+        hash.putString(reference.indexOf('$') < 0 ? getMemberName(reference) : "");
+      } else if (instruction instanceof JumpInsnNode jump) {
+        hash.putInt(method.instructions.indexOf(jump.label));
       } else if (instruction instanceof VarInsnNode variable) {
         hash.putInt(variable.var);
       } else if (instruction instanceof IntInsnNode constant) {
@@ -107,20 +177,35 @@ public final class LibraryCode {
         hash.putString(constant.cst.toString());
       }
     }
-    return hash.getAsLong();
+    return new Method(hash.getAsLong(), method.instructions.size(), Set.copyOf(references));
   }
 
-  private static @Nullable String getMemberName(AbstractInsnNode instruction) {
+  private static @Nullable String getReference(AbstractInsnNode instruction) {
     if (instruction instanceof MethodInsnNode call) {
-      return call.name;
+      return formatReference(call.owner, call.name);
     }
     if (instruction instanceof FieldInsnNode access) {
-      return access.name;
+      return formatReference(access.owner, access.name);
     }
     return instruction instanceof InvokeDynamicInsnNode call
             && call.bsmArgs.length > 1
             && call.bsmArgs[1] instanceof Handle implementation
-        ? implementation.getName()
+        ? formatReference(implementation.getOwner(), implementation.getName())
         : null;
+  }
+
+  /** A constructor is named by its own class, even if that is nested. */
+  private static String formatReference(String owner, String member) {
+    return (member.equals("<init>")
+            ? owner.substring(Math.max(owner.lastIndexOf('/'), owner.lastIndexOf('$')) + 1)
+            : getTopLevelName(owner))
+        + "."
+        + member;
+  }
+
+  private static String getTopLevelName(String internalName) {
+    int start = internalName.lastIndexOf('/') + 1;
+    int end = internalName.indexOf('$', start);
+    return internalName.substring(start, end < 0 ? internalName.length() : end);
   }
 }

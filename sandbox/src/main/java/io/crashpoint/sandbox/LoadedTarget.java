@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox;
 
+import io.crashpoint.sandbox.coverage.CoverageLevel;
 import io.crashpoint.sandbox.coverage.CoverageSite;
 import io.crashpoint.sandbox.coverage.LibraryCoverage;
 import io.crashpoint.sandbox.runtime.ThreadMode;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A target in its own class loader. One instance serves every run and every thread. */
 public final class LoadedTarget implements Closeable {
+  private final TargetBundle bundle;
   private final TargetClassLoader loader;
   private final Target target;
   private final LibraryCode libraryCode;
@@ -22,13 +24,16 @@ public final class LoadedTarget implements Closeable {
   private final List<LoadedTarget> earlierBuilds;
 
   private final @Nullable Workload workload;
+  private @Nullable LoadedTarget instrumentedCopy;
 
   private LoadedTarget(
+      TargetBundle bundle,
       TargetClassLoader loader,
       LibraryCode libraryCode,
       Target target,
       @Nullable Workload workload,
       List<LoadedTarget> earlierBuilds) {
+    this.bundle = bundle;
     this.workload = workload;
     this.earlierBuilds = earlierBuilds;
     this.loader = loader;
@@ -42,15 +47,16 @@ public final class LoadedTarget implements Closeable {
    * @throws IllegalArgumentException if it provides none, or one that cannot be loaded
    */
   public static LoadedTarget load(TargetBundle bundle) {
-    return load(bundle, true);
+    return load(bundle, CoverageLevel.SEARCH);
   }
 
   /** A run records the sites of one build, so an earlier build is loaded without coverage. */
-  private static LoadedTarget load(TargetBundle bundle, boolean recordsCoverage) {
+  private static LoadedTarget load(TargetBundle bundle, CoverageLevel level) {
     try {
-      TargetClassLoader loader = new TargetClassLoader(bundle, recordsCoverage);
+      TargetClassLoader loader = new TargetClassLoader(bundle, level);
       try {
         return new LoadedTarget(
+            bundle,
             loader,
             new LibraryCode(bundle),
             ServiceLoader.load(Target.class, loader)
@@ -60,7 +66,9 @@ public final class LoadedTarget implements Closeable {
                         new ServiceConfigurationError(
                             "its adapter has no META-INF/services/" + Target.class.getName())),
             loadWorkload(loader),
-            bundle.listEarlierBundles().stream().map(earlier -> load(earlier, false)).toList());
+            bundle.listEarlierBundles().stream()
+                .map(earlier -> load(earlier, CoverageLevel.NONE))
+                .toList());
       } catch (ServiceConfigurationError | LinkageError error) {
         loader.close();
         String cause = error.getCause() == null ? "" : ": " + error.getCause();
@@ -92,7 +100,15 @@ public final class LoadedTarget implements Closeable {
 
   /** Returns a view that calls {@code wrapper}, which delegates to {@link #getTarget}. */
   public LoadedTarget withTarget(Target wrapper) {
-    return new LoadedTarget(loader, libraryCode, wrapper, workload, earlierBuilds);
+    return new LoadedTarget(bundle, loader, libraryCode, wrapper, workload, earlierBuilds);
+  }
+
+  /** Returns a second copy of this build with {@link CoverageLevel#FULL}, which runs slower. */
+  public synchronized LoadedTarget getInstrumentedCopy() {
+    if (instrumentedCopy == null) {
+      instrumentedCopy = load(bundle, CoverageLevel.FULL);
+    }
+    return instrumentedCopy;
   }
 
   public List<Target> getEarlierTargets() {
@@ -135,7 +151,10 @@ public final class LoadedTarget implements Closeable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    if (instrumentedCopy != null) {
+      instrumentedCopy.close();
+    }
     earlierBuilds.forEach(LoadedTarget::close);
     try {
       loader.close();

@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox;
 
+import io.crashpoint.sandbox.coverage.CoverageLevel;
 import io.crashpoint.sandbox.coverage.CoverageSite;
 import io.crashpoint.sandbox.coverage.LibraryCoverage;
 import io.crashpoint.sandbox.rewriting.ClassOrigin;
@@ -44,12 +45,11 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader, Li
   private final ClassRewriter rewriter;
   private final Map<String, Optional<byte[]>> classFilesByEntry = new ConcurrentHashMap<>();
   private @Nullable List<Long> constants;
-  private final LibraryCoverage coverage = new LibraryCoverage();
-  private final boolean recordsCoverage;
+  private final LibraryCoverage coverage;
 
-  TargetClassLoader(TargetBundle bundle, boolean recordsCoverage) throws IOException {
+  TargetClassLoader(TargetBundle bundle, CoverageLevel level) throws IOException {
     super(new URL[0], new ApiClassLoader());
-    this.recordsCoverage = recordsCoverage;
+    coverage = new LibraryCoverage(level);
     clearAssertionStatus();
     libraryClassFiles = TargetBundle.listClassFiles(bundle.libraryJars());
     adapterClassFiles = TargetBundle.listClassFiles(bundle.adapterJars());
@@ -130,7 +130,7 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader, Li
       }
     } else if (!policy.isUnmodified(name)) {
 
-      bytes = recordsCoverage && isLibraryClass(name) ? coverage.instrumentClass(bytes) : bytes;
+      bytes = isLibraryClass(name) ? coverage.instrumentClass(bytes) : bytes;
       bytes = rewriter.rewriteClass(name, new ClassReader(bytes));
     } else if (ClassRewriter.canAccessFiles(bytes)) {
       bytes = rewriter.guardClass(new ClassReader(bytes));

@@ -2,6 +2,7 @@ package io.crashpoint.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.sandbox.coverage.CoverageLevel;
 import io.crashpoint.sandbox.rewriting.InterceptionPolicy;
 import io.crashpoint.sandbox.rewriting.Relocation;
 import io.crashpoint.sandbox.runtime.Sandbox;
@@ -61,7 +62,7 @@ class RelocationTest {
     Set<String> missing = new TreeSet<>();
     try (TargetClassLoader loader =
         new TargetClassLoader(
-            new TargetBundle("test", List.of(adapter), List.of(), List.of()), false)) {
+            new TargetBundle("test", List.of(adapter), List.of(), List.of()), CoverageLevel.NONE)) {
       for (String name : names) {
         // Initialization verifies the class.
         Class.forName(name.replace('/', '.'), true, loader);

@@ -8,18 +8,23 @@ import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.finding.Cause;
 import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,16 +36,31 @@ public final class Attributor {
   /** Further back, a window's start is found by bisection. */
   private static final int LINEAR_STEP_COUNT = 32;
 
+  /** The events after a crash within which the uncrashed node must show the same defect. */
+  private static final int MAX_EVENT_DISTANCE = 500;
+
+  private static final int MAX_CONTROL_WINDOW_COUNT = 16;
+
   private final LoadedTarget target;
-  private final Symptom symptom;
+  private final Scenario scenario;
   private final NodeHistory history;
+  private final RunOutcome outcome;
+  private final Symptom symptom;
   private final List<Checkpoint> checkpoints;
   private final CrashTrials trials;
 
-  private Attributor(LoadedTarget target, Scenario scenario, Symptom symptom, NodeHistory history) {
+  /** Replays {@code scenario}, and records the node of {@code violation} up to that event. */
+  private Attributor(LoadedTarget target, Scenario scenario, Violation violation) {
     this.target = target;
-    this.symptom = symptom;
-    this.history = history;
+    this.scenario = scenario;
+    history = new NodeHistory(target, scenario, violation);
+    outcome = Simulation.runScenario(target, scenario, history);
+    Violation actual = outcome.violation();
+    boolean endsRun =
+        actual != null
+            && actual.node() == violation.node()
+            && actual.incarnation() == violation.incarnation();
+    symptom = new Symptom(violation, endsRun ? outcome.failureSite() : history.getFailureSite());
     checkpoints = history.listCheckpoints();
     trials = new CrashTrials(target, scenario, history);
   }
@@ -53,8 +73,8 @@ public final class Attributor {
    */
   public static List<Cause> findCauses(LoadedTarget target, Scenario scenario, RunOutcome outcome) {
     Violation violation = Objects.requireNonNull(outcome.violation());
-    NodeHistory history = new NodeHistory(target, scenario, violation);
-    long digest = Simulation.runScenario(target, scenario, history).traceDigest();
+    Attributor attributor = new Attributor(target, scenario, violation);
+    long digest = attributor.outcome.traceDigest();
     if (digest != outcome.traceDigest()) {
       throw new IllegalStateException(
           "a run that broke %s had trace digest %s, and its replay %s; the target is not deterministic"
@@ -63,9 +83,12 @@ public final class Attributor {
                   RunResult.formatDigest(outcome.traceDigest()),
                   RunResult.formatDigest(digest)));
     }
+    Optional<Violation> restartFailure = attributor.history.getRestartFailures().findFailure();
+    if (violation.cause().equals("stalled") && restartFailure.isPresent()) {
+      attributor = new Attributor(target, scenario, restartFailure.get());
+    }
     Set<String> ids = new HashSet<>();
-    return new Attributor(target, scenario, new Symptom(violation, outcome.failureSite()), history)
-        .explainViolation().stream().filter(cause -> ids.add(cause.id())).toList();
+    return attributor.explainViolation().stream().filter(cause -> ids.add(cause.id())).toList();
   }
 
   private List<Cause> explainViolation() {
@@ -131,7 +154,7 @@ public final class Attributor {
       }
       Symptom firstSymptom = trials.findPowerLossSymptom(first, crash);
       if (firstSymptom != null && trials.findPowerLossSymptom(previous, crash) == null) {
-        return List.of(createBuilder().createWindow(first, origin, firstSymptom));
+        return explainWindowStart(first, origin, firstSymptom);
       }
     }
     return List.of(
@@ -181,7 +204,71 @@ public final class Attributor {
           new LostEffect(null, call.path(), 0),
           first.firstWrites().get(call.path()));
     }
-    return List.of(createBuilder().createWindow(first, action, firstSymptom));
+    return explainWindowStart(first, action, firstSymptom);
+  }
+
+  /** Tests whether the window that {@code action} opens needs its crash, and an earlier error. */
+  private List<Cause> explainWindowStart(
+      Checkpoint first, NodeAction action, Symptom firstSymptom) {
+    CallAddress crashAddress = history.findCrashAddress(first.incarnation());
+    if (crashAddress != null && firstSymptom.isWrongContent()) {
+      // The node may have been about to report the wrong snapshot that its recovery found.
+      Scenario uncrashed = skipFaults(List.of(crashAddress));
+      RunOutcome result = Simulation.runScenario(target, uncrashed, RunListener.NONE);
+      Violation violation = result.violation();
+      if (violation != null
+          && new Symptom(violation, "").isWrongSnapshot()
+          && violation.node() == crashAddress.node()
+          && violation.incarnation() == first.incarnation()
+          && result.statistics().getEventCount() <= action.getEventIndex() + MAX_EVENT_DISTANCE
+          && result.traceDigest() != outcome.traceDigest()) {
+        return findCauses(target, uncrashed, result);
+      }
+    }
+    NodeAction ioError = first.ioError();
+    boolean needsError =
+        ioError != null
+            && !ioError.equals(action)
+            && !opensWindowWithoutErrors(first.incarnation(), action, firstSymptom);
+    return List.of(
+        createBuilder().createWindow(first, action, firstSymptom, needsError ? ioError : null));
+  }
+
+  /**
+   * Returns whether the site of {@code action} opens the same window in a replay without the I/O
+   * errors of {@code incarnation}. A shifted schedule can only make this false, which keeps the
+   * causes apart.
+   */
+  private boolean opensWindowWithoutErrors(int incarnation, NodeAction action, Symptom expected) {
+    Attributor control =
+        new Attributor(
+            target, skipFaults(history.listErrorAddresses(incarnation)), symptom.violation());
+    return IntStream.range(1, control.checkpoints.size())
+        .filter(
+            index -> {
+              NodeAction candidate = control.checkpoints.get(index).action();
+              return candidate != null
+                  && control.checkpoints.get(index).incarnation() >= incarnation
+                  && candidate.hasSiteOf(action);
+            })
+        .limit(MAX_CONTROL_WINDOW_COUNT)
+        .anyMatch(index -> control.opensErrorFreeWindow(index, expected));
+  }
+
+  private boolean opensErrorFreeWindow(int index, Symptom expected) {
+    Checkpoint checkpoint = checkpoints.get(index);
+    Symptom actual = trials.findSymptom(checkpoint, CrashTrials.KILL, List.of());
+    NodeAction ioError = checkpoint.ioError();
+    return actual != null
+        && actual.formatKey().equals(expected.formatKey())
+        && !trials.isViolated(checkpoints.get(index - 1), CrashTrials.KILL)
+        && ioError == null;
+  }
+
+  private Scenario skipFaults(List<CallAddress> addresses) {
+    return scenario.withMasks(
+        Stream.concat(scenario.masks().stream(), addresses.stream().map(Mask::createSkippedFault))
+            .toList());
   }
 
   /**

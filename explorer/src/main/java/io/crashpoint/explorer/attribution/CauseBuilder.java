@@ -2,29 +2,34 @@ package io.crashpoint.explorer.attribution;
 
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.LostEffect;
-import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.finding.Cause;
+import io.crashpoint.explorer.finding.CodeLocation;
 import io.crashpoint.model.Rule;
 import io.crashpoint.sandbox.LibraryCode;
 import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.trace.Digests;
+import io.crashpoint.trace.Event;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Words one cause, and computes its id.
  *
- * <p>Only a missing sync is identified by its call site alone. In every other case different bugs
- * can give the same site and symptom, so the id also covers the code of the classes that the cause
- * names: an edit of one of them gives a new finding instead of hiding behind a muted one.
+ * <p>Different bugs can give the same site and symptom, so the id also covers code: the methods
+ * that the cause names, their callers and their classes. An edit there gives a new finding instead
+ * of hiding behind a muted one. A missing sync has a proven repair, so it covers only its methods.
  */
 final class CauseBuilder {
   private final LibraryCode code;
   private final NodeHistory history;
   private final List<String> keyParts = new ArrayList<>();
   private final Set<String> classNames = new TreeSet<>();
+  private final Set<String> methodNames = new TreeSet<>();
   private final List<Cause.Stack> stacks = new ArrayList<>();
 
   private double exceptionWeight = 0.8;
@@ -53,7 +58,9 @@ final class CauseBuilder {
     if (origin != null) {
       addCall("unsynced", origin);
     }
-    classNames.clear();
+    if (!afterRestart) {
+      classNames.clear();
+    }
     // An exception in the recovery only detects the loss.
     exceptionWeight = 0.1;
     NodeAction lastWrite = reliance == null ? null : history.findLastWrite(role, reliance);
@@ -83,10 +90,17 @@ final class CauseBuilder {
         .withUnsyncedRole(role);
   }
 
-  /** A crash shows {@code symptom} from {@code start} on, and nothing at the checkpoint before. */
-  Cause createWindow(Checkpoint start, NodeAction action, Symptom symptom) {
-    NodeAction ioError = start.ioError();
-    if (ioError != null && !ioError.equals(action)) {
+  /**
+   * A crash shows {@code symptom} from {@code start} on, and nothing at the checkpoint before.
+   *
+   * @param ioError the earlier failed call that the window needs, or null
+   */
+  Cause createWindow(
+      Checkpoint start, NodeAction action, Symptom symptom, @Nullable NodeAction ioError) {
+    if (ioError != null && history.isShortWrite(ioError) && !ioError.listSite().isEmpty()) {
+      return createShortWrite(ioError, symptom);
+    }
+    if (ioError != null) {
       // One handler in a recovery often catches the errors of many calls, and then removes data.
       boolean anyError =
           ioError.isInRecovery() && action.isCall(CallKind.DELETE, CallKind.TRUNCATE);
@@ -104,7 +118,13 @@ final class CauseBuilder {
     if (action.isCall(CallKind.DELETE, CallKind.TRUNCATE)) {
       // What recovery makes of the missing data varies; who asked for its removal does not.
       if (request != null) {
-        addAction("requested by", request);
+        stacks.add(request.createStack("requested by", 1));
+      }
+      if (request != null && request.getName().startsWith("install")) {
+        keyParts.add("during an install");
+        addCode(request);
+      } else {
+        addReporters(Event.LogTruncated.class);
       }
     } else {
       addSymptom(symptom);
@@ -120,6 +140,19 @@ final class CauseBuilder {
             "A crash right after the %s leaves a disk whose recovery breaks %s."
                 .formatted(action.getName(), getRuleId(symptom)),
             "a crash before the " + action.getName());
+  }
+
+  /** The method that ignores a byte count is the bug, whichever file it writes. */
+  private Cause createShortWrite(NodeAction write, Symptom symptom) {
+    CodeLocation caller = write.listSite().get(0);
+    keyParts.add("short write in " + caller.formatMethod());
+    classNames.add(caller.getTopLevelName());
+    stacks.add(write.createStack("failed", 1));
+    return createCause(
+        Cause.MISHANDLED_ERROR,
+        "The rest of a short %s is never written, so a later recovery breaks %s."
+            .formatted(write.getName(), getRuleId(symptom)),
+        "a crash before the data is used");
   }
 
   /** The recovery that met {@code ioError} passes without it. */
@@ -144,26 +177,33 @@ final class CauseBuilder {
     } else if (offender != null
         && !offender.listSite().isEmpty()
         && symptom.failureSite().isEmpty()) {
-      keyParts.add(offender.formatSite());
-      addClasses(offender);
+      // Wrong voters show at whichever message the node sends next.
+      if (symptom.violation().rule() != Rule.WRONG_VOTERS) {
+        keyParts.add(offender.formatSite());
+        addCode(offender);
+      }
       stacks.add(offender.createStack("offending", 0.4));
       summary = "The " + offender.getName() + " breaks %s; no loss of data explains it.";
     }
     NodeAction change = history.getLastHistoryChange();
     if (change != null && symptom.violation().rule() == Rule.WRONG_VOTERS) {
+      keyParts.add("after " + change.getName());
+      addCode(change);
       stacks.add(change.createStack("last change of its history", 0.8));
     }
-    if (classNames.isEmpty()) {
-      // A stall names no code, so any edit may have changed its cause.
-      keyParts.add(RunResult.formatDigest(code.hashLibrary()));
-    }
+
     return createCause(getRuleId(symptom), summary.replace("%s", getRuleId(symptom)), "");
   }
 
   private void addSymptom(Symptom symptom) {
     keyParts.add(symptom.formatKey());
     symptom.findThrowingClass().ifPresent(classNames::add);
-    symptom.findClaimType().map(history::findFirstClaim).ifPresent(this::addClasses);
+    symptom.findClaimType().ifPresent(this::addReporters);
+  }
+
+  private void addReporters(Class<?> claimType) {
+    code.listReporters(claimType)
+        .forEach(method -> classNames.add(method.substring(0, method.indexOf('.'))));
   }
 
   private void addAction(String label, NodeAction action) {
@@ -171,30 +211,63 @@ final class CauseBuilder {
     addCall(label, action);
   }
 
-  /** A helper often renames what another class wrote, so a rename includes its file's creation. */
+  /**
+   * A queued helper often renames what another class wrote; the creation of the file names that.
+   */
   private void addCall(String label, NodeAction action) {
     NodeAction creation = history.findCreation(action);
     keyParts.add(action.formatSite());
-    addClasses(action);
+    addCode(action);
     stacks.add(action.createStack(label, 1));
     if (creation != null) {
-      keyParts.add(creation.formatSite());
-      addClasses(creation);
+      if (action.hasShortStack()) {
+        keyParts.add(creation.formatSite());
+        addCode(creation);
+      }
       stacks.add(creation.createStack("its file", 1));
     }
   }
 
-  private void addClasses(NodeAction action) {
-    action.listSite().forEach(frame -> classNames.add(frame.getTopLevelName()));
+  private void addCode(NodeAction action) {
+    for (CodeLocation frame : action.listSite()) {
+      classNames.add(frame.getTopLevelName());
+      methodNames.add(frame.formatTopLevelMethod());
+    }
+  }
+
+  private long hashCoveredCode(boolean hasRepair) {
+    if (classNames.isEmpty() && !hasRepair) {
+      // A stall names no code, so any edit may have changed its cause.
+      return code.hashLibrary();
+    }
+    Stream<String> callers =
+        classNames.isEmpty()
+            ? Stream.of()
+            : methodNames.stream().flatMap(method -> code.listCallers(method).stream());
+    return LongStream.concat(
+            classNames.stream().mapToLong(code::hashClass),
+            Stream.concat(methodNames.stream(), callers)
+                .mapToLong(method -> code.getMethod(method).hash()))
+        .reduce(0, Digests::combine);
   }
 
   private Cause createCause(String kind, String summary, String repair) {
-    classNames.forEach(
-        name -> keyParts.add(name + "@" + RunResult.formatDigest(code.hashClass(name))));
+
     if (!history.getFailureFrames().isEmpty()) {
-      stacks.add(new Cause.Stack("exception", exceptionWeight, history.getFailureFrames()));
+      stacks.add(
+          new Cause.Stack(
+              "exception",
+              exceptionWeight,
+              history.getEventCount() - 1,
+              history.getFailureFrames()));
     }
-    return Cause.create(kind, String.join("; ", keyParts), summary, repair, List.copyOf(stacks));
+    return Cause.create(
+        kind,
+        String.join("; ", keyParts),
+        hashCoveredCode(!repair.isEmpty()),
+        summary,
+        repair,
+        List.copyOf(stacks));
   }
 
   private static String getRuleId(Symptom symptom) {

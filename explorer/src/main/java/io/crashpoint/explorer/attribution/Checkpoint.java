@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param action null if this is the end of the incarnation
  * @param ioError the incarnation's last call that failed, or null
- * @param request the last claim that asks for the removal of data, or null
+ * @param request the claim of a truncation or an install that is in progress, or null
  * @param firstWrites by path, the oldest write that no sync has followed
  * @param crash what ended the incarnation here, or null
  */

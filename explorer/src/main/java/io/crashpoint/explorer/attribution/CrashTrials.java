@@ -10,6 +10,7 @@ import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.fault.FileRoles;
 import io.crashpoint.simulator.node.IsolatedNode;
 import io.crashpoint.trace.Event;
@@ -37,7 +38,12 @@ final class CrashTrials {
 
   CrashTrials(LoadedTarget target, Scenario scenario, NodeHistory history) {
     this.target = target;
-    this.scenario = scenario;
+    // The model `corrupt` excuses every failed recovery, which is right only on a damaged disk.
+    this.scenario =
+        scenario.settings().getDiskModel() == DiskModel.CORRUPT && !history.wasPowerLostAfterSave()
+            ? scenario.withSettings(
+                scenario.settings().withValue(Setting.DISK_MODEL, DiskModel.LINUX))
+            : scenario;
     this.history = history;
     roles = new FileRoles(target.getTarget());
   }

@@ -5,6 +5,7 @@ import io.crashpoint.disk.StorageCall;
 import io.crashpoint.explorer.finding.Cause;
 import io.crashpoint.explorer.finding.CodeLocation;
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.simulator.fault.CrashPoint;
@@ -23,29 +24,36 @@ final class NodeAction {
   private final LoadedTarget target;
   private final String name;
   private final @Nullable StorageCall call;
-  private final boolean inRecovery;
+  private final @Nullable CallAddress address;
+  private final long eventIndex;
   private final Throwable stack = new Throwable();
 
   private NodeAction(
-      LoadedTarget target, String name, @Nullable StorageCall call, boolean inRecovery) {
-    this.inRecovery = inRecovery;
+      LoadedTarget target,
+      String name,
+      @Nullable StorageCall call,
+      @Nullable CallAddress address,
+      long eventIndex) {
+    this.address = address;
+    this.eventIndex = eventIndex;
     this.target = target;
     this.name = name;
     this.call = call;
   }
 
   /** Captures the current stack, which is about to make the call of {@code point}. */
-  static NodeAction captureCall(LoadedTarget target, CrashPoint point) {
+  static NodeAction captureCall(LoadedTarget target, CrashPoint point, long eventIndex) {
     return new NodeAction(
         target,
         ValueType.formatName(point.call().kind()) + " of " + point.address().role(),
         point.call(),
-        point.address().phase() == Phase.RECOVERY);
+        point.address(),
+        eventIndex);
   }
 
   /** Captures the current stack, which reports {@code event}. */
-  static NodeAction captureEvent(LoadedTarget target, Event event) {
-    return new NodeAction(target, nameEvent(event), null, false);
+  static NodeAction captureEvent(LoadedTarget target, Event event, long eventIndex) {
+    return new NodeAction(target, nameEvent(event), null, null, eventIndex);
   }
 
   private static String nameEvent(Event event) {
@@ -72,7 +80,24 @@ final class NodeAction {
 
   /** Returns whether this is a call of a recovery. */
   boolean isInRecovery() {
-    return inRecovery;
+    return address != null && address.phase() == Phase.RECOVERY;
+  }
+
+  @Nullable CallAddress getAddress() {
+    return address;
+  }
+
+  long getEventIndex() {
+    return eventIndex;
+  }
+
+  /** Returns whether the stack ends within the site, as that of a queued helper does. */
+  boolean hasShortStack() {
+    return listSite().size() < CALL_SITE_CLASS_COUNT;
+  }
+
+  boolean hasSiteOf(NodeAction other) {
+    return name.equals(other.name) && formatSite().equals(other.formatSite());
   }
 
   boolean isCall(CallKind... kinds) {
@@ -81,7 +106,7 @@ final class NodeAction {
 
   /** Returns the role of the call's file; empty for an event. */
   String getRole() {
-    return call == null ? "" : name.substring(name.indexOf(" of ") + " of ".length());
+    return address == null ? "" : address.role();
   }
 
   List<CodeLocation> listFrames() {
@@ -114,6 +139,6 @@ final class NodeAction {
   }
 
   Cause.Stack createStack(String label, double weight) {
-    return new Cause.Stack(label + ": " + name, weight, listFrames());
+    return new Cause.Stack(label + ": " + name, weight, eventIndex, listFrames());
   }
 }

@@ -10,6 +10,7 @@ import io.crashpoint.model.Violation;
 import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Scenario;
@@ -21,11 +22,14 @@ import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Records one node's {@link Checkpoint}s during a replay, in bounded memory. */
@@ -47,8 +51,8 @@ final class NodeHistory implements RunListener {
   private final IdentityHashMap<StorageCall, NodeAction> creationsByRename =
       new IdentityHashMap<>();
   private final IdentityHashMap<StorageCall, NodeAction> operations = new IdentityHashMap<>();
-  private final Map<Class<?>, NodeAction> firstClaims = new HashMap<>();
   private List<CodeLocation> failureFrames = List.of();
+  private String failureSite = "";
   private @Nullable NodeAction request;
   private @Nullable NodeAction lastHistoryChange;
   private boolean recovered;
@@ -62,6 +66,13 @@ final class NodeHistory implements RunListener {
   private Loss lossAtStop = Loss.NONE;
   private @Nullable NodeAction offendingAction;
 
+  private final Map<Integer, CallAddress> crashAddresses = new HashMap<>();
+  private final RestartFailures restartFailures = new RestartFailures();
+  private final List<CallAddress> errorAddresses = new ArrayList<>();
+  private final Set<NodeAction> shortWrites = new HashSet<>();
+  private boolean crashInjected;
+  private boolean powerLostAfterSave;
+  private long eventCount;
   private int incarnation;
 
   NodeHistory(LoadedTarget target, Scenario scenario, Violation violation) {
@@ -73,10 +84,11 @@ final class NodeHistory implements RunListener {
 
   @Override
   public void onCrashPoint(CrashPoint point) {
-    if (point.address().node() == violation.node()) {
+    restartFailures.onCrashPoint(point);
+    if (point.address().node() == violation.node() && offendingAction == null) {
       finishCall();
       lastPoint = point;
-      nextCall = NodeAction.captureCall(target, point);
+      nextCall = NodeAction.captureCall(target, point, eventCount);
     }
   }
 
@@ -89,9 +101,19 @@ final class NodeHistory implements RunListener {
     if (effect.kind().isCrash()) {
       finishCall();
       addCheckpoint(null, fault.disk(), effect);
+      crashInjected = true;
+      crashAddresses.compute(incarnation, (unused, previous) -> fault.address());
+      powerLostAfterSave |=
+          effect.kind() == FaultKind.POWER_LOSS
+              && lastPoint != null
+              && lastPoint.validator().getSavedIndex() > 0;
       firstWrites = effect.kind() == FaultKind.POWER_LOSS ? Map.of() : firstWrites;
     } else if (effect.kind().getIoFault() != null) {
       ioError = nextCall;
+      if (effect.kind() == FaultKind.SHORT_WRITE) {
+        shortWrites.add(nextCall);
+      }
+      errorAddresses.add(Objects.requireNonNull(fault.address()));
       lossAtStop = effect.loss();
     }
   }
@@ -100,20 +122,23 @@ final class NodeHistory implements RunListener {
   public void onFailure(int node, FailureCause cause) {
     if (node == violation.node() && incarnation == violation.incarnation()) {
       failureFrames = NodeAction.listLibraryFrames(target, cause.stack());
+      failureSite = cause.site();
     }
   }
 
   @Override
   public void onEvent(long timeMicros, int node, int number, long sequence, Event event) {
-    if (event instanceof Event.Claim) {
-      firstClaims.computeIfAbsent(event.getClass(), type -> NodeAction.captureEvent(target, event));
+    restartFailures.onEvent(timeMicros, node, number, sequence, event);
+    if (node == violation.node() && offendingAction == null) {
+      recordOwnEvent(number, sequence, event);
     }
-    if (node != violation.node()) {
-      return;
-    }
+    eventCount++;
+  }
+
+  private void recordOwnEvent(int number, long sequence, Event event) {
     finishCall();
     if (number == violation.incarnation() && sequence == violation.sequence()) {
-      offendingAction = NodeAction.captureEvent(target, event);
+      offendingAction = NodeAction.captureEvent(target, event, eventCount);
       violatedInRecovery =
           !recovered && (event instanceof Event.Recovered || event instanceof Event.Failed);
     } else if (event instanceof Event.Started started) {
@@ -129,6 +154,7 @@ final class NodeHistory implements RunListener {
     lossAtStop = Loss.NONE;
     request = null;
     recovered = false;
+    crashInjected = false;
     if (origin != Event.DiskOrigin.RETAINED) {
       checkpoints.clear();
       snapshotCheckpoints.clear();
@@ -144,23 +170,26 @@ final class NodeHistory implements RunListener {
       runningCall = nextCall;
       callObligation = point.validator().captureObligation(violation.node());
       trackFile(Objects.requireNonNull(nextCall), point.call(), called.failed());
-    } else if (event instanceof Event.Failed) {
+    } else if (event instanceof Event.Failed
+        || (event instanceof Event.Crashed && !crashInjected)) {
       addCheckpoint(
           null,
           point.disk().captureState(),
           FaultEffect.create(FaultKind.PROCESS_KILL, lossAtStop));
     } else if (canChangeObligation(event)) {
-      NodeAction action = NodeAction.captureEvent(target, event);
+      NodeAction action = NodeAction.captureEvent(target, event, eventCount);
       recovered |= event instanceof Event.Recovered;
-      if (event instanceof Event.LogTruncated
-          || event instanceof Event.InstallStarted
-          || event instanceof Event.SnapshotSaved) {
+      if (event instanceof Event.LogTruncated || event instanceof Event.InstallStarted) {
         request = action;
+      } else if (event instanceof Event.InstallFinished) {
+        request = null;
       }
       if (event instanceof Event.LogTruncated
           || event instanceof Event.InstallFinished
           || event instanceof Event.Recovered) {
         lastHistoryChange = action;
+      } else if (event instanceof Event.MessageSent) {
+        lastHistoryChange = null;
       }
       addCheckpoint(action, point.disk().captureState(), null);
       if (event instanceof Event.SnapshotSaved || event instanceof Event.InstallFinished) {
@@ -294,7 +323,9 @@ final class NodeHistory implements RunListener {
         .orElse(null);
   }
 
-  /** Returns the last truncation, finished install or recovery, or null. */
+  /**
+   * Returns the last truncation, finished install or recovery that no message followed, or null.
+   */
   @Nullable NodeAction getLastHistoryChange() {
     return lastHistoryChange;
   }
@@ -323,9 +354,34 @@ final class NodeHistory implements RunListener {
     return failureFrames;
   }
 
-  /** Returns the run's first claim of {@code type}, by any node; or null. */
-  @Nullable NodeAction findFirstClaim(Class<?> type) {
-    return firstClaims.get(type);
+  String getFailureSite() {
+    return failureSite;
+  }
+
+  long getEventCount() {
+    return eventCount;
+  }
+
+  /** Returns the call at which incarnation {@code number} crashed, or null. */
+  @Nullable CallAddress findCrashAddress(int number) {
+    return crashAddresses.get(number);
+  }
+
+  List<CallAddress> listErrorAddresses(int number) {
+    return errorAddresses.stream().filter(address -> address.incarnation() == number).toList();
+  }
+
+  boolean isShortWrite(NodeAction call) {
+    return shortWrites.contains(call);
+  }
+
+  RestartFailures getRestartFailures() {
+    return restartFailures;
+  }
+
+  /** Returns whether the disk model {@code corrupt} would have damaged the node's synced data. */
+  boolean wasPowerLostAfterSave() {
+    return powerLostAfterSave;
   }
 
   /** Returns the run's validator; the node must have a checkpoint. */

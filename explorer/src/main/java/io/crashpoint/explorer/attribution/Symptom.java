@@ -11,11 +11,25 @@ import java.util.regex.Pattern;
 record Symptom(Violation violation, String failureSite) {
   private static final Pattern THROWING_CLASS = Pattern.compile(" in ([^.$ ]+)[^ ]*\\.");
 
+  /** Leaves out the sub-cases that depend only on when the wrong state was observed. */
   String formatKey() {
-    // Whether the entries had also been acknowledged depends only on the time of the crash.
-    return violation.rule() == Rule.DURABLE_ENTRY_LOST
-        ? violation.rule().getId()
-        : violation.rule().getId() + "/" + violation.cause() + "/" + failureSite;
+    return switch (violation.rule()) {
+      case DURABLE_ENTRY_LOST, ACTIVE_BEFORE_RECOVERY, VOTE_BEFORE_DURABLE, INCOHERENT_RECOVERY ->
+          violation.rule().getId();
+      default -> violation.rule().getId() + "/" + violation.cause() + "/" + failureSite;
+    };
+  }
+
+  /** Returns whether a recovery finished with a wrong state, other than by losing entries. */
+  boolean isWrongContent() {
+    return isWrongSnapshot()
+        || violation.rule() == Rule.INCOHERENT_RECOVERY
+        || violation.rule() == Rule.WRONG_RECOVERED_VOTERS;
+  }
+
+  boolean isWrongSnapshot() {
+    return violation.rule() == Rule.WRONG_SNAPSHOT_DATA
+        || violation.rule() == Rule.WRONG_SNAPSHOT_VOTERS;
   }
 
   /** Returns the simple name of the library class that threw, if one did. */

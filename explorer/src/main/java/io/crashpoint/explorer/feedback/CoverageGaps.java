@@ -47,7 +47,7 @@ public record CoverageGaps(Group storageCalls, Group handlers, Group recoveryBra
       boolean covered =
           switch (kind) {
             case STORAGE_CALL -> shown.test(SiteFeatures.createCrashed(site));
-            case HANDLER -> passed;
+            case ENTRY, HANDLER -> passed;
             case BRANCH -> passed && taken;
           };
       if (!covered) {

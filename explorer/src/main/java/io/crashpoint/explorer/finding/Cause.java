@@ -1,7 +1,6 @@
 package io.crashpoint.explorer.finding;
 
 import io.crashpoint.explorer.RunFinding;
-import io.crashpoint.explorer.RunResult;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.trace.Digests;
 import java.util.List;
@@ -10,8 +9,8 @@ import java.util.Objects;
 /**
  * Why a run broke a rule. Violations with equal {@code id} are one finding.
  *
- * @param key the text that {@code id} hashes; it names methods and file roles, but no seed, node,
- *     index or line number
+ * @param key the text of its {@link FindingId#getSignature signature}; it names methods and file
+ *     roles, but no seed, node, index or line number
  * @param summary one sentence
  * @param repair the change that made the replay pass; empty if none was found
  * @param unsyncedRole the role of the file that lacks a sync; empty for any other cause
@@ -22,15 +21,14 @@ public record Cause(
   /** The kind of a cause that starts with a failed call. */
   public static final String MISHANDLED_ERROR = "mishandled-error";
 
-  private static final int ID_DIGIT_COUNT = 10;
-
   /**
    * The library code that made a call or an event.
    *
    * @param weight how suspect its innermost frame is, at most 1
+   * @param eventIndex the number of events of the run before it
    * @param frames innermost first
    */
-  public record Stack(String label, double weight, List<CodeLocation> frames) {}
+  public record Stack(String label, double weight, long eventIndex, List<CodeLocation> frames) {}
 
   /** Returns this cause as the violating run of {@code seed} shows it. */
   public RunFinding createFinding(String seed, RunOutcome outcome) {
@@ -51,16 +49,11 @@ public record Cause(
     return id.startsWith(MISHANDLED_ERROR);
   }
 
-  /** Returns a cause whose id starts with {@code kind}. */
+  /** Returns a cause whose id starts with {@code kind}, and ends with {@code codeHash}. */
   public static Cause create(
-      String kind, String key, String summary, String repair, List<Stack> stacks) {
+      String kind, String key, long codeHash, String summary, String repair, List<Stack> stacks) {
     long hash = key.chars().asLongStream().reduce(0, Digests::combine);
     return new Cause(
-        kind + "-" + RunResult.formatDigest(hash).substring(0, ID_DIGIT_COUNT),
-        key,
-        summary,
-        repair,
-        "",
-        stacks);
+        FindingId.formatCauseId(kind, hash, codeHash), key, summary, repair, "", stacks);
   }
 }

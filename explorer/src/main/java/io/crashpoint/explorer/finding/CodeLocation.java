@@ -20,6 +20,11 @@ public record CodeLocation(String className, String method, @Nullable String fil
         + method;
   }
 
+  /** Returns the name that {@code LibraryCode} gives to the method. */
+  public String formatTopLevelMethod() {
+    return getTopLevelName() + "." + method;
+  }
+
   /** Returns the simple name of the top-level class. */
   public String getTopLevelName() {
     return className.replaceAll(".*\\.|\\$.*", "");

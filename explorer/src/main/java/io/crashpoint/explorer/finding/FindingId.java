@@ -11,14 +11,34 @@ import io.crashpoint.trace.Digests;
  * can share one, so findings have the id of their {@link Cause}.
  */
 public final class FindingId {
+  private static final int DIGIT_COUNT = 6;
+
   private FindingId() {}
+
+  static String formatCauseId(String kind, long keyHash, long codeHash) {
+    return kind + "-" + formatHash(keyHash) + formatHash(codeHash);
+  }
+
+  /** Returns the part of a cause's id that depends on the behaviour alone, and not on the code. */
+  public static String getSignature(String causeId) {
+    return causeId.substring(0, Math.max(0, causeId.length() - DIGIT_COUNT));
+  }
+
+  /** Returns the id with the signature of {@code causeId} and {@code codeHash}. */
+  public static String replaceCodeHash(String causeId, long codeHash) {
+    return getSignature(causeId) + formatHash(codeHash);
+  }
+
+  private static String formatHash(long hash) {
+    return RunResult.formatDigest(hash).substring(0, DIGIT_COUNT);
+  }
 
   /**
    * Returns the id of {@code violation}; {@code failureSite} is that of a node's failure, or empty.
    */
   public static String compute(Violation violation, String failureSite) {
     long hash = Digests.combine(violation.cause().hashCode(), failureSite.hashCode());
-    return violation.rule().getId() + "-" + RunResult.formatDigest(hash).substring(0, 6);
+    return violation.rule().getId() + "-" + formatHash(hash);
   }
 
   /** Returns the id of the violation in {@code outcome}, or an empty string. */

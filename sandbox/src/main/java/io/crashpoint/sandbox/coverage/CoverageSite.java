@@ -18,7 +18,9 @@ public record CoverageSite(
     int takenOutcomes) {
   /** What the instruction does. */
   public enum Kind {
-    /** A conditional jump in recovery code. */
+    /** The start of a method. */
+    ENTRY,
+    /** A conditional jump. */
     BRANCH,
     /** The start of a catch clause. */
     HANDLER,

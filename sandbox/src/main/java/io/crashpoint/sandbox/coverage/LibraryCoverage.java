@@ -24,7 +24,16 @@ public final class LibraryCoverage {
   /** The internal name of the class that instrumented code calls. */
   public static final String RECORDER = Type.getInternalName(CoverageRecorder.class);
 
+  private final CoverageLevel level;
   private volatile CoverageSite[] sites = new CoverageSite[0];
+
+  public LibraryCoverage(CoverageLevel level) {
+    this.level = level;
+  }
+
+  public int getSiteCount() {
+    return sites.length;
+  }
 
   public CoverageSite getSite(int siteIndex) {
     return sites[siteIndex];
@@ -34,16 +43,20 @@ public final class LibraryCoverage {
   public static List<CoverageSite> listSites(byte[] classFile) {
     ClassNode owner = readClass(classFile);
     return owner.methods.stream()
-        .flatMap(method -> SiteFinder.findSites(owner, method).values().stream())
+        .flatMap(
+            method -> SiteFinder.findSites(owner, method, CoverageLevel.SEARCH).values().stream())
         .toList();
   }
 
   /** Returns {@code classFile} with a probe at each site. */
   public synchronized byte[] instrumentClass(byte[] classFile) {
+    if (level == CoverageLevel.NONE) {
+      return classFile;
+    }
     ClassNode owner = readClass(classFile);
     List<CoverageSite> allSites = new ArrayList<>(Arrays.asList(sites));
     for (MethodNode method : owner.methods) {
-      SiteFinder.findSites(owner, method)
+      SiteFinder.findSites(owner, method, level)
           .forEach(
               (instruction, site) -> {
                 insertProbe(method.instructions, instruction, site.kind(), allSites.size());
@@ -70,7 +83,9 @@ public final class LibraryCoverage {
     int opcode = instruction.getOpcode();
     InsnList probe = new InsnList();
     MethodInsnNode call;
-    if (kind == CoverageSite.Kind.HANDLER) {
+    if (kind == CoverageSite.Kind.ENTRY) {
+      call = createCall("recordEntry", "(I)V");
+    } else if (kind == CoverageSite.Kind.HANDLER) {
       call = createCall("recordHandler", "(I)V");
     } else if (kind == CoverageSite.Kind.STORAGE_CALL) {
       call = createCall("enterStorageCall", "(I)V");

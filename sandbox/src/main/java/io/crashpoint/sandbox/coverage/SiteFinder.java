@@ -39,7 +39,8 @@ final class SiteFinder {
   private SiteFinder() {}
 
   /** Returns the sites of {@code method} in code order, by the instruction that each precedes. */
-  static Map<AbstractInsnNode, CoverageSite> findSites(ClassNode owner, MethodNode method) {
+  static Map<AbstractInsnNode, CoverageSite> findSites(
+      ClassNode owner, MethodNode method, CoverageLevel level) {
     Map<AbstractInsnNode, CoverageSite> sites = new LinkedHashMap<>();
     if (method.name.equals("<clinit>") || method.instructions.size() > MAX_INSTRUCTION_COUNT) {
       return sites;
@@ -53,7 +54,9 @@ final class SiteFinder {
     }
     long methodHash =
         Digests.combine(owner.name.hashCode(), (method.name + method.desc).hashCode());
-    boolean recovery = RECOVERY_NAME.matcher(getSimpleName(owner.name) + "." + method.name).find();
+    boolean withBranches =
+        level == CoverageLevel.FULL
+            || RECOVERY_NAME.matcher(getSimpleName(owner.name) + "." + method.name).find();
     String caughtType = null;
     int line = 0;
     for (AbstractInsnNode instruction : method.instructions) {
@@ -64,8 +67,11 @@ final class SiteFinder {
       } else if (instruction.getOpcode() >= 0) {
         CoverageSite.Kind kind =
             caughtType == null
-                ? classifyInstruction(instruction, recovery)
+                ? classifyInstruction(instruction, withBranches)
                 : CoverageSite.Kind.HANDLER;
+        if (level == CoverageLevel.FULL && sites.isEmpty()) {
+          kind = CoverageSite.Kind.ENTRY;
+        }
         if (kind != null) {
           String detail =
               instruction instanceof MethodInsnNode call
@@ -89,7 +95,7 @@ final class SiteFinder {
   }
 
   private static CoverageSite.@Nullable Kind classifyInstruction(
-      AbstractInsnNode instruction, boolean recovery) {
+      AbstractInsnNode instruction, boolean withBranches) {
     int opcode = instruction.getOpcode();
     if (instruction instanceof MethodInsnNode call) {
       return call.owner.startsWith("java/")
@@ -97,7 +103,7 @@ final class SiteFinder {
           ? CoverageSite.Kind.STORAGE_CALL
           : null;
     }
-    return recovery
+    return withBranches
             && instruction instanceof JumpInsnNode
             && opcode != Opcodes.GOTO
             && opcode != Opcodes.JSR

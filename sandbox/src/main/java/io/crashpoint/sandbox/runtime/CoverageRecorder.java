@@ -13,7 +13,7 @@ public final class CoverageRecorder {
   public static final int EQUAL = 1;
   public static final int GREATER = 2;
 
-  private static final int OUTCOME_COUNT = 3;
+  public static final int OUTCOME_COUNT = 3;
   private static final int NO_SITE = -1;
 
   /** Receives the first execution of each outcome. */
@@ -23,6 +23,7 @@ public final class CoverageRecorder {
 
   private final BitSet seenOutcomes = new BitSet();
   private @Nullable Listener listener;
+  private boolean reportsEveryHit;
   private int storageSiteIndex = NO_SITE;
 
   CoverageRecorder() {}
@@ -36,6 +37,13 @@ public final class CoverageRecorder {
     seenOutcomes.clear();
     storageSiteIndex = NO_SITE;
     listener = newListener;
+    reportsEveryHit = false;
+  }
+
+  /** Like {@link #restartRecording}, but no execution is remembered, so each is reported. */
+  public void recordEveryHit(Listener newListener) {
+    restartRecording(newListener);
+    reportsEveryHit = true;
   }
 
   /** Returns the index of the site whose storage call is in progress, or -1. */
@@ -51,6 +59,10 @@ public final class CoverageRecorder {
   public static void recordReferences(
       @Nullable Object left, @Nullable Object right, int siteIndex) {
     getCurrent().recordOutcome(siteIndex, left == right ? EQUAL : GREATER);
+  }
+
+  public static void recordEntry(int siteIndex) {
+    getCurrent().recordOutcome(siteIndex, EQUAL);
   }
 
   public static void recordHandler(int siteIndex) {
@@ -72,7 +84,7 @@ public final class CoverageRecorder {
   private void recordOutcome(int siteIndex, int outcome) {
     int bit = siteIndex * OUTCOME_COUNT + outcome;
     if (listener != null && !seenOutcomes.get(bit)) {
-      seenOutcomes.set(bit);
+      seenOutcomes.set(bit, !reportsEveryHit);
       listener.onFirstHit(siteIndex, outcome);
     }
   }
