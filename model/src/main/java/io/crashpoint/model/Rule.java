@@ -45,7 +45,10 @@ public enum Rule {
   STALE_READ(
       Severity.INCONSISTENCY,
       "A read returns a saved state that includes every operation completed before it began."),
-  TWO_LEADERS(Severity.UNSAFE_PROTOCOL, "A term has at most one leader."),
+  WRONG_WORKLOAD_STATE(
+      Severity.INCONSISTENCY,
+      "A workload's state equals a replay of the committed commands through its applied index."),
+TWO_LEADERS(Severity.UNSAFE_PROTOCOL, "A term has at most one leader."),
   LEADER_WITHOUT_QUORUM(
       Severity.UNSAFE_PROTOCOL,
       "A node leads only with the votes of a majority of every voter set in force."),
@@ -76,10 +79,7 @@ public enum Rule {
       "After faults stop, the cluster commits and every member catches up."),
   RESOURCE_LEAK(
       Severity.UNAVAILABILITY,
-      "A node's files, bytes and descriptors stay bounded as a fault cycle repeats."),
-  WRONG_WORKLOAD_STATE(
-      Severity.INCONSISTENCY,
-      "A workload's state equals a replay of the committed commands through its applied index.");
+      "A node's files, bytes and descriptors stay bounded as a fault cycle repeats.");
 
   private final Severity severity;
   private final String promise;

@@ -67,6 +67,11 @@ class RuleTest {
   }
 
   @Test
+  void declaresTheMostSevereRuleFirst() {
+    assertThat(Rule.values()).extracting(Rule::getSeverity).isSorted();
+  }
+
+  @Test
   void documentsEveryRule() throws IOException {
     String page =
         Files.readString(Path.of(System.getProperty("crashpoint.root"), "docs", "rules.md"));
