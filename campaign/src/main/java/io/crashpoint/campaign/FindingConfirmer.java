@@ -1,5 +1,6 @@
 package io.crashpoint.campaign;
 
+import io.crashpoint.sandbox.threads.SimulationThreads;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.WatchedTask;
@@ -81,13 +82,13 @@ final class FindingConfirmer {
       Finding finding, List<CodeLocation> suspectedLocations, double cpuSeconds) {}
 
   private ShrunkFinding shrinkGroup(PendingGroup pending) {
-    long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    long startNanos = SimulationThreads.getCpuNanos();
     RunExecutor executor = new RunExecutor(pending.campaign(), build.target());
     Finding finding = Shrinker.shrinkGroup(executor, pending.group());
     return new ShrunkFinding(
         finding,
         SuspectRanker.rankLocations(build.target(), executor.getScenarioFactory(), finding),
-        (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos) / 1e9);
+        (SimulationThreads.getCpuNanos() - startNanos) / 1e9);
   }
 
   private ReportedFinding confirmGroup(PendingGroup pending)

@@ -97,8 +97,6 @@ final class CrashTrials {
   }
 
   private DiskModel getModel(FaultEffect crash) {
-    return crash.kind() == FaultKind.POWER_LOSS
-        ? scenario.settings().getDiskModel()
-        : DiskModel.PROCESS;
+    return scenario.settings().getDiskModel(crash.kind());
   }
 }

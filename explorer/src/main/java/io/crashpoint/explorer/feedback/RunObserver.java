@@ -56,10 +56,7 @@ public final class RunObserver implements RunListener, AutoCloseable {
   private boolean isInjected(CallAddress expected) {
     return faultAddresses.stream()
         .anyMatch(
-            address ->
-                address.occurrence() == expected.occurrence()
-                    && address.incarnation() == expected.incarnation()
-                    && address.isSameSite(expected));
+            expected::isSameCall);
   }
 
   /** Returns the keys of the site features that the campaign did not know. */

@@ -77,9 +77,7 @@ public final class Prober {
    */
   public Probe probeCrash(CapturedCrashPoint point, DiskState disk, FaultEffect effect) {
     DiskModel model =
-        effect.kind() == FaultKind.POWER_LOSS
-            ? scenario.settings().getDiskModel()
-            : DiskModel.PROCESS;
+        scenario.settings().getDiskModel(effect.kind());
     IsolatedNode.Recovery recovery =
         recoverImage(point, effect.kind(), disk.createImage(model, effect.loss()));
     long leftovers = hashFiles(recovery.files(), point.roles());

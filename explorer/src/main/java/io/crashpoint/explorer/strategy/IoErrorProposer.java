@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * error.
  */
 final class IoErrorProposer {
-  private static final List<FaultKind> ERRORS =
-      List.of(FaultKind.EIO, FaultKind.ENOSPC, FaultKind.SHORT_WRITE);
-
   /** The number of classes into which a survived class is split. */
   private static final int SURVIVED_CLASS_COUNT = 16;
 
@@ -67,7 +64,7 @@ final class IoErrorProposer {
     if (!random.drawPercent(30) || !seenSites.add(site + phase)) {
       return;
     }
-    FaultKind kind = random.drawElement(ERRORS);
+    FaultKind kind = random.drawElement(FaultKind.IO_ERRORS);
     if (!Objects.requireNonNull(kind.getIoFault()).isApplicableTo(last.address().call())) {
       kind = FaultKind.EIO;
     }

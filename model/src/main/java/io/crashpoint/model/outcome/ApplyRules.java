@@ -1,5 +1,6 @@
 package io.crashpoint.model.outcome;
 
+import io.crashpoint.model.rules.StateMachineRules;
 import static io.crashpoint.model.rules.StateMachineRules.formatState;
 
 import io.crashpoint.model.Rule;
@@ -136,10 +137,7 @@ final class ApplyRules {
     if (!history.isSaved(state)) {
       model.reject(
           node,
-          new Defect(
-              Rule.WRONG_SNAPSHOT_DATA,
-              state.intact() ? "restored-state-not-saved" : "restored-bytes-damaged",
-              "restored " + formatState(state)),
+          StateMachineRules.createRestoreDefect(state),
           Comparison.createIncorrect("a saved state", formatState(state)),
           Comparison.UNKNOWN);
     }

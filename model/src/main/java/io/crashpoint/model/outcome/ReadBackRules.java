@@ -70,8 +70,7 @@ final class ReadBackRules {
     return new RecoveryCheck(
         defect == null
             ? null
-            : defect.createViolation(
-                obligation.node, obligation.incarnation, obligation.sequence, data, voters),
+            : defect.createViolation(obligation, data, voters),
         data.answer(),
         voters.answer(),
         snapshotIndex > obligation.appliedIndex,

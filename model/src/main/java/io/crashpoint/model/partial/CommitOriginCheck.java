@@ -75,8 +75,7 @@ public final class CommitOriginCheck implements EventSink {
         return;
       } else if (!node.gap.seen && node.vote.receivedTerm != Long.MAX_VALUE) {
         violation =
-            defect.createViolation(
-                node.id, node.incarnation, node.sequence, Comparison.UNKNOWN, Comparison.UNKNOWN);
+            defect.createViolation(node, Comparison.UNKNOWN, Comparison.UNKNOWN);
       }
     }
     model.unverifiedCommits.add(

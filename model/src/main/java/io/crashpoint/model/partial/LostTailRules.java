@@ -110,10 +110,7 @@ final class LostTailRules {
                       + NodeSet.formatNode(peer)
                       + " had received its promise of "
                       + promised)
-              .createViolation(
-                  obligation.node,
-                  obligation.incarnation,
-                  obligation.sequence,
+              .createViolation(obligation,
                   Comparison.UNKNOWN,
                   Comparison.UNKNOWN));
     }
@@ -142,10 +139,7 @@ final class LostTailRules {
                       + NodeSet.formatNode(leader)
                       + " had received its acknowledgement of "
                       + owed)
-              .createViolation(
-                  obligation.node,
-                  obligation.incarnation,
-                  obligation.sequence,
+              .createViolation(obligation,
                   Comparison.createIncorrect(
                       RecoveryRules.formatExpectedData(owed),
                       RecoveryRules.formatData(recovery.state())),

@@ -222,8 +222,7 @@ public final class VoteOriginCheck implements EventSink {
         && vote.term() > node.vote.requestedTerms[vote.candidate()]) {
       Violation violation =
           RecoveryRules.createUnrequestedVote(vote)
-              .createViolation(
-                  node.id, node.incarnation, node.sequence, Comparison.UNKNOWN, Comparison.UNKNOWN);
+              .createViolation(node, Comparison.UNKNOWN, Comparison.UNKNOWN);
       model.unverifiedVotes.add(
           new UnverifiedVote(vote, term.leader == NodeSet.NO_NODE, violation));
     }

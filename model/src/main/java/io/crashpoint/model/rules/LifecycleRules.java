@@ -169,10 +169,7 @@ public final class LifecycleRules {
             Rule.CANNOT_RESTART,
             formatKind(failure),
             formatKind(failure) + " during recovery: " + failure.reason())
-        .createViolation(
-            obligation.node,
-            obligation.incarnation,
-            obligation.sequence,
+        .createViolation(obligation,
             new Comparison(
                 Answer.UNKNOWN,
                 RecoveryRules.formatExpectedData(obligation.owed),

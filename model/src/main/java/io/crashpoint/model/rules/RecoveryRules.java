@@ -49,10 +49,7 @@ public final class RecoveryRules {
     Violation violation =
         defect == null
             ? null
-            : defect.createViolation(
-                obligation.node,
-                obligation.incarnation,
-                obligation.sequence,
+            : defect.createViolation(obligation,
                 getComparison(dataMismatch, data, formatData(state)),
                 getComparison(votersMismatch, voters, state.configuration().toString()));
     Entry snapshot = recovered.snapshot();

@@ -70,10 +70,7 @@ public final class StateMachineRules {
               : node.log.install;
       model.reject(
           node,
-          new Defect(
-              Rule.WRONG_SNAPSHOT_DATA,
-              state.intact() ? "restored-state-not-saved" : "restored-bytes-damaged",
-              "restored " + formatState(state)),
+          createRestoreDefect(state),
           Comparison.createIncorrect(
               snapshot == null || snapshot.state == null
                   ? "a saved state"
@@ -114,7 +111,12 @@ public final class StateMachineRules {
     return voters.answer() == Answer.CORRECT ? voters : Comparison.UNKNOWN;
   }
 
-  public static String formatState(StateDigest state) {
+  /** Returns the defect of a restore of {@code state}, which is not a saved state. */
+public static Defect createRestoreDefect(StateDigest state) {
+return new Defect( Rule.WRONG_SNAPSHOT_DATA, state.intact() ? "restored-state-not-saved" : "restored-bytes-damaged", "restored " + formatState(state));
+}
+
+public static String formatState(StateDigest state) {
     return state.intact()
         ? "state "
             + Long.toHexString(state.digest())

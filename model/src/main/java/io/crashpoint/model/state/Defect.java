@@ -6,6 +6,16 @@ import io.crashpoint.trace.NodeSet;
 
 /** A broken rule that is not yet attributed to an event. */
 public record Defect(Rule rule, String cause, String message) {
+  /** Attributes this defect to the current event of {@code node}. */
+  public Violation createViolation(NodeState node, Comparison data, Comparison voters) {
+    return createViolation(node.id, node.incarnation, node.sequence, data, voters);
+  }
+
+  /** Attributes this defect to the event at which {@code obligation} was captured. */
+  public Violation createViolation(RecoveryObligation obligation, Comparison data, Comparison voters) {
+    return createViolation(obligation.node, obligation.incarnation, obligation.sequence, data, voters);
+  }
+
   public Violation createViolation(
       int node, int incarnation, long sequence, Comparison data, Comparison voters) {
     return new Violation(

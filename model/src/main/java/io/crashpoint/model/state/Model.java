@@ -83,7 +83,7 @@ public final class Model {
   }
 
   public void reject(NodeState node, Defect defect, Comparison data, Comparison voters) {
-    reject(defect.createViolation(node.id, node.incarnation, node.sequence, data, voters));
+    reject(defect.createViolation(node, data, voters));
   }
 
   public void reject(Violation violation) {

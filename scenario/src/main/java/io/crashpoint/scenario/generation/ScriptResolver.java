@@ -96,7 +96,7 @@ final class ScriptResolver {
           effect =
               FaultEffect.drawIoError(
                   random.drawElement(
-                      List.of(FaultKind.EIO, FaultKind.ENOSPC, FaultKind.SHORT_WRITE)),
+                      FaultKind.IO_ERRORS),
                   random);
         } else {
           effect = drawn.drawCrash(drawn.drawDuration(), Nodes.NONE);

@@ -78,7 +78,7 @@ final class UniformFaultGenerator {
     }
     for (int index = 0; index < errorCounts[partIndex]; index++) {
       FaultKind kind =
-          random.drawElement(List.of(FaultKind.EIO, FaultKind.ENOSPC, FaultKind.SHORT_WRITE));
+          random.drawElement(FaultKind.IO_ERRORS);
       steps.addArmedFault(ALL, FaultEffect.drawIoError(kind, random), callCount, PhaseFilter.ANY);
     }
     for (int index = 0; index < slowCallCounts[partIndex]; index++) {

@@ -28,6 +28,11 @@ public record CallAddress(
         && hashRole(role) == hashRole(other.role);
   }
 
+  /** Unlike {@link #equals}, this matches a role with the hash that a seed holds of it. */
+  public boolean isSameCall(CallAddress other) {
+    return occurrence == other.occurrence && incarnation == other.incarnation && isSameSite(other);
+  }
+
   /**
    * Returns whether this names the same call on every JDK: the reads and stats that a Files method
    * makes differ.

@@ -1,5 +1,6 @@
 package io.crashpoint.scenario.step;
 
+import java.util.List;
 import io.crashpoint.disk.IoFault;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,10 @@ public enum FaultKind {
   /** The call succeeds, but returns only after the fault's downtime. */
   SLOW_CALL;
 
-  public boolean isCrash() {
+/** The kinds that make a call fail. */
+public static final List<FaultKind> IO_ERRORS = List.of(EIO, ENOSPC, SHORT_WRITE);
+
+public boolean isCrash() {
     return this == PROCESS_KILL || this == POWER_LOSS;
   }
 

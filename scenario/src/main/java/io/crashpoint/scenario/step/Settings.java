@@ -50,6 +50,11 @@ public final class Settings {
     return getValue(Setting.DISK_MODEL);
   }
 
+  /** Returns the model of a crash of {@code kind}: only a power loss loses unsynced data. */
+  public DiskModel getDiskModel(FaultKind kind) {
+    return kind == FaultKind.POWER_LOSS ? getDiskModel() : DiskModel.PROCESS;
+  }
+
   public int getNodeCount() {
     return getInt(Setting.VOTERS) + getInt(Setting.SPARES);
   }

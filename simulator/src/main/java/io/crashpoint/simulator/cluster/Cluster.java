@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.cluster;
 
+import io.crashpoint.trace.Configuration;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Mask;
@@ -211,6 +212,12 @@ public final class Cluster {
 
   public long getSavedVoters() {
     return recorder.getValidator().getSavedConfiguration().voters();
+  }
+
+  /** Returns whether the saved configuration has exactly {@code voters} and is not joint. */
+  public boolean areVotersSaved(long voters) {
+    Configuration saved = recorder.getValidator().getSavedConfiguration();
+    return saved.voters() == voters && saved.outgoingVoters() == 0;
   }
 
   public long getHighestLeaderTerm() {

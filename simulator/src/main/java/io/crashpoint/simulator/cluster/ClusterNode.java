@@ -164,7 +164,7 @@ public final class ClusterNode implements IncarnationHost {
       return;
     }
     boolean powerLoss = effect.kind() == FaultKind.POWER_LOSS;
-    DiskModel model = powerLoss ? context.scenario().settings().getDiskModel() : DiskModel.PROCESS;
+    DiskModel model = context.scenario().settings().getDiskModel(effect.kind());
     recorder
         .getStatistics()
         .noteCrash(

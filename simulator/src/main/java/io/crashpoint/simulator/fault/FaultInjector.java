@@ -102,9 +102,7 @@ public final class FaultInjector {
     ArmedCrash due = advanceCountdowns(address);
     for (int index = 0; index < pendingFaults.size(); index++) {
       CallAddress expected = pendingFaults.get(index).address();
-      if (expected.occurrence() == address.occurrence()
-          && expected.incarnation() == address.incarnation()
-          && expected.isSameSite(address)
+      if (expected.isSameCall(address)
           && isApplicable(pendingFaults.get(index).effect(), address)) {
         return new Injection(pendingFaults.remove(index).effect(), -1);
       }

@@ -95,7 +95,7 @@ public final class LoadCheck {
         restartBounds();
       }
       sendRequests(voters, writer);
-      queue.runUntil(() -> false, context.getMicros(Setting.HEARTBEAT_INTERVAL));
+      queue.advanceTime(context.getMicros(Setting.HEARTBEAT_INTERVAL));
       updateProgress();
     }
     recorder.removeObserver(observer);
@@ -158,8 +158,7 @@ public final class LoadCheck {
   }
 
   private boolean areVotersCommitted(long voters) {
-    Configuration saved = validator.getSavedConfiguration();
-    return voters == 0 || (saved.voters() == voters && saved.outgoingVoters() == 0);
+    return voters == 0 || cluster.areVotersSaved(voters);
   }
 
   private @Nullable ClusterNode findReinstallingNode() {

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class RunStatistics {
   static final long FULL_SIZE_EVENT_COUNT = 50_000;
   static final long FULL_SIZE_WRITE_COUNT = 500;
-  static final long FULL_SIZE_SNAPSHOT_BYTES = 20_000_000;
   public static final long FULL_SIZE_SNAPSHOT_COUNT = 5;
 
   private static final int MAX_THREAD_SWITCH_COUNT = 100_000;
@@ -191,7 +190,7 @@ public final class RunStatistics {
         && crashCount > 0
         && savedSnapshotCount >= FULL_SIZE_SNAPSHOT_COUNT
         && installCount > 0
-        && settings.getLong(Setting.SNAPSHOT_BYTES) >= FULL_SIZE_SNAPSHOT_BYTES;
+        && settings.getLong(Setting.SNAPSHOT_BYTES) >= Settings.FULL_SIZE_SNAPSHOT_BYTES;
   }
 
   /** Stores {@code threadSwitch}, unless the run has too many to show or to shrink. */

@@ -43,6 +43,11 @@ public final class EventQueue {
     scheduleAt(nowMicros + delayMicros, action);
   }
 
+  /** Runs the actions of the next {@code durationMicros}. */
+  public void advanceTime(long durationMicros) {
+    runUntil(() -> false, durationMicros);
+  }
+
   /** Ends the run: no further action runs, and every wait returns at once. */
   public void halt() {
     halted = true;

@@ -77,7 +77,7 @@ final class FaultCycle {
       }
       if (!step.heal()) {
         // A library may hold its log for a peer until a timeout.
-        context.queue().runUntil(() -> false, context.getElectionTimeouts(1));
+        context.queue().advanceTime(context.getElectionTimeouts(1));
       }
       String cause =
           finishRepetition(
@@ -190,7 +190,7 @@ final class FaultCycle {
         return null;
       }
       previous = usages;
-      context.queue().runUntil(() -> false, context.getElectionTimeouts(1));
+      context.queue().advanceTime(context.getElectionTimeouts(1));
     }
     return "a member's files kept changing";
   }

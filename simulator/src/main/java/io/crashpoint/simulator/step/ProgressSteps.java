@@ -122,7 +122,7 @@ final class ProgressSteps {
 
   private List<SnapshotRequest> requestSnapshots(List<ClusterNode> nodes) {
     // Each node first applies what it knows to be committed, so that its snapshot covers that.
-    queue.runUntil(() -> false, 3 * context.getMicros(Setting.DISK_LATENCY));
+    queue.advanceTime(3 * context.getMicros(Setting.DISK_LATENCY));
     List<SnapshotRequest> requests =
         nodes.stream()
             .map(

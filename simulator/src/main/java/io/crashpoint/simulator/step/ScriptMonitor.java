@@ -60,7 +60,7 @@ final class ScriptMonitor {
       }
       context
           .queue()
-          .runUntil(() -> false, context.getElectionTimeouts(RETRY_DELAY_ELECTION_TIMEOUTS));
+          .advanceTime(context.getElectionTimeouts(RETRY_DELAY_ELECTION_TIMEOUTS));
       cause = attempt.run();
     }
     return cause;

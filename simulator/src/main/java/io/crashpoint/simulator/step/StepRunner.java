@@ -90,7 +90,7 @@ public final class StepRunner {
       new LoadCheck(context, cluster, clients, recorder)
           .checkProgress(voterChangeSteps.selectVoters(settle.voters()));
     } else if (step instanceof Step.Wait wait) {
-      context.queue().runUntil(() -> false, Durations.toMicros(wait.duration()));
+      context.queue().advanceTime(Durations.toMicros(wait.duration()));
     } else if (step instanceof Step.ChangeVoters change) {
       String cause =
           change.to().plus(change.without()).leader() ? leaderSteps.waitForLeader() : null;

@@ -69,7 +69,7 @@ final class VoterChangeSteps {
     boolean appendOnly = stage == ChangeStage.FIRST_APPENDED;
     BooleanSupplier reached =
         () ->
-            isCommitted(voters)
+            cluster.areVotersSaved(voters)
                 || (appendOnly && hasLeaderOtherVoters(previousVoters))
                 || (stage == ChangeStage.FIRST_COMMITTED
                     && cluster.getSavedVoters() != previousVoters);
@@ -95,11 +95,6 @@ final class VoterChangeSteps {
     if (leader != null) {
       leader.submitCall(library -> library.changeVoters(voters));
     }
-  }
-
-  private boolean isCommitted(long voters) {
-    Configuration saved = validator.getSavedConfiguration();
-    return saved.voters() == voters && saved.outgoingVoters() == 0;
   }
 
   private boolean hasLeaderOtherVoters(long voters) {
