@@ -150,7 +150,7 @@ final class FindingRerun {
                 + " shows it");
   }
 
-  /** A finding of release 0.1.0 has the id of its symptom, so it is attributed afresh. */
+  /** A finding of release 0.1.0 has the id of its symptom, so it is attributed again. */
   private List<String> listIdsWithSymptom() {
     return groups.values().stream()
         .filter(group -> group.symptomIds().contains(file.id()))

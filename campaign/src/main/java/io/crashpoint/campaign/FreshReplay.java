@@ -33,7 +33,7 @@ public final class FreshReplay {
 
   /**
    * The arguments are the finding file, the result file, the target's name, and its adapter,
-   * library and dependency jars as three lists of URIs.
+   * library, dependency and earlier jars as four lists of URIs.
    */
   public static void main(String[] arguments) throws IOException {
     CampaignConfig config = ConfigReader.read(Path.of(arguments[0]));

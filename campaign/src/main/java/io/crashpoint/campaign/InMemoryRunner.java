@@ -9,7 +9,7 @@ import io.crashpoint.explorer.plan.CampaignTotals;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a campaign in this process without a ledger, so an interrupted one starts afresh. */
+/** Runs a campaign in this process without a ledger, so an interrupted one restarts at run 0. */
 record InMemoryRunner(Campaign campaign, RunExecutor executor, int threadCount)
     implements CampaignRunner {
   @Override

@@ -1,7 +1,7 @@
 package io.crashpoint.explorer;
 
 /**
- * What became of a run's crash points.
+ * The counts of a run's crash points, probes and audits.
  *
  * @param seen storage calls, each of which is a crash point
  * @param probed crash points at which at least one recovery was checked, by a probe or by a real

@@ -31,8 +31,8 @@ class DeclaredStoreTest {
   /** A crash point, with the calls that were durable and the calls that had begun. */
   private record Crash(DiskState disk, int durableCount, List<String> begunCalls) {}
 
-  /** One life of a store, which records the disk before each of its storage calls. */
-  private static final class Life {
+  /** One incarnation of a store, which records the disk before each of its storage calls. */
+  private static final class Incarnation {
     final List<Crash> crashes = new ArrayList<>();
     final List<String> calls = new ArrayList<>();
     final SimulatedDisk disk;
@@ -40,7 +40,7 @@ class DeclaredStoreTest {
     DeclaredStore<Call> store;
     int durableCount;
 
-    Life(DiskImage image) {
+    Incarnation(DiskImage image) {
       disk = new SimulatedDisk(image, this::captureCrash);
       environment =
           (NodeEnvironment)
@@ -58,7 +58,7 @@ class DeclaredStoreTest {
       return null;
     }
 
-    Life openStore(Atomicity atomicity) throws IOException {
+    Incarnation openStore(Atomicity atomicity) throws IOException {
       store =
           DeclaredStore.openJournal(
               environment,
@@ -68,7 +68,7 @@ class DeclaredStoreTest {
       return this;
     }
 
-    /** Payloads repeat, so a record that a crash cut off would be valid in a later life. */
+    /** Payloads repeat, so a record that a crash cut off would be valid in a later incarnation. */
     void makeCalls(Random random) throws IOException {
       for (int count = 0; count < 6; count++) {
         Call call = random.nextInt(3) == 0 ? Call.COMMIT : Call.APPEND;
@@ -86,9 +86,9 @@ class DeclaredStoreTest {
   }
 
   private static DiskImage formatDisk() throws IOException {
-    Life life = new Life(DiskImage.EMPTY);
-    DeclaredStore.formatJournal(life.environment);
-    return life.disk.captureState().createImage(DiskModel.LINUX, Loss.NONE);
+    Incarnation incarnation = new Incarnation(DiskImage.EMPTY);
+    DeclaredStore.formatJournal(incarnation.environment);
+    return incarnation.disk.captureState().createImage(DiskModel.LINUX, Loss.NONE);
   }
 
   @ParameterizedTest
@@ -98,14 +98,14 @@ class DeclaredStoreTest {
     boolean unflushedCallSurvived = false;
     boolean callLost = false;
     for (int history = 0; history < 20; history++) {
-      Life life = new Life(formatDisk()).openStore(atomicity);
+      Incarnation incarnation = new Incarnation(formatDisk()).openStore(atomicity);
       for (int restart = 0; restart < 3; restart++) {
-        life.makeCalls(random);
-        List<Life> successors = new ArrayList<>();
-        for (Crash crash : life.crashes) {
+        incarnation.makeCalls(random);
+        List<Incarnation> successors = new ArrayList<>();
+        for (Crash crash : incarnation.crashes) {
           for (DiskModel model : List.of(DiskModel.PROCESS, DiskModel.LINUX, DiskModel.TORN)) {
             for (Loss loss : crash.disk().listLosses(model)) {
-              Life next = new Life(crash.disk().createImage(model, loss)).openStore(atomicity);
+              Incarnation next = new Incarnation(crash.disk().createImage(model, loss)).openStore(atomicity);
               assertThat(next.calls.size())
                   .isBetween(crash.durableCount(), crash.begunCalls().size());
               assertThat(next.calls).isEqualTo(crash.begunCalls().subList(0, next.calls.size()));
@@ -118,7 +118,7 @@ class DeclaredStoreTest {
             }
           }
         }
-        life = successors.get(random.nextInt(successors.size()));
+        incarnation = successors.get(random.nextInt(successors.size()));
       }
     }
     assertThat(unflushedCallSurvived).isEqualTo(atomicity == Atomicity.CALL);
@@ -127,9 +127,9 @@ class DeclaredStoreTest {
 
   @Test
   void refusesAnotherFormatVersion() throws IOException {
-    Life life = new Life(DiskImage.EMPTY);
-    Files.write(life.disk.getRoot().resolve("store-journal"), new byte[] {0, 0, 0, 2});
-    assertThatThrownBy(() -> life.openStore(Atomicity.CALL))
+    Incarnation incarnation = new Incarnation(DiskImage.EMPTY);
+    Files.write(incarnation.disk.getRoot().resolve("store-journal"), new byte[] {0, 0, 0, 2});
+    assertThatThrownBy(() -> incarnation.openStore(Atomicity.CALL))
         .hasMessageContaining("format version 2");
   }
 }

@@ -118,7 +118,7 @@ public final class Attributor {
     if (kept.isEmpty() || trials.findSymptom(checkpoint, crash, kept) != null) {
       return explainWindow(crashIndex);
     }
-    // Keeping an effect also keeps earlier ones, so the newest is given up first.
+    // Keeping an effect also keeps earlier ones, so the newest is dropped first.
     for (int index = kept.size() - 1; index >= 0; index--) {
       LostEffect effect = kept.remove(index);
       if (trials.findSymptom(checkpoint, crash, kept) != null) {

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Words one cause, and computes its id.
+ * Formats the summary of one cause, and computes its id.
  *
  * <p>Different bugs can give the same site and symptom, so the id also covers code: the methods
  * that the cause names, their callers and their classes. An edit there gives a new finding instead

@@ -30,7 +30,7 @@ public interface CampaignRunner extends Closeable {
 
   /**
    * Called once the reports are written: unless runs are left, the same campaign next starts
-   * afresh.
+   * at run 0.
    */
   void markReported() throws IOException, InterruptedException;
 }

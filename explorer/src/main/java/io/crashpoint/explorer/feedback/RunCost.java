@@ -7,7 +7,7 @@ import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.recording.RunStatistics;
 
-/** Decides which small runs are cheap enough to repeat at full size. */
+/** Decides which small runs have a bounded cost at full size. */
 public final class RunCost {
   private static final long MAX_EVENT_COUNT = 30_000;
   private static final long MAX_SNAPSHOT_BYTES = 200_000;

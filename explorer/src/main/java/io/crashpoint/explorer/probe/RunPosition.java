@@ -1,7 +1,7 @@
 package io.crashpoint.explorer.probe;
 
 /**
- * How far a run has come.
+ * The current step and fault count of a run.
  *
  * @param chosenFaultCount the faults that the run's fault policy has injected so far
  */

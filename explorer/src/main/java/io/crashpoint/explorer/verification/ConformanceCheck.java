@@ -1,8 +1,8 @@
 package io.crashpoint.explorer.verification;
 
-import static io.crashpoint.explorer.verification.Evidence.expectEvent;
-import static io.crashpoint.explorer.verification.Evidence.expectMessage;
-import static io.crashpoint.explorer.verification.Evidence.expectRecovery;
+import static io.crashpoint.explorer.verification.ExpectedEvent.expectEvent;
+import static io.crashpoint.explorer.verification.ExpectedEvent.expectMessage;
+import static io.crashpoint.explorer.verification.ExpectedEvent.expectRecovery;
 
 import io.crashpoint.target.Capability;
 import io.crashpoint.trace.ClaimLevel;
@@ -19,7 +19,7 @@ import java.util.Set;
  * @param optional whether a library may lack the feature
  * @param script the body of a scenario file
  */
-record ConformanceCheck(String name, boolean optional, String script, List<Evidence> evidence) {
+record ConformanceCheck(String name, boolean optional, String script, List<ExpectedEvent> expectedEvents) {
   /** The check without which no other can pass. */
   static final ConformanceCheck REPLICATION =
       create(
@@ -99,7 +99,7 @@ record ConformanceCheck(String name, boolean optional, String script, List<Evide
               "voter change",
               true,
               "steps: [{elect: A}, {write: 3}, {change_voters: {to: [A, B, D], optional: true}}]",
-              new Evidence(
+              new ExpectedEvent(
                   event -> NodeSet.contains(getVoters(event), 3),
                   "TargetNode.changeVoters never led to "
                       + (level == ClaimLevel.LOG ? "an entry" : "a ConfigurationApplied claim")
@@ -144,16 +144,16 @@ record ConformanceCheck(String name, boolean optional, String script, List<Evide
   }
 
   private static ConformanceCheck create(
-      String name, boolean optional, String script, Evidence... evidence) {
-    return new ConformanceCheck(name, optional, script, List.of(evidence));
+      String name, boolean optional, String script, ExpectedEvent... expectedEvents) {
+    return new ConformanceCheck(name, optional, script, List.of(expectedEvents));
   }
 
   /** Judges a run of this check. A missing claim usually causes a violation, so it comes first. */
   CheckResult judgeRun(RecordedRun run, ClaimLevel level) {
     String problem = run.getProblem();
-    List<Evidence> required =
-        evidence.stream().filter(item -> level.includes(item.level())).toList();
-    for (Evidence expected : required) {
+    List<ExpectedEvent> required =
+        expectedEvents.stream().filter(item -> level.includes(item.level())).toList();
+    for (ExpectedEvent expected : required) {
       if (run.events().stream().map(RecordedRun.NodeEvent::event).noneMatch(expected.matcher())) {
         return optional && problem == null && expected.equals(required.get(0))
             ? new CheckResult(name, CheckResult.Status.UNCOVERED, expected.remedy())

@@ -18,7 +18,7 @@ public final class TraceCoverage {
   private long participants;
 
   /** The recorded events less the missing ones; a sum of sequence numbers can overflow a long. */
-  private double surplusCount;
+  private double recordedMinusMissingCount;
 
   /** {@code recorded} is the model of a pass that read no restored event. */
   public TraceCoverage(History history, Model recorded) {
@@ -34,7 +34,7 @@ public final class TraceCoverage {
       return;
     }
     participants |= counters.participated ? NodeSet.createSingleton(node.id) : 0;
-    surplusCount += counters.eventCount - counters.missingEventCount;
+    recordedMinusMissingCount += counters.eventCount - counters.missingEventCount;
     nodes.add(
         new NodeCoverage(
             node.id,
@@ -67,7 +67,7 @@ public final class TraceCoverage {
   /** Returns the ways in which the trace shows too little to pass. */
   public List<String> listShortfalls() {
     List<String> shortfalls = new ArrayList<>(nodeShortfalls);
-    if (surplusCount <= 0) {
+    if (recordedMinusMissingCount <= 0) {
       shortfalls.add("the trace lacks at least half of its events");
     }
     if (history.saved.index == 0) {

@@ -68,7 +68,7 @@ public final class LifecycleRules {
     if (origin == Event.DiskOrigin.REPLACED && node.log.commit.index > node.disk.lostCommit.index) {
       node.disk.lostCommit = node.log.commit;
     }
-    // A vote for itself died with the incarnation that would have counted it.
+    // A vote for itself ended with the incarnation that would have counted it.
     node.vote.candidatesByTerm.values().removeIf(candidate -> candidate == node.id);
     node.disk.lostVotes.putAll(node.vote.candidatesByTerm);
   }

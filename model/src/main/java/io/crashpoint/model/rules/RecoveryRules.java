@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Invariant: a recovery returns one history between the bounds of the node's obligation, with that
- * history's state and newest configuration, and a term and vote that honour its promises.
+ * history's state and newest configuration, and a term and vote that satisfy its promises.
  */
 public final class RecoveryRules {
   /** A defect, and the two values whose difference it is. */

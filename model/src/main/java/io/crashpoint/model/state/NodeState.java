@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The model's state of one node. A null field is one that a gap has made unknown. */
 public final class NodeState {
-  /** Where an incarnation is in its life. */
+  /** The lifecycle state of an incarnation. */
   public enum Phase {
     DOWN,
     RECOVERING,
@@ -24,7 +24,7 @@ public final class NodeState {
   public final LogState log;
   public final VoteState vote = new VoteState();
   public final ApplyState apply = new ApplyState();
-  public final DiskState disk;
+  public final DiskOriginState disk;
   public final GapState gap;
   public final NodeCounters counters = new NodeCounters();
 
@@ -51,7 +51,7 @@ public final class NodeState {
     this.joining = joining;
     promises = new Promises(root);
     log = new LogState(root);
-    disk = new DiskState(root);
+    disk = new DiskOriginState(root);
     gap = new GapState(root);
   }
 

@@ -17,7 +17,7 @@ public final class Promises {
 
   public Vote vote = Vote.NONE;
 
-  /** Takes the place of the other bounds on the history when the log is not reported. */
+  /** Replaces the other bounds on the history when the log is not reported. */
   public Acknowledgement acknowledgement = Acknowledgement.NONE;
 
   /**

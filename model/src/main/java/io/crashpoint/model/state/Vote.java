@@ -6,7 +6,7 @@ import io.crashpoint.trace.NodeSet;
 public record Vote(long term, int candidate) {
   public static final Vote NONE = new Vote(0, NodeSet.NO_NODE);
 
-  /** Returns whether a node that holds this vote still honours {@code earlier}. */
+  /** Returns whether a node that holds this vote still satisfies {@code earlier}. */
   public boolean covers(Vote earlier) {
     return term > earlier.term
         || (term == earlier.term

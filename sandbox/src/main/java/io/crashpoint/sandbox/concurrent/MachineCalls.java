@@ -24,7 +24,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import javax.management.MBeanServer;
 
-/** Gives constant answers to the questions that a server library asks about its machine. */
+/** Replaces the queries of memory, disk space, network and management beans with constants. */
 public final class MachineCalls {
   private static final long HEAP_BYTES = 1L << 30;
   private static final long DISK_BYTES = 1L << 40;

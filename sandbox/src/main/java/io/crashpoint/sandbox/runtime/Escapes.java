@@ -14,7 +14,7 @@ public final class Escapes {
   private static final StackWalker STACK_WALKER =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
-  /** A static initializer runs once, but its escape taints every run of its class loader. */
+  /** A static initializer runs once, but its escape fails every run of its class loader. */
   private static final Map<ClassLoader, String> INITIALIZER_ESCAPES =
       Collections.synchronizedMap(new WeakHashMap<>());
 

@@ -5,7 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Tells about the platform threads that work for a simulation's own thread. */
+/** Inspects the platform threads that execute on behalf of a simulation's own thread. */
 public final class SimulationThreads {
   private SimulationThreads() {}
 

@@ -43,7 +43,7 @@ final class ResourceGenerator {
         new ArrayList<>(
             Collections.nCopies(settings.getInt(Setting.RESOURCE_LIMITS), this::addLimit));
     if (random.drawPercent(settings.getLong(Setting.CYCLE_PERCENT))) {
-      templates.add(random.drawPercent(30) ? this::addLastingFault : this::addCycle);
+      templates.add(random.drawPercent(30) ? this::addPersistentFault : this::addCycle);
     }
     return templates;
   }
@@ -110,7 +110,7 @@ final class ResourceGenerator {
   }
 
   /** Writes continue while a node stays away, which it began to do at any stage of catching up. */
-  private void addLastingFault() {
+  private void addPersistentFault() {
     Nodes node = voterChanges.drawVoter();
     steps.addStep(new Step.Heal(Nodes.ALL));
     if (random.drawPercent(70)) {

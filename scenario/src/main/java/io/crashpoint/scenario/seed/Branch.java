@@ -1,7 +1,7 @@
 package io.crashpoint.scenario.seed;
 
 /**
- * Keeps the first {@code stepCount} steps and replaces the rest with steps that exercise a
+ * Keeps the first {@code stepCount} steps and replaces the rest with steps that use a
  * recovered {@code node}.
  *
  * @param variant seeds those steps

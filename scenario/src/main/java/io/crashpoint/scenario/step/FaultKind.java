@@ -6,9 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What happens to a storage call. */
 public enum FaultKind {
-  /** The process dies before the call; the operating system keeps unsynced data. */
+  /** The process is killed before the call; the operating system keeps unsynced data. */
   PROCESS_KILL,
-  /** The machine dies before the call, and loses unsynced data as the disk model allows. */
+  /** The machine loses power before the call, and loses unsynced data as the disk model allows. */
   POWER_LOSS,
   EIO,
   ENOSPC,

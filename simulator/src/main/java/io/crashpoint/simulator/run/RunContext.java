@@ -85,7 +85,7 @@ public record RunContext(
   }
 
   /**
-   * Returns a generous bound on the virtual time in which one snapshot is written, sent or loaded
+   * Returns an upper bound on the virtual time in which one snapshot is written, sent or loaded
    * without faults.
    */
   public long getSnapshotTimeMicros() {

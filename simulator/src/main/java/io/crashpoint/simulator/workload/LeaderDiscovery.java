@@ -42,7 +42,7 @@ final class LeaderDiscovery {
     context.queue().scheduleAfter(context.getMicros(Setting.HEARTBEAT_INTERVAL), this::runTrial);
   }
 
-  /** Backs off, because a steady stream of writes would keep a slow disk behind for ever. */
+  /** Backs off, because continuous writes would keep the queue of a slow disk from draining. */
   private void runTrial() {
     long nowMicros = context.queue().getNowMicros();
     if (nowMicros - lastAcknowledgementMicros > context.getElectionTimeouts(1)) {

@@ -5,7 +5,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Where a node's disk comes from, and what the node had promised on disks that it lost. */
-public final class DiskState {
+public final class DiskOriginState {
   /** Whether the disk is as formatting left it. */
   public boolean formatted = true;
 
@@ -30,7 +30,7 @@ public final class DiskState {
   /** An entry that the node held before its only disk loss; null after none or several. */
   public @Nullable Entry heldBeforeLoss;
 
-  DiskState(Entry root) {
+  DiskOriginState(Entry root) {
     lostAcknowledged = root;
     lostCommit = root;
   }

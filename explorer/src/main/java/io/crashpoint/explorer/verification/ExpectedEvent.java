@@ -14,21 +14,21 @@ import java.util.stream.Collectors;
  * @param remedy what the adapter must do to produce it
  * @param level the lowest claim level at which it is expected
  */
-record Evidence(Predicate<Event> matcher, String remedy, ClaimLevel level) {
-  static Evidence expectEvent(Class<? extends Event> type, String remedy) {
+record ExpectedEvent(Predicate<Event> matcher, String remedy, ClaimLevel level) {
+  static ExpectedEvent expectEvent(Class<? extends Event> type, String remedy) {
     ClaimLevel level =
         Event.Claim.class.isAssignableFrom(type) ? ClaimLevel.LOG : ClaimLevel.STATE_MACHINE;
-    return new Evidence(
+    return new ExpectedEvent(
         type::isInstance, "no " + type.getSimpleName() + " event; " + remedy, level);
   }
 
-  Evidence withLevel(ClaimLevel lowestLevel) {
-    return new Evidence(matcher, remedy, lowestLevel);
+  ExpectedEvent withLevel(ClaimLevel lowestLevel) {
+    return new ExpectedEvent(matcher, remedy, lowestLevel);
   }
 
-  static Evidence expectMessage(Kind... kinds) {
+  static ExpectedEvent expectMessage(Kind... kinds) {
     List<Kind> accepted = List.of(kinds);
-    return new Evidence(
+    return new ExpectedEvent(
         event ->
             event instanceof Event.MessageSent sent && accepted.contains(sent.message().kind()),
         "no message of kind "
@@ -37,8 +37,8 @@ record Evidence(Predicate<Event> matcher, String remedy, ClaimLevel level) {
         ClaimLevel.MESSAGES);
   }
 
-  static Evidence expectRecovery(Predicate<RecoveredState> matcher, String part) {
-    return new Evidence(
+  static ExpectedEvent expectRecovery(Predicate<RecoveredState> matcher, String part) {
+    return new ExpectedEvent(
         event -> event instanceof Event.Recovered recovered && matcher.test(recovered.state()),
         "no RecoveredState with " + part + "; read it back from the library after a restart",
         ClaimLevel.STATE_MACHINE);
