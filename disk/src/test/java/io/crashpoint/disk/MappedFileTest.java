@@ -116,7 +116,7 @@ class MappedFileTest {
   @Test
   void fenceEndsTheEffectOfStores() throws IOException {
     buffer.put(0, (byte) 'X');
-    disk.disk.fence();
+    disk.disk.fenceCalls();
     buffer.put(1, (byte) 'Y');
 
     assertThat(disk.collectListedOutcomes(DiskModel.PROCESS)).containsOnly("f=Xa*8191");

@@ -89,7 +89,7 @@ class SimulatedDiskTest {
     disk.interceptor =
         call -> {
           if (call.kind() == CallKind.WRITE) {
-            disk.disk.fence();
+            disk.disk.fenceCalls();
           }
           return null;
         };

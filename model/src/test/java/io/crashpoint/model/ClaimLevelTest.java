@@ -38,23 +38,23 @@ class ClaimLevelTest {
         new Case(
             Rule.SAVED_ENTRY_LOST,
             "acknowledged-write-missing",
-            script -> apply(script, B, 1, 12, 0)),
+            script -> applyCommand(script, B, 1, 12, 0)),
         new Case(
             Rule.SAVED_ENTRY_LOST,
             "acknowledged-write-missing",
-            script -> apply(script, B, 2, 12, 0)),
+            script -> applyCommand(script, B, 2, 12, 0)),
         new Case(
-            Rule.WRONG_APPLY, "command-repeated", script -> apply(script, A, 1, 11, FIRST_STATE)),
+            Rule.WRONG_APPLY, "command-repeated", script -> applyCommand(script, A, 1, 11, FIRST_STATE)),
         new Case(
             Rule.WRONG_APPLY,
             "command-never-proposed",
-            script -> apply(script, A, 2, 99, FIRST_STATE)),
+            script -> applyCommand(script, A, 2, 99, FIRST_STATE)),
         new Case(
             Rule.WRONG_APPLY,
             "wrong-command",
             script ->
-                apply(
-                    apply(apply(script, A, 2, 12, FIRST_STATE), B, 1, 11, 0),
+                applyCommand(
+                    applyCommand(applyCommand(script, A, 2, 12, FIRST_STATE), B, 1, 11, 0),
                     B,
                     2,
                     13,
@@ -63,8 +63,8 @@ class ClaimLevelTest {
             Rule.WRONG_APPLY,
             "command-skipped",
             script ->
-                apply(
-                    apply(apply(script, A, 2, 12, FIRST_STATE), B, 1, 11, 0),
+                applyCommand(
+                    applyCommand(applyCommand(script, A, 2, 12, FIRST_STATE), B, 1, 11, 0),
                     B,
                     3,
                     13,
@@ -72,49 +72,49 @@ class ClaimLevelTest {
         new Case(
             Rule.UNSAVED_WRITE_ACKNOWLEDGED,
             "other-entry-saved",
-            script -> script.emit(A, new Event.WriteAcknowledged(12, 12, 1))),
+            script -> script.emitEvent(A, new Event.WriteAcknowledged(12, 12, 1))),
         new Case(
             Rule.STALE_READ,
             "completed-operation-missing",
             script ->
                 script
-                    .emit(B, new Event.ClientCalled(20, 0))
-                    .emit(B, new Event.ReadAnswered(20, StateDigest.EMPTY))),
+                    .emitEvent(B, new Event.ClientCalled(20, 0))
+                    .emitEvent(B, new Event.ReadAnswered(20, StateDigest.EMPTY))),
         new Case(
             Rule.WRONG_SNAPSHOT_DATA,
             "restored-state-not-saved",
-            script -> script.emit(B, new Event.SnapshotRestored(new StateDigest(1, 5, true), 9))),
+            script -> script.emitEvent(B, new Event.SnapshotRestored(new StateDigest(1, 5, true), 9))),
         new Case(
             Rule.INCOHERENT_RECOVERY,
             "gap-after-snapshot",
-            script -> restart(script, 1, ABC, new LogEntry(2, 1, 12, null))),
+            script -> restartNode(script, 1, ABC, new LogEntry(2, 1, 12, null))),
         new Case(
-            Rule.TWO_LEADERS, "two-nodes", script -> script.emit(B, new Event.BecameLeader(1))),
+            Rule.TWO_LEADERS, "two-nodes", script -> script.emitEvent(B, new Event.BecameLeader(1))),
         new Case(
             Rule.WRONG_RECOVERED_VOTERS,
             "voters-older-than-history",
             script ->
-                restart(script, 1, ABC, new LogEntry(1, 1, 11, null), new LogEntry(2, 1, 0, ABD))),
+                restartNode(script, 1, ABC, new LogEntry(1, 1, 11, null), new LogEntry(2, 1, 0, ABD))),
         new Case(
             Rule.WRONG_VOTERS,
             "applied-configuration-differs",
             script ->
                 script
-                    .emit(A, new Event.ConfigurationApplied(2, ABD))
-                    .emit(B, new Event.ConfigurationApplied(2, ABC))),
+                    .emitEvent(A, new Event.ConfigurationApplied(2, ABD))
+                    .emitEvent(B, new Event.ConfigurationApplied(2, ABC))),
         new Case(
             Rule.DURABLE_ENTRY_LOST,
             "acknowledged-entries-missing",
-            script -> restart(acknowledge(script, 1), 1, ABC)),
+            script -> restartNode(acknowledgeIndex(script, 1), 1, ABC)),
         new Case(
             Rule.DURABLE_ENTRY_LOST,
             "acknowledged-entries-missing",
             script ->
-                restart(
-                    hearNewLeader(acknowledge(script, 2)), 2, ABC, new LogEntry(1, 2, 12, null))),
-        new Case(Rule.DOUBLE_VOTE, "two-candidates", script -> grant(grant(script, A), C)),
+                restartNode(
+                    hearNewLeader(acknowledgeIndex(script, 2)), 2, ABC, new LogEntry(1, 2, 12, null))),
+        new Case(Rule.DOUBLE_VOTE, "two-candidates", script -> grantVote(grantVote(script, A), C)),
         new Case(
-            Rule.WRONG_RECOVERED_VOTE, "vote-lost", script -> restart(grant(script, C), 2, ABC)));
+            Rule.WRONG_RECOVERED_VOTE, "vote-lost", script -> restartNode(grantVote(script, C), 2, ABC)));
   }
 
   @ParameterizedTest
@@ -134,19 +134,19 @@ class ClaimLevelTest {
 
   @Test
   void letsALaterLeaderReplaceAnUnsavedAcknowledgedEntry() {
-    Script script = hearNewLeader(acknowledge(createScript(ClaimLevel.MESSAGES), 2));
-    assertThat(listCauses(restart(script, 2, ABC, new LogEntry(1, 1, 11, null)))).isEmpty();
+    Script script = hearNewLeader(acknowledgeIndex(createScript(ClaimLevel.MESSAGES), 2));
+    assertThat(listCauses(restartNode(script, 2, ABC, new LogEntry(1, 1, 11, null)))).isEmpty();
   }
 
   @Test
   void letsALeaderReplaceAnAcknowledgedEntryBeforeItReportsItsElection() {
     Script script =
-        acknowledge(createScript(ClaimLevel.MESSAGES), 2)
-            .deliver(C, A, new Message(Kind.APPEND_REQUEST, 2, 2, 2, false));
-    apply(script, A, 2, 13, FIRST_STATE).emit(C, new Event.BecameLeader(2));
+        acknowledgeIndex(createScript(ClaimLevel.MESSAGES), 2)
+            .deliverMessage(C, A, new Message(Kind.APPEND_REQUEST, 2, 2, 2, false));
+    applyCommand(script, A, 2, 13, FIRST_STATE).emitEvent(C, new Event.BecameLeader(2));
     assertThat(
             listCauses(
-                restart(
+                restartNode(
                     script, 1, ABC, new LogEntry(1, 1, 11, null), new LogEntry(2, 1, 12, null))))
         .isEmpty();
   }
@@ -156,21 +156,21 @@ class ClaimLevelTest {
     ProtocolProfile appointed =
         ProtocolProfile.JOINT_CONSENSUS.withLeaderElection(
             ProtocolProfile.LeaderElection.BY_COORDINATOR);
-    assertThat(listCauses(electByC(ProtocolProfile.JOINT_CONSENSUS).lead(B)))
+    assertThat(listCauses(electByC(ProtocolProfile.JOINT_CONSENSUS).becomeLeader(B)))
         .contains("VOTE_FOR_STALE_LOG candidate-log-behind");
-    assertThat(listCauses(electByC(appointed).lead(B))).isEmpty();
-    assertThat(listCauses(electByC(appointed).lead(C)))
+    assertThat(listCauses(electByC(appointed).becomeLeader(B))).isEmpty();
+    assertThat(listCauses(electByC(appointed).becomeLeader(C)))
         .contains("SAVED_ENTRY_LOST leader-lacks-saved-entry");
-    assertThat(listCauses(Script.createCluster(appointed).storeVote(B, 2, C).lead(B)))
+    assertThat(listCauses(Script.createCluster(appointed).storeVote(B, 2, C).becomeLeader(B)))
         .contains("LEADER_WITHOUT_QUORUM too-few-votes");
   }
 
   /** C lacks a saved entry, and collects the vote of B. */
   private static Script electByC(ProtocolProfile profile) {
     return Script.createCluster(profile)
-        .write(A)
-        .sync(A)
-        .save(A, B)
+        .proposeCommand(A)
+        .syncLog(A)
+        .saveEntries(A, B)
         .storeVote(C, 2, C)
         .grantVote(B, C);
   }
@@ -178,40 +178,40 @@ class ClaimLevelTest {
   private static Script createScript(ClaimLevel level) {
     Script script =
         new Script(ProtocolProfile.JOINT_CONSENSUS.withClaimLevel(level), ABC, 3)
-            .emit(A, new Event.BecameLeader(1));
+            .emitEvent(A, new Event.BecameLeader(1));
     for (long command = 11; command <= 13; command++) {
-      script.emit(A, new Event.ClientCalled(command, command));
+      script.emitEvent(A, new Event.ClientCalled(command, command));
     }
-    return apply(script, A, 1, 11, 0).emit(A, new Event.WriteAcknowledged(11, 11, 1));
+    return applyCommand(script, A, 1, 11, 0).emitEvent(A, new Event.WriteAcknowledged(11, 11, 1));
   }
 
-  private static Script apply(
+  private static Script applyCommand(
       Script script, int node, long index, long command, long previousState) {
-    return script.emit(
+    return script.emitEvent(
         node, new Event.Applied(index, command, Digests.extendState(previousState, command)));
   }
 
-  private static Script acknowledge(Script script, long index) {
-    return script.deliver(B, A, new Message(Kind.APPEND_RESPONSE, 1, index, 0, true));
+  private static Script acknowledgeIndex(Script script, long index) {
+    return script.deliverMessage(B, A, new Message(Kind.APPEND_RESPONSE, 1, index, 0, true));
   }
 
   private static Script hearNewLeader(Script script) {
     return script
-        .emit(C, new Event.BecameLeader(2))
-        .deliver(C, B, new Message(Kind.HEARTBEAT, 2, 0, 0, false));
+        .emitEvent(C, new Event.BecameLeader(2))
+        .deliverMessage(C, B, new Message(Kind.HEARTBEAT, 2, 0, 0, false));
   }
 
-  private static Script grant(Script script, int candidate) {
-    return script.deliver(B, candidate, new Message(Kind.VOTE_RESPONSE, 2, 0, 0, true));
+  private static Script grantVote(Script script, int candidate) {
+    return script.deliverMessage(B, candidate, new Message(Kind.VOTE_RESPONSE, 2, 0, 0, true));
   }
 
-  private static Script restart(
+  private static Script restartNode(
       Script script, long term, Configuration voters, LogEntry... entries) {
     long lastIndex = entries.length == 0 ? 0 : entries[entries.length - 1].index();
     return script
-        .emit(B, new Event.Crashed(true))
-        .start(B)
-        .emit(
+        .emitEvent(B, new Event.Crashed(true))
+        .startNode(B)
+        .emitEvent(
             B,
             new Event.Recovered(
                 new RecoveredState(

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** B leads term 2 and commits index 2 of term 1, whose leader A has no record of its crash. */
 class CommitOriginTest {
-  private final Script script = Script.createCluster().write(A).sync(A).replicate(A, B, C);
+  private final Script script = Script.createCluster().proposeCommand(A).syncLog(A).replicateLog(A, B, C);
 
   private Script skipEvent(int node) {
     script.nodes[node].sequence++;
@@ -20,11 +20,11 @@ class CommitOriginTest {
   }
 
   private Script changeLeader() {
-    return script.restart(A).elect(B, 2, C);
+    return script.restartNode(A).electLeader(B, 2, C);
   }
 
   private ValidationResult commitByCount() {
-    script.acknowledge(C, B, 2).commit(B, 2);
+    script.acknowledgeIndex(C, B, 2).commitIndex(B, 2);
     return script.validateByNode(script.listWithoutCrashRecords());
   }
 
@@ -38,29 +38,29 @@ class CommitOriginTest {
 
   @Test
   void boundsACommitIndexInAGapByTheNextOne() {
-    script.write(A).sync(A).replicate(A, B, C);
-    skipEvent(A).contact(A, B, Kind.HEARTBEAT, 0).commit(A, 2);
-    changeLeader().acknowledge(C, B, 3).commit(B, 3);
+    script.proposeCommand(A).syncLog(A).replicateLog(A, B, C);
+    skipEvent(A).deliverLeaderMessage(A, B, Kind.HEARTBEAT, 0).commitIndex(A, 2);
+    changeLeader().acknowledgeIndex(C, B, 3).commitIndex(B, 3);
     assertThat(script.validateByNode(script.listWithoutCrashRecords()).verdict())
         .isEqualTo(Verdict.VIOLATION);
   }
 
   @Test
   void acceptsAQuorumOfTheLeadersOwnTerm() {
-    changeLeader().replicate(B, C);
+    changeLeader().replicateLog(B, C);
     assertThat(commitByCount().verdict()).isEqualTo(Verdict.PASS);
   }
 
   @Test
   void acceptsTheObservedCommitOfTheEarlierLeader() {
-    script.commit(A, 2).contact(A, B, Kind.HEARTBEAT, 0);
+    script.commitIndex(A, 2).deliverLeaderMessage(A, B, Kind.HEARTBEAT, 0);
     changeLeader();
     assertThat(commitByCount().verdict()).isEqualTo(Verdict.PASS);
   }
 
   @Test
   void acceptsACommitIndexThatAVoterPassedOn() {
-    skipEvent(A).contact(A, C, Kind.HEARTBEAT, 0).commit(C, 2);
+    skipEvent(A).deliverLeaderMessage(A, C, Kind.HEARTBEAT, 0).commitIndex(C, 2);
     changeLeader();
     assertThat(commitByCount().verdict()).isEqualTo(Verdict.PASS);
   }
@@ -69,7 +69,7 @@ class CommitOriginTest {
   @ParameterizedTest
   @CsvSource({"0", "1"})
   void isInconclusiveWhenAGapMayHideTheAnnouncement(int node) {
-    skipEvent(node).contact(A, B, Kind.HEARTBEAT, 0);
+    skipEvent(node).deliverLeaderMessage(A, B, Kind.HEARTBEAT, 0);
     changeLeader();
     ValidationResult result = commitByCount();
     assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);

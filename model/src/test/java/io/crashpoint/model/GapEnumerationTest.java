@@ -38,11 +38,11 @@ class GapEnumerationTest {
   /** B holds index 1. At index 2, A holds an entry of term 1, and C has committed one of term 2. */
   private final Script context =
       new Script(ProtocolProfile.JOINT_CONSENSUS, new Configuration(0b11111, 0, 0), 5)
-          .elect(A, 1, C, D)
-          .save(A, B, C, D, E)
-          .write(A)
-          .elect(C, 2, D, E)
-          .save(C, D, E);
+          .electLeader(A, 1, C, D)
+          .saveEntries(A, B, C, D, E)
+          .proposeCommand(A)
+          .electLeader(C, 2, D, E)
+          .saveEntries(C, D, E);
 
   /** A lower-case step is one event, which may be dropped; an upper-case step is a restart. */
   private final Map<Character, Consumer<Script>> steps = new TreeMap<>();
@@ -75,12 +75,12 @@ class GapEnumerationTest {
   }
 
   private void addEvent(char name, Event event) {
-    steps.put(name, script -> script.emit(B, event));
+    steps.put(name, script -> script.emitEvent(B, event));
   }
 
   private void addRestart(char name, List<LogEntry> log, long term) {
     steps.put(
-        name, script -> script.crash(B).start(B).recover(B, log, 0, state -> state.term = term));
+        name, script -> script.crashNode(B).startNode(B).recoverNode(B, log, 0, state -> state.term = term));
   }
 
   private Script createTrace(String names) {

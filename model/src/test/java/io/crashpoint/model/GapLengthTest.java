@@ -42,8 +42,8 @@ class GapLengthTest {
   @ParameterizedTest
   @CsvSource({"1,configuration-not-in-history", "2,"})
   void keepsTheConfigurationThroughAnObservedTruncation(int missingCount, String expectedCause) {
-    Script script = Scenarios.createDivergedLogs(JOINT).send(A, C, OTHER);
-    skipEvents(script, A, missingCount).send(A, C, OTHER).copyEntries(B, A, 2).send(A, C, OTHER);
+    Script script = Scenarios.createDivergedLogs(JOINT).sendMessage(A, C, OTHER);
+    skipEvents(script, A, missingCount).sendMessage(A, C, OTHER).copyEntries(B, A, 2).sendMessage(A, C, OTHER);
     assertCause(script, expectedCause);
   }
 
@@ -51,20 +51,20 @@ class GapLengthTest {
   @CsvSource({"1,snapshot-configuration-ignored", "2,"})
   void keepsTheConfigurationOfAJoiningNode(int missingCount, String expectedCause) {
     Script script =
-        Script.createCluster().change(A, JOINT).save(A, B).saveSnapshot(A).send(D, A, OTHER);
+        Script.createCluster().proposeConfiguration(A, JOINT).saveEntries(A, B).saveSnapshot(A).sendMessage(D, A, OTHER);
     skipEvents(script, D, missingCount)
-        .send(D, A, OTHER)
+        .sendMessage(D, A, OTHER)
         .startInstall(A, D)
         .finishInstall(D, true)
-        .send(D, A, OTHER);
+        .sendMessage(D, A, OTHER);
     assertCause(script, expectedCause);
   }
 
   @ParameterizedTest
   @CsvSource({"1,snapshot-configuration-ignored", "2,"})
   void keepsTheConfigurationThroughAnAcknowledgement(int missingCount, String expectedCause) {
-    Script script = skipEvents(Scenarios.createRetainedVoter().send(B, A, OTHER), B, missingCount);
-    script.acknowledge(B, A, 2).startInstall(A, B).finishInstall(B, true).send(B, A, OTHER);
+    Script script = skipEvents(Scenarios.createRetainedVoter().sendMessage(B, A, OTHER), B, missingCount);
+    script.acknowledgeIndex(B, A, 2).startInstall(A, B).finishInstall(B, true).sendMessage(B, A, OTHER);
     assertCause(script, expectedCause);
   }
 
@@ -72,16 +72,16 @@ class GapLengthTest {
   @ParameterizedTest
   @CsvSource({"0,entry-of-earlier-term", "1,"})
   void hidesAnEarlierLeadersCommitOnlyInItsGap(int missingCount, String expectedCause) {
-    Script script = Script.createCluster().write(A).sync(A).replicate(A, B, C);
-    skipEvents(script, A, missingCount).contact(A, B, Kind.HEARTBEAT, 0).crash(A).elect(B, 2, C);
-    assertCause(script.acknowledge(C, B, 2).commit(B, 2), expectedCause);
+    Script script = Script.createCluster().proposeCommand(A).syncLog(A).replicateLog(A, B, C);
+    skipEvents(script, A, missingCount).deliverLeaderMessage(A, B, Kind.HEARTBEAT, 0).crashNode(A).electLeader(B, 2, C);
+    assertCause(script.acknowledgeIndex(C, B, 2).commitIndex(B, 2), expectedCause);
   }
 
   @ParameterizedTest
   @CsvSource({"1,false,no-commit-in-own-term", "1,true,", "2,false,"})
   void hidesACommitOnlyAfterAQuorum(int missingCount, boolean replicated, String expectedCause) {
-    Script script = Script.createCluster().elect(B, 2, C);
-    skipEvents(replicated ? script.replicate(B, C) : script, B, missingCount).change(B, JOINT);
+    Script script = Script.createCluster().electLeader(B, 2, C);
+    skipEvents(replicated ? script.replicateLog(B, C) : script, B, missingCount).proposeConfiguration(B, JOINT);
     assertCause(script, expectedCause);
   }
 
@@ -90,26 +90,26 @@ class GapLengthTest {
   void hidesOnlyACaptureOfTheCurrentState(int indexAtGap, String expectedCause) {
     Script script = Script.createCluster();
     for (int index = 2; index <= 4; index++) {
-      skipEvents(script.write(A).save(A, B), B, index == indexAtGap ? 1 : 0);
+      skipEvents(script.proposeCommand(A).saveEntries(A, B), B, index == indexAtGap ? 1 : 0);
     }
     script
-        .emit(B, new Event.SnapshotCaptured(script.getState(B, 4)))
-        .emit(B, new Event.SnapshotSaved(script.getMetadata(script.nodes[B].log.subList(0, 2))));
+        .emitEvent(B, new Event.SnapshotCaptured(script.getState(B, 4)))
+        .emitEvent(B, new Event.SnapshotSaved(script.getMetadata(script.nodes[B].log.subList(0, 2))));
     assertCause(script, expectedCause);
   }
 
   @ParameterizedTest
   @CsvSource({"2,index-disagrees-with-content", "3,"})
   void hidesACaptureOfAnOlderStateOnlyInThreeEvents(int gapCount, String expectedCause) {
-    Script script = Script.createCluster().write(A).write(A).save(A, B);
+    Script script = Script.createCluster().proposeCommand(A).proposeCommand(A).saveEntries(A, B);
     for (int gapIndex = 0; gapIndex < gapCount; gapIndex++) {
-      skipEvents(script, B, 1).emit(B, new Event.TimerFired());
+      skipEvents(script, B, 1).emitEvent(B, new Event.TimerFired());
     }
     script
-        .write(A)
-        .save(A, B)
-        .emit(B, new Event.SnapshotCaptured(script.getState(B, 4)))
-        .emit(B, new Event.SnapshotSaved(script.getMetadata(script.nodes[B].log.subList(0, 2))));
+        .proposeCommand(A)
+        .saveEntries(A, B)
+        .emitEvent(B, new Event.SnapshotCaptured(script.getState(B, 4)))
+        .emitEvent(B, new Event.SnapshotSaved(script.getMetadata(script.nodes[B].log.subList(0, 2))));
     assertCause(script, expectedCause);
   }
 
@@ -117,7 +117,7 @@ class GapLengthTest {
   @CsvSource({"true,snapshot-configuration-ignored", "false,"})
   void checksTheVotersWhenAnInstallIsAcknowledged(boolean stale, String expectedCause) {
     Script script = skipEvents(Scenarios.createRetainedVoter(), B, 9).startInstall(A, B);
-    script.finishInstall(B, true).configure(B, stale ? JOINT : Script.ABD).acknowledge(B, A, 4);
+    script.finishInstall(B, true).setConfiguration(B, stale ? JOINT : Script.ABD).acknowledgeIndex(B, A, 4);
     assertCause(script, expectedCause);
   }
 
@@ -125,9 +125,9 @@ class GapLengthTest {
   @ParameterizedTest
   @CsvSource({"2,acknowledged-entries-missing", "1,"})
   void hidesNoTruncationBelowTheCommitIndex(int commitIndex, String expectedCause) {
-    Script script = Script.createCluster().write(A).sync(A).replicate(A, B);
+    Script script = Script.createCluster().proposeCommand(A).syncLog(A).replicateLog(A, B);
     long commitSequence = script.nodes[A].sequence;
-    skipEvents(script.commit(A, 2).commit(B, commitIndex), B, 9).crash(B).start(B).recover(B, 1);
+    skipEvents(script.commitIndex(A, 2).commitIndex(B, commitIndex), B, 9).crashNode(B).startNode(B).recoverNode(B, 1);
     assertCause(
         script, record -> record.node() == A && record.sequence() >= commitSequence, expectedCause);
   }
@@ -140,26 +140,26 @@ class GapLengthTest {
   })
   void attributesACommitAfterAGapToItsLeader(
       int missingCount, boolean stillLeads, String expectedCause) {
-    Script script = Script.createCluster().write(A).sync(A).replicate(A, B);
-    skipEvents(script, A, missingCount).commit(A, 2);
+    Script script = Script.createCluster().proposeCommand(A).syncLog(A).replicateLog(A, B);
+    skipEvents(script, A, missingCount).commitIndex(A, 2);
     if (stillLeads) {
-      script.write(A).receive(A, C);
+      script.proposeCommand(A).receiveEntries(A, C);
     }
-    assertCause(skipEvents(script, B, 9).crash(B).start(B).recover(B, 1), expectedCause);
+    assertCause(skipEvents(script, B, 9).crashNode(B).startNode(B).recoverNode(B, 1), expectedCause);
   }
 
   @ParameterizedTest
   @CsvSource({"1,durable-entries-missing", "2,"})
   void keepsALeadersEntries(int missingCount, String expectedCause) {
-    Script script = skipEvents(Script.createCluster().write(A), A, missingCount);
-    assertCause(script.sync(A).crash(A).start(A).recover(A, 1), expectedCause);
+    Script script = skipEvents(Script.createCluster().proposeCommand(A), A, missingCount);
+    assertCause(script.syncLog(A).crashNode(A).startNode(A).recoverNode(A, 1), expectedCause);
   }
 
   @Test
   void replaysAMissingAppend() {
     Script script = Script.createCluster();
     long missingSequence = script.nodes[A].sequence;
-    script.write(A).write(A).replicate(A, B).commit(A, 2);
+    script.proposeCommand(A).proposeCommand(A).replicateLog(A, B).commitIndex(A, 2);
     assertCause(
         script,
         record -> record.node() == A && record.sequence() == missingSequence,
@@ -168,9 +168,9 @@ class GapLengthTest {
 
   @Test
   void assumesNoNoticeForALeadersReplayedAppend() {
-    Script script = skipEvents(Script.createCluster(), A, 2).write(A);
+    Script script = skipEvents(Script.createCluster(), A, 2).proposeCommand(A);
     long missingSequence = script.nodes[A].sequence;
-    script.write(A).replicate(A, B, C).commit(A, 3).write(A).crash(A).start(A).recover(A, 1);
+    script.proposeCommand(A).replicateLog(A, B, C).commitIndex(A, 3).proposeCommand(A).crashNode(A).startNode(A).recoverNode(A, 1);
     assertCause(
         script,
         record ->
@@ -180,15 +180,15 @@ class GapLengthTest {
 
   @Test
   void keepsPromisesThroughAGapInAnObservedRecovery() {
-    Script script = Script.createCluster().write(A).replicate(A, B).crash(B).start(B);
-    assertCause(skipEvents(script, B, 9).recover(B, 1), "acknowledged-entries-missing");
+    Script script = Script.createCluster().proposeCommand(A).replicateLog(A, B).crashNode(B).startNode(B);
+    assertCause(skipEvents(script, B, 9).recoverNode(B, 1), "acknowledged-entries-missing");
   }
 
   @Test
   void hidesNoRecoveryThatIsObservedLater() {
-    Script script = skipEvents(Script.createCluster().crash(B).start(B), B, 9).acknowledge(B, A, 1);
+    Script script = skipEvents(Script.createCluster().crashNode(B).startNode(B), B, 9).acknowledgeIndex(B, A, 1);
     assertCause(script, null);
-    assertCause(script.recover(B, 1), "acknowledged");
+    assertCause(script.recoverNode(B, 1), "acknowledged");
   }
 
   @ParameterizedTest
@@ -196,7 +196,7 @@ class GapLengthTest {
   void usesThePeersRecordOfAVoteInALostTail(long term, int votedFor, String expectedCause) {
     Script script = Script.createCluster();
     long tailStart = script.nodes[B].sequence;
-    recoverVote(script.storeVote(C, 2, C).grantVote(B, C), term, votedFor).deliver(C, B, OTHER);
+    recoverVote(script.storeVote(C, 2, C).grantVote(B, C), term, votedFor).deliverMessage(C, B, OTHER);
     assertCause(
         script,
         record -> record.node() == B && record.incarnation() == 1 && record.sequence() >= tailStart,
@@ -208,7 +208,7 @@ class GapLengthTest {
   void learnsOfAHiddenLeaderOnlyFromAnInformedPeer(
       int missingCount, Kind kind, String expectedCause) {
     Script script = skipEvents(Script.createCluster().storeVote(C, 2, C), C, missingCount);
-    script.deliver(C, B, new Message(kind, 2, 1, 1, false));
+    script.deliverMessage(C, B, new Message(kind, 2, 1, 1, false));
     assertCause(recoverVote(script, 2, A), expectedCause);
   }
 
@@ -217,14 +217,14 @@ class GapLengthTest {
   void hidesNoRequestInAGapThatPrecedesItsCampaign(
       int candidateMissingCount, boolean delivered, String expectedCause) {
     Script script = skipEvents(skipEvents(Script.createCluster(), A, candidateMissingCount), B, 1);
-    assertCause(recoverVote(delivered ? script.deliver(B, A, OTHER) : script, 2, A), expectedCause);
+    assertCause(recoverVote(delivered ? script.deliverMessage(B, A, OTHER) : script, 2, A), expectedCause);
   }
 
   @ParameterizedTest
   @CsvSource({"true,vote-never-cast", "false,"})
   void hidesNoRequestInAGapThatPrecedesAnObservedCampaign(boolean delivered, String expectedCause) {
-    Script script = skipEvents(Script.createCluster(), B, 1).emit(B, new Event.TimerFired());
-    (delivered ? script.deliver(B, A, OTHER) : script).storeVote(A, 2, A).requestVote(A, C);
+    Script script = skipEvents(Script.createCluster(), B, 1).emitEvent(B, new Event.TimerFired());
+    (delivered ? script.deliverMessage(B, A, OTHER) : script).storeVote(A, 2, A).requestVote(A, C);
     assertCause(recoverVote(script, 2, A), expectedCause);
   }
 
@@ -235,7 +235,7 @@ class GapLengthTest {
     script.nodes[D].term = 7;
     script.nodes[D].votedFor = C;
     script.records.removeIf(record -> record.node() == D);
-    assertCause(script.start(D).recover(D, 0).restart(D), null);
+    assertCause(script.startNode(D).recoverNode(D, 0).restartNode(D), null);
   }
 
   @ParameterizedTest
@@ -247,8 +247,8 @@ class GapLengthTest {
 
   @Test
   void acceptsACampaignOfANodeThatVotedForAnotherOnALostDisk() {
-    Script script = Script.createCluster().receive(A, D).storeVote(D, 2, D).grantVote(C, D);
-    script.crash(C).start(C, Event.DiskOrigin.REPLACED).recover(C, 0).write(A).save(A, B, C);
+    Script script = Script.createCluster().receiveEntries(A, D).storeVote(D, 2, D).grantVote(C, D);
+    script.crashNode(C).startNode(C, Event.DiskOrigin.REPLACED).recoverNode(C, 0).proposeCommand(A).saveEntries(A, B, C);
     script.storeVote(C, 2, C).requestVote(C, B);
     long requestSequence = script.nodes[B].sequence - 1;
     assertThat(recoverVote(script, 2, C).validateInOrder().finish().violations()).isEmpty();
@@ -258,6 +258,6 @@ class GapLengthTest {
   private static Script recoverVote(Script script, long term, int votedFor) {
     script.nodes[B].term = term;
     script.nodes[B].votedFor = votedFor;
-    return script.restart(B);
+    return script.restartNode(B);
   }
 }

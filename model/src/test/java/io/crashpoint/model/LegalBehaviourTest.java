@@ -55,26 +55,26 @@ class LegalBehaviourTest {
     return List.of(
         createCase(
             "two leaders in different terms",
-            createCluster().elect(B, 2, C).write(A).write(B).save(B, C)),
+            createCluster().electLeader(B, 2, C).proposeCommand(A).proposeCommand(B).saveEntries(B, C)),
         createCase(
             "late votes elect a leader that lacks later entries",
             createCluster()
                 .storeVote(C, 2, C)
                 .grantVote(B, C)
-                .elect(A, 3, B)
-                .write(A)
-                .save(A, B)
-                .lead(C)),
+                .electLeader(A, 3, B)
+                .proposeCommand(A)
+                .saveEntries(A, B)
+                .becomeLeader(C)),
         createCase(
             "a pre-vote carries a higher term",
             createCluster()
-                .deliver(C, B, new Message(Kind.PRE_VOTE_REQUEST, 2, 1, 1, false))
-                .deliver(B, C, new Message(Kind.PRE_VOTE_RESPONSE, 2, 0, 0, true))
-                .write(A)
-                .save(A, B, C)),
+                .deliverMessage(C, B, new Message(Kind.PRE_VOTE_REQUEST, 2, 1, 1, false))
+                .deliverMessage(B, C, new Message(Kind.PRE_VOTE_RESPONSE, 2, 0, 0, true))
+                .proposeCommand(A)
+                .saveEntries(A, B, C)),
         createCase(
             "a higher-term vote request is ignored",
-            createCluster().storeVote(C, 2, C).requestVote(C, B).write(A).save(A, B)),
+            createCluster().storeVote(C, 2, C).requestVote(C, B).proposeCommand(A).saveEntries(A, B)),
         createCase(
             "a vote is repeated after the log grew and after a restart", createRepeatedVote()),
         createCase(
@@ -82,78 +82,78 @@ class LegalBehaviourTest {
         createCase(
             "a rejection is sent during recovery",
             createCluster()
-                .crash(B)
-                .start(B)
-                .send(B, A, new Message(Kind.APPEND_RESPONSE, 0, 0, 0, false))
-                .recover(B, 1)),
+                .crashNode(B)
+                .startNode(B)
+                .sendMessage(B, A, new Message(Kind.APPEND_RESPONSE, 0, 0, 0, false))
+                .recoverNode(B, 1)),
         createCase(
             "a node stops on an injected fault",
             createCluster()
-                .emit(B, new Event.Failed(Event.FailureKind.THREW, "EIO", true))
-                .start(B)
-                .recover(B, 1)),
+                .emitEvent(B, new Event.Failed(Event.FailureKind.THREW, "EIO", true))
+                .startNode(B)
+                .recoverNode(B, 1)),
         createCase(
             "a rolled-back node votes for a stale log that does not win",
-            createSavedWrite().rollBack(B, 1, 0).storeVote(C, 2, C).grantVote(B, C)),
+            createSavedWrite().rollBackDisk(B, 1, 0).storeVote(C, 2, C).grantVote(B, C)),
         createCase(
             "a replaced disk catches up and then votes",
             createSavedWrite()
-                .crash(B)
-                .start(B, Event.DiskOrigin.REPLACED)
-                .recover(B, List.of(), 0, state -> state.configuration = Configuration.EMPTY)
-                .replicate(A, B, C)
-                .elect(C, 2, B)));
+                .crashNode(B)
+                .startNode(B, Event.DiskOrigin.REPLACED)
+                .recoverNode(B, List.of(), 0, state -> state.configuration = Configuration.EMPTY)
+                .replicateLog(A, B, C)
+                .electLeader(C, 2, B)));
   }
 
   private static List<Named<Script>> listLogCases() {
     return List.of(
         createCase(
             "an entry that is durable on a majority is overwritten",
-            createOldEntryOnMajority().elect(B, 4, C).save(B, A, C)),
+            createOldEntryOnMajority().electLeader(B, 4, C).saveEntries(B, A, C)),
         createCase(
             "an acknowledged, uncommitted entry is truncated",
-            createCluster().write(A).replicate(A, D).elect(B, 2, C).save(B, C, D).restart(D)),
+            createCluster().proposeCommand(A).replicateLog(A, D).electLeader(B, 2, C).saveEntries(B, C, D).restartNode(D)),
         createCase(
             "an entry is overwritten, comes back and commits",
             createCluster()
-                .write(A)
-                .replicate(A, D)
-                .elect(B, 2, C)
-                .replicate(B, D)
-                .elect(A, 3, C)
-                .save(A, C, D)
-                .restart(D)),
+                .proposeCommand(A)
+                .replicateLog(A, D)
+                .electLeader(B, 2, C)
+                .replicateLog(B, D)
+                .electLeader(A, 3, C)
+                .saveEntries(A, C, D)
+                .restartNode(D)),
         createCase(
             "a lagging leader truncates an entry that a later leader committed",
             createCluster()
-                .write(A)
-                .replicate(A, D)
-                .elect(B, 2, C)
-                .elect(A, 3, C)
-                .save(A, C)
-                .replicate(B, D)
-                .restart(D)),
+                .proposeCommand(A)
+                .replicateLog(A, D)
+                .electLeader(B, 2, C)
+                .electLeader(A, 3, C)
+                .saveEntries(A, C)
+                .replicateLog(B, D)
+                .restartNode(D)),
         createCase(
             "commit returns to zero and commands are applied again",
-            createSavedWrite().restart(B).commit(B, 2).apply(B)),
+            createSavedWrite().restartNode(B).commitIndex(B, 2).applyEntries(B)),
         createCase(
             "a leader commits, applies and loses an entry before its own sync",
             createCluster()
-                .write(A)
-                .replicate(A, B, C)
-                .commit(A, 2)
-                .apply(A)
-                .crash(A)
-                .start(A)
-                .recover(A, 1)),
+                .proposeCommand(A)
+                .replicateLog(A, B, C)
+                .commitIndex(A, 2)
+                .applyEntries(A)
+                .crashNode(A)
+                .startNode(A)
+                .recoverNode(A, 1)),
         createCase(
             "a follower applies ahead of its durable point",
-            createSavedWrite().receive(A, C).commit(C, 2).apply(C).crash(C).start(C).recover(C, 1)),
+            createSavedWrite().receiveEntries(A, C).commitIndex(C, 2).applyEntries(C).crashNode(C).startNode(C).recoverNode(C, 1)),
         createCase(
             "a commit index is recovered, or not",
             createSavedWrite()
-                .restart(B, state -> state.commitIndex = 2)
-                .restart(B, state -> state.commitIndex = 1)));
+                .restartNode(B, state -> state.commitIndex = 2)
+                .restartNode(B, state -> state.commitIndex = 1)));
   }
 
   private static List<Named<Script>> listDurabilityCases() {
@@ -161,101 +161,101 @@ class LegalBehaviourTest {
         createCase(
             "an unsynced entry survives and is acknowledged without a notice",
             createCluster()
-                .write(A)
-                .sync(A)
-                .receive(A, B)
-                .restart(B)
-                .acknowledge(B, A, 2)
-                .commit(A, 2)),
+                .proposeCommand(A)
+                .syncLog(A)
+                .receiveEntries(A, B)
+                .restartNode(B)
+                .acknowledgeIndex(B, A, 2)
+                .commitIndex(A, 2)),
         createCase(
             "an entry that survived a kill is lost to a power loss",
-            createCluster().write(A).receive(A, B).restart(B).crash(B).start(B).recover(B, 1)),
+            createCluster().proposeCommand(A).receiveEntries(A, B).restartNode(B).crashNode(B).startNode(B).recoverNode(B, 1)),
         createCase(
             "a new leader reports its predecessor's commit",
-            createCluster().write(A).save(A, C).replicate(A, B).elect(B, 2, C).commit(B, 2)),
+            createCluster().proposeCommand(A).saveEntries(A, C).replicateLog(A, B).electLeader(B, 2, C).commitIndex(B, 2)),
         createCase("an unsynced truncation is undone by a crash", createUndoneTruncation()),
         createCase(
             "a deposed leader commits its entry as a follower", createCommitByDeposedLeader()),
         createCase(
             "a notice and a response arrive after their entry was truncated",
             createCluster()
-                .write(A)
-                .receive(A, D)
-                .elect(B, 2, C)
-                .receive(B, D)
-                .emit(D, new Event.LogDurable(2, 1))
-                .acknowledge(D, A, 2)
-                .crash(D)
-                .start(D)
-                .recover(D, 1)),
+                .proposeCommand(A)
+                .receiveEntries(A, D)
+                .electLeader(B, 2, C)
+                .receiveEntries(B, D)
+                .emitEvent(D, new Event.LogDurable(2, 1))
+                .acknowledgeIndex(D, A, 2)
+                .crashNode(D)
+                .startNode(D)
+                .recoverNode(D, 1)),
         createCase(
             "a stale append is acknowledged at a higher or a lower index",
             createSavedWrite()
-                .contact(A, B, Kind.APPEND_REQUEST, 1)
-                .acknowledge(B, A, 2)
-                .acknowledge(B, A, 1)),
+                .deliverLeaderMessage(A, B, Kind.APPEND_REQUEST, 1)
+                .acknowledgeIndex(B, A, 2)
+                .acknowledgeIndex(B, A, 1)),
         createCase(
             "a retried command appears twice",
-            createSavedWrite().append(A, new LogEntry(3, 1, 102, null)).save(A, B)),
+            createSavedWrite().appendEntry(A, new LogEntry(3, 1, 102, null)).saveEntries(A, B)),
         createCase(
             "a call that timed out takes effect",
             createCluster()
-                .emit(A, new Event.ClientCalled(1, 102))
-                .write(A)
-                .emit(A, new Event.ClientFailed(1))
-                .save(A, B)),
+                .emitEvent(A, new Event.ClientCalled(1, 102))
+                .proposeCommand(A)
+                .emitEvent(A, new Event.ClientFailed(1))
+                .saveEntries(A, B)),
         createCase(
             "a read misses a concurrent write",
             createCluster()
-                .emit(A, new Event.ClientCalled(1, 0))
-                .write(A)
-                .save(A, B)
-                .emit(A, new Event.WriteAcknowledged(2, 102, 2))
-                .emit(A, new Event.ReadAnswered(1, StateDigest.EMPTY))));
+                .emitEvent(A, new Event.ClientCalled(1, 0))
+                .proposeCommand(A)
+                .saveEntries(A, B)
+                .emitEvent(A, new Event.WriteAcknowledged(2, 102, 2))
+                .emitEvent(A, new Event.ReadAnswered(1, StateDigest.EMPTY))));
   }
 
   private static List<Named<Script>> listMembershipCases() {
     Script leaving =
         createCluster()
-            .change(A, new Configuration(BCD.voters(), ABC.voters(), 0))
-            .save(A, B, C, D)
-            .change(A, BCD);
+            .proposeConfiguration(A, new Configuration(BCD.voters(), ABC.voters(), 0))
+            .saveEntries(A, B, C, D)
+            .proposeConfiguration(A, BCD);
     return List.of(
-        createCase("an uncommitted configuration reverts", createDivergedLogs(JOINT).save(B, A)),
+        createCase("an uncommitted configuration reverts", createDivergedLogs(JOINT).saveEntries(B, A)),
         createCase(
             "a node follows and votes for a leader outside its configuration",
-            createRetainedVoter().elect(D, 2, C, A).save(D, A, C)),
-        createCase("a leader outside its configuration commits", leaving.save(A, B, C)),
+            createRetainedVoter().electLeader(D, 2, C, A).saveEntries(D, A, C)),
+        createCase("a leader outside its configuration commits", leaving.saveEntries(A, B, C)),
         createCase(
             "a removed node campaigns", createRetainedVoter().storeVote(C, 2, C).requestVote(C, A)),
         createCase(
             "a learner votes",
             createCluster()
-                .change(A, new Configuration(ABC.voters(), 0, 1 << D))
-                .save(A, B, D)
-                .elect(B, 2, C, D)),
+                .proposeConfiguration(A, new Configuration(ABC.voters(), 0, 1 << D))
+                .saveEntries(A, B, D)
+                .electLeader(B, 2, C, D)),
         createCase(
             "a new leader uses the joint configuration",
             createCluster()
-                .change(A, JOINT)
-                .replicate(A, B)
-                .elect(B, 2, C, D)
-                .save(B, C, D)
-                .change(B, ABD)),
+                .proposeConfiguration(A, JOINT)
+                .replicateLog(A, B)
+                .electLeader(B, 2, C, D)
+                .saveEntries(B, C, D)
+                .proposeConfiguration(B, ABD)),
         createCase(
             "the final configuration commits under the new set alone", createRetainedVoter()),
         createCase(
             "saved entries are not yet on a majority of the new set",
-            createCluster().write(A).save(A, C).change(A, JOINT).restart(A)),
+            createCluster().proposeCommand(A).saveEntries(A, C).proposeConfiguration(A, JOINT).restartNode(A)),
         createCase(
             "two configurations look uncommitted after a restart",
-            createCluster().change(A, JOINT).save(A, B).change(A, ABD).replicate(A, B).restart(B)),
+            createCluster().proposeConfiguration(A, JOINT).saveEntries(A, B).proposeConfiguration(A, ABD).replicateLog(A, B).restartNode(B)),
         createCase(
             "a configuration proposal becomes an empty entry",
-            createCluster().change(A, JOINT).change(A, null).save(A, B)),
+            createCluster().proposeConfiguration(A, JOINT).proposeConfiguration(A, null).saveEntries(A, B)),
         createCase(
             "a new leader repeats the configuration in force",
-            createCluster().elect(B, 2, C).change(B, ABC).save(B, C)));
+            createCluster().electLeader(B, 2, C).proposeConfiguration(B, ABC).saveEntries(B, C)));
   }
 
   private static List<Named<Script>> listSnapshotCases() {
@@ -263,41 +263,41 @@ class LegalBehaviourTest {
         createCase(
             "a snapshot is ignored, or only moves commit",
             createSuffixPastSnapshot()
-                .contact(A, B, Kind.SNAPSHOT_CHUNK, 2)
-                .commit(B, 2)
-                .deliver(B, A, new Message(Kind.SNAPSHOT_RESPONSE, 1, 2, 0, true))),
+                .deliverLeaderMessage(A, B, Kind.SNAPSHOT_CHUNK, 2)
+                .commitIndex(B, 2)
+                .deliverMessage(B, A, new Message(Kind.SNAPSHOT_RESPONSE, 1, 2, 0, true))),
         createCase(
             "the log continues past an installed snapshot",
-            createSuffixPastSnapshot().install(A, B).restart(B)),
+            createSuffixPastSnapshot().installSnapshot(A, B).restartNode(B)),
         createCase(
             "an install replaces a conflicting log",
-            createDivergedLogs(JOINT).write(B).save(B, C).saveSnapshot(B).install(B, A).restart(A)),
+            createDivergedLogs(JOINT).proposeCommand(B).saveEntries(B, C).saveSnapshot(B).installSnapshot(B, A).restartNode(A)),
         createCase(
             "the log overlaps a local snapshot",
-            createSavedWrite().saveSnapshot(B).restart(B, state -> state.retainLogFrom(1))),
+            createSavedWrite().saveSnapshot(B).restartNode(B, state -> state.retainLogFrom(1))),
         createCase(
             "recovery finishes an interrupted install",
-            Scenarios.recoverInstall(state -> {}).replicate(A, B)),
+            Scenarios.recoverInstall(state -> {}).replicateLog(A, B)),
         createCase(
             "recovery ignores a snapshot that was never adopted",
-            createRetainedVoter().startInstall(A, B).restart(B).install(A, B)),
+            createRetainedVoter().startInstall(A, B).restartNode(B).installSnapshot(A, B)),
         createCase("recovery uses an older snapshot and the log", createOlderSnapshot()),
         createCase(
             "an install is abandoned",
-            createRetainedVoter().startInstall(A, B).write(A).save(A, B).restart(B)),
+            createRetainedVoter().startInstall(A, B).proposeCommand(A).saveEntries(A, B).restartNode(B)),
         createCase(
             "memory adopts a snapshot before it is durable",
             createRetainedVoter()
                 .startInstall(A, B)
-                .truncate(B, 1)
-                .configure(B, ABD)
-                .commit(B, 4)
-                .send(B, A, new Message(Kind.OTHER, 1, 0, 0, false))
+                .truncateLog(B, 1)
+                .setConfiguration(B, ABD)
+                .commitIndex(B, 4)
+                .sendMessage(B, A, new Message(Kind.OTHER, 1, 0, 0, false))
                 .finishInstall(B, true)
-                .restart(B)),
+                .restartNode(B)),
         createCase(
             "a snapshot holds a joint configuration",
-            createCluster().change(A, JOINT).save(A, B).saveSnapshot(A).install(A, D).restart(D)));
+            createCluster().proposeConfiguration(A, JOINT).saveEntries(A, B).saveSnapshot(A).installSnapshot(A, D).restartNode(D)));
   }
 
   private static List<Named<Script>> listProfileCases() {
@@ -305,39 +305,39 @@ class LegalBehaviourTest {
         createCase(
             "one server joins and another leaves",
             createCluster(Scenarios.SINGLE_SERVER)
-                .change(A, Scenarios.ABCD)
-                .save(A, B, D)
-                .change(A, ABD)
-                .save(A, D)),
+                .proposeConfiguration(A, Scenarios.ABCD)
+                .saveEntries(A, B, D)
+                .proposeConfiguration(A, ABD)
+                .saveEntries(A, D)),
         createCase(
             "a configuration takes effect on apply",
             createCluster(Scenarios.ON_APPLY)
-                .change(A, Scenarios.ABCD)
-                .save(A, B)
-                .configure(A, Scenarios.ABCD)
-                .write(A)
-                .save(A, B, D)
-                .restart(B, state -> state.configuration = ABC)),
+                .proposeConfiguration(A, Scenarios.ABCD)
+                .saveEntries(A, B)
+                .setConfiguration(A, Scenarios.ABCD)
+                .proposeCommand(A)
+                .saveEntries(A, B, D)
+                .restartNode(B, state -> state.configuration = ABC)),
         createCase(
             "a vote request leaves before the vote is durable",
             createCluster(Scenarios.ON_APPLY)
-                .deliver(B, C, new Message(Kind.VOTE_REQUEST, 2, 1, 1, false))
-                .restart(B)),
+                .deliverMessage(B, C, new Message(Kind.VOTE_REQUEST, 2, 1, 1, false))
+                .restartNode(B)),
         createCase(
             "half of four voters commit",
             createCluster(Scenarios.HALF_OF_EVEN)
-                .change(A, Scenarios.ABCD)
-                .save(A, B, D)
-                .write(A)
-                .save(A, B)),
+                .proposeConfiguration(A, Scenarios.ABCD)
+                .saveEntries(A, B, D)
+                .proposeCommand(A)
+                .saveEntries(A, B)),
         createCase(
             "a fetch acknowledges, and a diverged one does not",
             createDivergedLogs(null)
-                .deliver(A, B, new Message(Kind.FETCH_REQUEST, 1, 2, 1, false))
-                .receive(B, C)
-                .sync(C)
-                .deliver(C, B, new Message(Kind.FETCH_REQUEST, 2, 2, 2, false))
-                .commit(B, 2)),
+                .deliverMessage(A, B, new Message(Kind.FETCH_REQUEST, 1, 2, 1, false))
+                .receiveEntries(B, C)
+                .syncLog(C)
+                .deliverMessage(C, B, new Message(Kind.FETCH_REQUEST, 2, 2, 2, false))
+                .commitIndex(B, 2)),
         createCase("formatting writes a configuration entry", createFormattedCluster()));
   }
 
@@ -345,24 +345,24 @@ class LegalBehaviourTest {
     Message grant = new Message(Kind.VOTE_RESPONSE, 2, 0, 0, true);
     Event request = new Event.MessageReceived(1, B, new Message(Kind.VOTE_REQUEST, 2, 1, 1, false));
     return createCluster()
-        .elect(B, 2, C)
-        .save(B, C)
-        .emit(C, request)
-        .send(C, B, grant)
-        .restart(C)
-        .sync(C)
-        .emit(C, request)
-        .send(C, B, grant);
+        .electLeader(B, 2, C)
+        .saveEntries(B, C)
+        .emitEvent(C, request)
+        .sendMessage(C, B, grant)
+        .restartNode(C)
+        .syncLog(C)
+        .emitEvent(C, request)
+        .sendMessage(C, B, grant);
   }
 
   private static Script createLateAcknowledgement() {
     Message response = new Message(Kind.APPEND_RESPONSE, 1, 2, 0, true);
-    Script script = createCluster().write(A).sync(A).receive(A, B).sync(B).send(B, A, response);
+    Script script = createCluster().proposeCommand(A).syncLog(A).receiveEntries(A, B).syncLog(B).sendMessage(B, A, response);
     var sent = (Event.MessageSent) script.records.get(script.records.size() - 1).event();
     return script
-        .restart(B)
-        .emit(A, new Event.MessageReceived(sent.messageId(), B, response))
-        .commit(A, 2);
+        .restartNode(B)
+        .emitEvent(A, new Event.MessageReceived(sent.messageId(), B, response))
+        .commitIndex(A, 2);
   }
 
   /** C, a stale leader, removes B's copy of index 2, which A commits as a follower of term 3. */
@@ -370,34 +370,34 @@ class LegalBehaviourTest {
     int nodeF = 5;
     int nodeG = 6;
     return new Script(ProtocolProfile.JOINT_CONSENSUS, new Configuration(0b1111111, 0, 0), 7)
-        .elect(A, 1, B, C, D)
-        .save(A, B, C, D, E, nodeF, nodeG)
-        .write(A)
-        .sync(A)
-        .replicate(A, B, nodeF)
-        .elect(C, 2, D, E, nodeG)
-        .receive(C, B)
-        .sync(B)
-        .restart(B)
-        .elect(nodeF, 3, D, E, nodeG)
-        .save(nodeF, D, E, nodeG)
-        .deliver(nodeF, A, new Message(Kind.HEARTBEAT, 3, 0, 0, false))
-        .emit(A, new Event.SteppedDown())
-        .commit(A, 2);
+        .electLeader(A, 1, B, C, D)
+        .saveEntries(A, B, C, D, E, nodeF, nodeG)
+        .proposeCommand(A)
+        .syncLog(A)
+        .replicateLog(A, B, nodeF)
+        .electLeader(C, 2, D, E, nodeG)
+        .receiveEntries(C, B)
+        .syncLog(B)
+        .restartNode(B)
+        .electLeader(nodeF, 3, D, E, nodeG)
+        .saveEntries(nodeF, D, E, nodeG)
+        .deliverMessage(nodeF, A, new Message(Kind.HEARTBEAT, 3, 0, 0, false))
+        .emitEvent(A, new Event.SteppedDown())
+        .commitIndex(A, 2);
   }
 
   private static Script createUndoneTruncation() {
     Script script = createDivergedLogs(null);
     List<LogEntry> oldLog = script.nodes[A].log;
-    return script.receive(B, A).restart(A).crash(A).start(A).recover(A, oldLog, 0, state -> {});
+    return script.receiveEntries(B, A).restartNode(A).crashNode(A).startNode(A).recoverNode(A, oldLog, 0, state -> {});
   }
 
   private static Script createOlderSnapshot() {
     Script script =
-        createSavedWrite().saveSnapshot(B).write(A).save(A, B).saveSnapshot(B).crash(B).start(B);
+        createSavedWrite().saveSnapshot(B).proposeCommand(A).saveEntries(A, B).saveSnapshot(B).crashNode(B).startNode(B);
     return script
-        .emit(B, new Event.SnapshotRestored(new StateDigest(0, 0, false), 9))
-        .recover(B, script.nodes[B].log, 2, state -> {});
+        .emitEvent(B, new Event.SnapshotRestored(new StateDigest(0, 0, false), 9))
+        .recoverNode(B, script.nodes[B].log, 2, state -> {});
   }
 
   private static Script createFormattedCluster() {
@@ -406,14 +406,14 @@ class LegalBehaviourTest {
     for (int node = A; node <= C; node++) {
       script.nodes[node].incarnation = 0;
       script
-          .start(node)
-          .recover(
+          .startNode(node)
+          .recoverNode(
               node,
               List.of(new LogEntry(1, 0, 0, ABC)),
               0,
               state -> state.snapshot = new SnapshotMetadata(0, 0, ABC));
     }
-    return script.elect(A, 1, B).save(A, B, C).restart(C);
+    return script.electLeader(A, 1, B).saveEntries(A, B, C).restartNode(C);
   }
 
   @ParameterizedTest

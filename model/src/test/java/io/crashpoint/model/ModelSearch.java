@@ -83,7 +83,7 @@ final class ModelSearch {
 
   Result searchStates() {
     Script first =
-        new Script(ProtocolProfile.JOINT_CONSENSUS, ABC, bounds.nodeCount()).elect(A, 1, B);
+        new Script(ProtocolProfile.JOINT_CONSENSUS, ABC, bounds.nodeCount()).electLeader(A, 1, B);
     List<State> level = List.of(createState(null, null, first));
     Set<List<Object>> visited = new HashSet<>();
     Set<String> reachedSteps = new TreeSet<>();
@@ -147,7 +147,7 @@ final class ModelSearch {
         int[] voterIds = NodeSet.toArray(voters);
         int newTerm = term;
         if (!NodeSet.contains(voters, node)) {
-          steps.add(new Step("elect", node, voters, next -> next.elect(node, newTerm, voterIds)));
+          steps.add(new Step("elect", node, voters, next -> next.electLeader(node, newTerm, voterIds)));
         }
       }
     }
@@ -161,14 +161,14 @@ final class ModelSearch {
               index ->
                   steps.add(
                       new Step(
-                          "commit", node, index, next -> next.sync(node).commit(node, index))));
+                          "commit", node, index, next -> next.syncLog(node).commitIndex(node, index))));
     } else if (lastIndex > state.commitIndex && state.install == null) {
       steps.add(
           new Step(
               "truncate",
               node,
               lastIndex,
-              next -> next.truncate(node, lastIndex).updateConfiguration(node)));
+              next -> next.truncateLog(node, lastIndex).updateConfiguration(node)));
     }
     if (state.install != null) {
       steps.add(
@@ -189,10 +189,10 @@ final class ModelSearch {
   private void addLeaderSteps(List<Step> steps, Script script, int leader) {
     ScriptNode state = script.nodes[leader];
     if (bounds.nodeCount() > D && !state.configuration.equals(ABD)) {
-      steps.add(new Step("changeToNew", leader, 0, next -> next.change(leader, ABD)));
+      steps.add(new Step("changeToNew", leader, 0, next -> next.proposeConfiguration(leader, ABD)));
     }
     if (bounds.nodeCount() > D && state.configuration.equals(ABC)) {
-      steps.add(new Step("changeToJoint", leader, 0, next -> next.change(leader, JOINT)));
+      steps.add(new Step("changeToJoint", leader, 0, next -> next.proposeConfiguration(leader, JOINT)));
     }
     boolean snapshotTaken =
         Arrays.stream(script.nodes)
@@ -203,17 +203,17 @@ final class ModelSearch {
           && script.nodes[follower].install == null
           && script.nodes[follower].term <= state.term) {
         steps.add(
-            new Step("replicate", leader, follower, next -> next.replicate(leader, follower)));
+            new Step("replicate", leader, follower, next -> next.replicateLog(leader, follower)));
         steps.add(
             new Step(
                 "acknowledgeUnsynced",
                 leader,
                 follower,
                 next ->
-                    next.receive(leader, follower)
-                        .acknowledge(follower, leader, state.log.size())));
+                    next.receiveEntries(leader, follower)
+                        .acknowledgeIndex(follower, leader, state.log.size())));
         if (follower == B) {
-          steps.add(new Step("receive", leader, follower, next -> next.receive(leader, follower)));
+          steps.add(new Step("receive", leader, follower, next -> next.receiveEntries(leader, follower)));
         }
         if (follower == B && !snapshotTaken && state.commitIndex > 0) {
           steps.add(
@@ -241,14 +241,14 @@ final class ModelSearch {
               "recoverLog",
               node,
               index,
-              next -> next.crash(node).start(node).recover(node, lastIndex)));
+              next -> next.crashNode(node).startNode(node).recoverNode(node, lastIndex)));
     }
     steps.add(
         new Step(
             "recoverOtherVoters",
             node,
             0,
-            next -> next.restart(node, recovery -> recovery.configuration = other)));
+            next -> next.restartNode(node, recovery -> recovery.configuration = other)));
     if (state.install != null) {
       int index = state.install.size();
       steps.add(
@@ -257,18 +257,18 @@ final class ModelSearch {
               node,
               index,
               next ->
-                  next.crash(node)
-                      .start(node)
-                      .recover(node, state.install, index, recovery -> {})));
+                  next.crashNode(node)
+                      .startNode(node)
+                      .recoverNode(node, state.install, index, recovery -> {})));
       steps.add(
           new Step(
               "recoverSnapshotAndOldLog",
               node,
               index,
               next ->
-                  next.crash(node)
-                      .start(node)
-                      .recover(
+                  next.crashNode(node)
+                      .startNode(node)
+                      .recoverNode(
                           node,
                           state.install,
                           index,
@@ -289,7 +289,7 @@ final class ModelSearch {
                           "rollBack",
                           node,
                           lastIndex,
-                          next -> next.rollBack(node, term, lastIndex))));
+                          next -> next.rollBackDisk(node, term, lastIndex))));
     }
   }
 

@@ -47,32 +47,32 @@ final class ProtocolCases {
         omitStep(
             Rule.ACKNOWLEDGED_BEFORE_DURABLE,
             "entries-not-durable",
-            () -> createCluster().write(A).receive(A, B),
-            script -> script.sync(B),
-            script -> script.acknowledge(B, A, 2)),
+            () -> createCluster().proposeCommand(A).receiveEntries(A, B),
+            script -> script.syncLog(B),
+            script -> script.acknowledgeIndex(B, A, 2)),
         omitStep(
             Rule.ACKNOWLEDGED_BEFORE_DURABLE,
             "entries-not-durable",
-            () -> createDivergedLogs(null).receive(B, A).emit(A, new Event.LogDurable(2, 1)),
-            script -> script.sync(A),
-            script -> script.acknowledge(A, B, 2)),
+            () -> createDivergedLogs(null).receiveEntries(B, A).emitEvent(A, new Event.LogDurable(2, 1)),
+            script -> script.syncLog(A),
+            script -> script.acknowledgeIndex(A, B, 2)),
         omitStep(
             Rule.ACKNOWLEDGED_BEFORE_DURABLE,
             "entries-not-in-log",
-            () -> createDivergedLogs(null).contact(B, A, Kind.HEARTBEAT, 0),
-            script -> script.receive(B, A).sync(A),
-            script -> script.acknowledge(A, B, 2)),
+            () -> createDivergedLogs(null).deliverLeaderMessage(B, A, Kind.HEARTBEAT, 0),
+            script -> script.receiveEntries(B, A).syncLog(A),
+            script -> script.acknowledgeIndex(A, B, 2)),
         omitStep(
             Rule.ACKNOWLEDGED_BEFORE_DURABLE,
             "term-not-durable",
-            () -> createCluster().elect(B, 2, A),
+            () -> createCluster().electLeader(B, 2, A),
             script -> script.storeVote(C, 2, NodeSet.NO_NODE),
-            script -> script.acknowledge(C, B, 1)),
+            script -> script.acknowledgeIndex(C, B, 1)),
         addStep(
             Rule.ACKNOWLEDGED_ENTRY_DISCARDED,
             "truncation-without-conflict",
-            () -> createCluster().write(A).replicate(A, B),
-            script -> script.truncate(B, 2)),
+            () -> createCluster().proposeCommand(A).replicateLog(A, B),
+            script -> script.truncateLog(B, 2)),
         new RuleCase(
             Rule.ACKNOWLEDGED_ENTRY_DISCARDED,
             "install-without-conflict",
@@ -81,17 +81,17 @@ final class ProtocolCases {
             Rule.SAVED_ENTRY_LOST,
             "truncation-below-commit",
             Scenarios::createSavedWrite,
-            script -> script.truncate(B, 2)),
+            script -> script.truncateLog(B, 2)),
         addStep(
             Rule.SAVED_ENTRY_LOST,
             "append-replaces-saved-entry",
             () ->
                 createDivergedLogs(null)
-                    .save(B, C)
+                    .saveEntries(B, C)
                     .saveSnapshot(B)
                     .copyEntries(B, D, 1)
                     .startInstall(B, D),
-            script -> script.append(D, script.nodes[A].log.get(1))),
+            script -> script.appendEntry(D, script.nodes[A].log.get(1))),
         new RuleCase(
             Rule.LOG_MISMATCH,
             "leader-log-replaced",
@@ -99,31 +99,31 @@ final class ProtocolCases {
                 createCluster()
                     .saveSnapshot(A)
                     .startInstall(A, B)
-                    .elect(B, 2, C)
-                    .emit(
+                    .electLeader(B, 2, C)
+                    .emitEvent(
                         B,
                         new Event.InstallFinished(new SnapshotMetadata(1, 1, ABC), bad ? 1 : 2))),
         new RuleCase(
             Rule.LOG_MISMATCH,
             "entry-differs",
-            bad -> createSavedWrite().append(C, new LogEntry(2, 1, bad ? 7 : 102, null))),
+            bad -> createSavedWrite().appendEntry(C, new LogEntry(2, 1, bad ? 7 : 102, null))),
         new RuleCase(
             Rule.LOG_MISMATCH,
             "append-not-contiguous",
-            bad -> createSavedWrite().write(A).append(bad ? C : B, new LogEntry(3, 1, 103, null))),
+            bad -> createSavedWrite().proposeCommand(A).appendEntry(bad ? C : B, new LogEntry(3, 1, 103, null))),
         new RuleCase(
-            Rule.LOG_MISMATCH, "entry-not-from-leader", bad -> createCluster().write(bad ? B : A)),
+            Rule.LOG_MISMATCH, "entry-not-from-leader", bad -> createCluster().proposeCommand(bad ? B : A)),
         new RuleCase(
             Rule.LOG_MISMATCH,
             "notice-for-unknown-entry",
-            bad -> createCluster().emit(B, new Event.LogDurable(bad ? 2 : 1, 1))),
+            bad -> createCluster().emitEvent(B, new Event.LogDurable(bad ? 2 : 1, 1))),
         new RuleCase(
             Rule.LOG_MISMATCH,
             "install-keeps-unrelated-log",
             bad ->
                 createRetainedVoter()
                     .startInstall(A, B)
-                    .emit(
+                    .emitEvent(
                         B,
                         new Event.InstallFinished(new SnapshotMetadata(4, 1, ABD), bad ? 2 : 4))));
   }
@@ -133,75 +133,75 @@ final class ProtocolCases {
         omitStep(
             Rule.COMMIT_WITHOUT_QUORUM,
             "too-few-acknowledgements",
-            () -> createCluster().write(A).sync(A).replicate(A, D),
-            script -> script.replicate(A, B),
-            script -> script.commit(A, 2)),
+            () -> createCluster().proposeCommand(A).syncLog(A).replicateLog(A, D),
+            script -> script.replicateLog(A, B),
+            script -> script.commitIndex(A, 2)),
         omitStep(
             Rule.COMMIT_WITHOUT_QUORUM,
             "too-few-acknowledgements",
-            () -> createCluster().change(A, JOINT).sync(A).replicate(A, D),
-            script -> script.replicate(A, C),
-            script -> script.commit(A, 2)),
+            () -> createCluster().proposeConfiguration(A, JOINT).syncLog(A).replicateLog(A, D),
+            script -> script.replicateLog(A, C),
+            script -> script.commitIndex(A, 2)),
         omitStep(
             Rule.COMMIT_WITHOUT_QUORUM,
             "too-few-acknowledgements",
             () ->
                 createCluster(Scenarios.HALF_OF_EVEN)
-                    .change(A, Scenarios.ABCD)
-                    .sync(A)
-                    .replicate(A, B),
-            script -> script.replicate(A, C),
-            script -> script.commit(A, 2)),
+                    .proposeConfiguration(A, Scenarios.ABCD)
+                    .syncLog(A)
+                    .replicateLog(A, B),
+            script -> script.replicateLog(A, C),
+            script -> script.commitIndex(A, 2)),
         omitStep(
             Rule.COMMIT_WITHOUT_QUORUM,
             "too-few-acknowledgements",
             () ->
                 createDivergedLogs(null)
                     .storeVote(A, 2, NodeSet.NO_NODE)
-                    .deliver(A, B, new Message(Kind.FETCH_REQUEST, 2, 2, 1, false)),
-            script -> script.replicate(B, A),
-            script -> script.commit(B, 2)),
+                    .deliverMessage(A, B, new Message(Kind.FETCH_REQUEST, 2, 2, 1, false)),
+            script -> script.replicateLog(B, A),
+            script -> script.commitIndex(B, 2)),
         omitStep(
             Rule.COMMIT_WITHOUT_QUORUM,
             "leader-copy-not-durable",
-            () -> createCluster().write(A).replicate(A, B),
-            script -> script.sync(A),
-            script -> script.commit(A, 2)),
+            () -> createCluster().proposeCommand(A).replicateLog(A, B),
+            script -> script.syncLog(A),
+            script -> script.commitIndex(A, 2)),
         omitStep(
             Rule.COMMIT_WITHOUT_QUORUM,
             "entry-of-earlier-term",
             Scenarios::createOldEntryOnMajority,
-            script -> script.replicate(A, C),
-            script -> script.commit(A, 2)),
+            script -> script.replicateLog(A, C),
+            script -> script.commitIndex(A, 2)),
         omitStep(
             Rule.UNSAVED_ENTRY_COMMITTED,
             "commit-beyond-log",
             Scenarios::createSavedWrite,
-            script -> script.receive(A, C),
-            script -> script.commit(C, 2)),
+            script -> script.receiveEntries(A, C),
+            script -> script.commitIndex(C, 2)),
         omitStep(
             Rule.UNSAVED_ENTRY_COMMITTED,
             "not-committed-by-leader",
-            () -> createCluster().write(A).receive(A, C),
-            script -> script.save(A, B),
-            script -> script.commit(C, 2)),
+            () -> createCluster().proposeCommand(A).receiveEntries(A, C),
+            script -> script.saveEntries(A, B),
+            script -> script.commitIndex(C, 2)),
         omitStep(
             Rule.UNSAVED_ENTRY_COMMITTED,
             "conflicts-with-saved",
-            () -> createDivergedLogs(null).save(B, C).contact(B, A, Kind.HEARTBEAT, 0),
-            script -> script.receive(B, A),
-            script -> script.commit(A, 2)),
+            () -> createDivergedLogs(null).saveEntries(B, C).deliverLeaderMessage(B, A, Kind.HEARTBEAT, 0),
+            script -> script.receiveEntries(B, A),
+            script -> script.commitIndex(A, 2)),
         omitStep(
             Rule.UNSAVED_WRITE_ACKNOWLEDGED,
             "index-not-saved",
-            () -> createCluster().write(A),
-            script -> script.save(A, B),
-            script -> script.emit(A, new Event.WriteAcknowledged(1, 102, 2))),
+            () -> createCluster().proposeCommand(A),
+            script -> script.saveEntries(A, B),
+            script -> script.emitEvent(A, new Event.WriteAcknowledged(1, 102, 2))),
         addStep(
             Rule.UNSAVED_WRITE_ACKNOWLEDGED,
             "other-entry-saved",
-            () -> createDivergedLogs(null).save(B, A),
-            script -> script.emit(A, new Event.WriteAcknowledged(1, 102, 2))),
+            () -> createDivergedLogs(null).saveEntries(B, A),
+            script -> script.emitEvent(A, new Event.WriteAcknowledged(1, 102, 2))),
         // The votes are never seen to be requested, so only their consequence is visible.
         new RuleCase(
             Rule.SAVED_ENTRY_LOST,
@@ -210,8 +210,8 @@ final class ProtocolCases {
                 createSavedWrite()
                     .storeVote(bad ? C : A, 2, bad ? C : A)
                     .storeVote(B, 2, bad ? C : A)
-                    .deliver(B, bad ? C : A, GRANT)
-                    .lead(bad ? C : A)));
+                    .deliverMessage(B, bad ? C : A, GRANT)
+                    .becomeLeader(bad ? C : A)));
   }
 
   private static List<RuleCase> listVoteCases() {
@@ -221,17 +221,17 @@ final class ProtocolCases {
             "granted-before-durable",
             () -> createCluster().storeVote(B, 2, B).requestVote(B, C),
             script -> script.storeVote(C, 2, B),
-            script -> script.send(C, B, GRANT)),
+            script -> script.sendMessage(C, B, GRANT)),
         omitStep(
             Rule.VOTE_BEFORE_DURABLE,
             "requested-before-durable",
             Script::createCluster,
             script -> script.storeVote(B, 2, B),
-            script -> script.send(B, C, new Message(Kind.VOTE_REQUEST, 2, 1, 1, false))),
+            script -> script.sendMessage(B, C, new Message(Kind.VOTE_REQUEST, 2, 1, 1, false))),
         new RuleCase(
             Rule.DOUBLE_VOTE,
             "two-candidates",
-            bad -> createCluster().elect(B, 2, C).send(C, bad ? A : B, GRANT)),
+            bad -> createCluster().electLeader(B, 2, C).sendMessage(C, bad ? A : B, GRANT)),
         new RuleCase(
             Rule.DOUBLE_VOTE,
             "two-candidates",
@@ -241,22 +241,22 @@ final class ProtocolCases {
               Script script =
                   createCluster()
                       .storeVote(C, 2, B)
-                      .send(C, B, GRANT)
-                      .crash(C)
-                      .start(C, Event.DiskOrigin.REPLACED)
-                      .recover(C, List.of(), 0, state -> state.configuration = Configuration.EMPTY);
-              return (bad ? script : script.write(A).save(A, B))
+                      .sendMessage(C, B, GRANT)
+                      .crashNode(C)
+                      .startNode(C, Event.DiskOrigin.REPLACED)
+                      .recoverNode(C, List.of(), 0, state -> state.configuration = Configuration.EMPTY);
+              return (bad ? script : script.proposeCommand(A).saveEntries(A, B))
                   .storeVote(C, 2, A)
-                  .send(C, A, GRANT);
+                  .sendMessage(C, A, GRANT);
             }),
         new RuleCase(
             Rule.DOUBLE_VOTE,
             "vote-replaced",
-            bad -> createCluster().elect(B, 2, C).storeVote(C, bad ? 2 : 3, C)),
+            bad -> createCluster().electLeader(B, 2, C).storeVote(C, bad ? 2 : 3, C)),
         new RuleCase(
             Rule.DOUBLE_VOTE,
             "vote-cleared",
-            bad -> createCluster().elect(B, 2, C).storeVote(C, bad ? 2 : 3, NodeSet.NO_NODE)));
+            bad -> createCluster().electLeader(B, 2, C).storeVote(C, bad ? 2 : 3, NodeSet.NO_NODE)));
   }
 
   private static List<RuleCase> listElectionCases() {
@@ -265,27 +265,27 @@ final class ProtocolCases {
             Rule.VOTE_FOR_STALE_LOG,
             "candidate-log-behind",
             Scenarios::createSavedWrite,
-            script -> script.replicate(A, C),
-            script -> script.elect(C, 2, B)),
+            script -> script.replicateLog(A, C),
+            script -> script.electLeader(C, 2, B)),
         omitStep(
             Rule.SAVED_ENTRY_LOST,
             "leader-lacks-saved-entry",
-            () -> createSavedWrite().rollBack(B, 1, 0),
-            script -> script.replicate(A, C),
-            script -> script.elect(C, 2, B)),
+            () -> createSavedWrite().rollBackDisk(B, 1, 0),
+            script -> script.replicateLog(A, C),
+            script -> script.electLeader(C, 2, B)),
         omitStep(
             Rule.VOTE_FOR_STALE_LOG,
             "voted-before-catch-up",
-            () -> createSavedWrite().crash(B).start(B, Event.DiskOrigin.REPLACED).recover(B, 0),
-            script -> script.replicate(A, C),
-            script -> script.elect(C, 2, B)),
+            () -> createSavedWrite().crashNode(B).startNode(B, Event.DiskOrigin.REPLACED).recoverNode(B, 0),
+            script -> script.replicateLog(A, C),
+            script -> script.electLeader(C, 2, B)),
         new RuleCase(
             Rule.VOTE_FOR_STALE_LOG,
             "log-overstated",
             bad ->
                 createCluster()
                     .storeVote(B, 2, B)
-                    .send(B, C, new Message(Kind.VOTE_REQUEST, 2, 1, bad ? 2 : 1, false))),
+                    .sendMessage(B, C, new Message(Kind.VOTE_REQUEST, 2, 1, bad ? 2 : 1, false))),
         new RuleCase(
             Rule.TERM_REGRESSION,
             "durable-term-lowered",
@@ -293,24 +293,24 @@ final class ProtocolCases {
         new RuleCase(
             Rule.TERM_REGRESSION,
             "acknowledged-in-earlier-term",
-            bad -> createCluster().elect(B, 2, C).write(A).replicate(bad ? A : B, C)),
+            bad -> createCluster().electLeader(B, 2, C).proposeCommand(A).replicateLog(bad ? A : B, C)),
         new RuleCase(
             Rule.LEADER_WITHOUT_QUORUM,
             "too-few-votes",
-            bad -> createCluster().elect(B, 2, bad ? D : C)),
+            bad -> createCluster().electLeader(B, 2, bad ? D : C)),
         new RuleCase(
             Rule.LEADER_WITHOUT_QUORUM,
             "too-few-votes",
-            bad -> createCluster().change(A, JOINT).replicate(A, B).elect(B, 2, D, bad ? E : C)),
+            bad -> createCluster().proposeConfiguration(A, JOINT).replicateLog(A, B).electLeader(B, 2, D, bad ? E : C)),
         new RuleCase(
             Rule.TWO_LEADERS,
             "two-nodes",
-            bad -> createCluster().contact(bad ? B : A, C, Kind.HEARTBEAT, 0)),
+            bad -> createCluster().deliverLeaderMessage(bad ? B : A, C, Kind.HEARTBEAT, 0)),
         addStep(
             Rule.TWO_LEADERS,
             "two-incarnations",
-            () -> createCluster().restart(A),
-            script -> script.lead(A)));
+            () -> createCluster().restartNode(A),
+            script -> script.becomeLeader(A)));
   }
 
   private static List<RuleCase> listMembershipCases() {
@@ -318,59 +318,59 @@ final class ProtocolCases {
         new RuleCase(
             Rule.UNSAFE_MEMBERSHIP_CHANGE,
             "quorums-do-not-overlap",
-            bad -> createCluster().change(A, bad ? ABD : JOINT)),
+            bad -> createCluster().proposeConfiguration(A, bad ? ABD : JOINT)),
         new RuleCase(
             Rule.UNSAFE_MEMBERSHIP_CHANGE,
             "quorums-do-not-overlap",
-            bad -> createCluster(Scenarios.SINGLE_SERVER).change(A, bad ? ABD : Scenarios.ABCD)),
+            bad -> createCluster(Scenarios.SINGLE_SERVER).proposeConfiguration(A, bad ? ABD : Scenarios.ABCD)),
         omitStep(
             Rule.UNSAFE_MEMBERSHIP_CHANGE,
             "previous-change-uncommitted",
-            () -> createCluster().change(A, JOINT),
-            script -> script.save(A, B),
-            script -> script.change(A, ABD)),
+            () -> createCluster().proposeConfiguration(A, JOINT),
+            script -> script.saveEntries(A, B),
+            script -> script.proposeConfiguration(A, ABD)),
         omitStep(
             Rule.UNSAFE_MEMBERSHIP_CHANGE,
             "no-commit-in-own-term",
-            () -> createCluster().elect(B, 2, C),
-            script -> script.save(B, C),
-            script -> script.change(B, JOINT)),
+            () -> createCluster().electLeader(B, 2, C),
+            script -> script.saveEntries(B, C),
+            script -> script.proposeConfiguration(B, JOINT)),
         omitStep(
             Rule.UNSAFE_MEMBERSHIP_CHANGE,
             "campaign-with-unapplied-change",
-            () -> createCluster(Scenarios.ON_APPLY).change(A, Scenarios.ABCD).save(A, B),
-            script -> script.configure(B, Scenarios.ABCD),
+            () -> createCluster(Scenarios.ON_APPLY).proposeConfiguration(A, Scenarios.ABCD).saveEntries(A, B),
+            script -> script.setConfiguration(B, Scenarios.ABCD),
             script -> script.storeVote(B, 2, B).requestVote(B, C)),
         omitStep(
             Rule.WRONG_VOTERS,
             "configuration-entry-ignored",
             () ->
-                createCluster().change(A, JOINT).copyEntries(A, B, 2).sync(B).acknowledge(B, A, 2),
+                createCluster().proposeConfiguration(A, JOINT).copyEntries(A, B, 2).syncLog(B).acknowledgeIndex(B, A, 2),
             script -> script.updateConfiguration(B),
-            script -> script.acknowledge(B, A, 2)),
+            script -> script.acknowledgeIndex(B, A, 2)),
         omitStep(
             Rule.WRONG_VOTERS,
             "configuration-entry-ignored",
-            () -> createCluster().change(A, JOINT).copyEntries(A, B, 2),
+            () -> createCluster().proposeConfiguration(A, JOINT).copyEntries(A, B, 2),
             script -> script.updateConfiguration(B),
-            script -> script.send(B, A, OTHER)),
+            script -> script.sendMessage(B, A, OTHER)),
         omitStep(
             Rule.WRONG_VOTERS,
             "configuration-not-in-history",
             () -> createDivergedLogs(JOINT).copyEntries(B, A, 2),
             script -> script.updateConfiguration(A),
-            script -> script.send(A, B, OTHER)),
+            script -> script.sendMessage(A, B, OTHER)),
         omitStep(
             Rule.WRONG_VOTERS,
             "configuration-not-in-history",
-            () -> createCluster(Scenarios.ON_APPLY).change(A, Scenarios.ABCD),
-            script -> script.save(A, B),
-            script -> script.configure(A, Scenarios.ABCD).send(A, B, OTHER)),
+            () -> createCluster(Scenarios.ON_APPLY).proposeConfiguration(A, Scenarios.ABCD),
+            script -> script.saveEntries(A, B),
+            script -> script.setConfiguration(A, Scenarios.ABCD).sendMessage(A, B, OTHER)),
         omitStep(
             Rule.WRONG_VOTERS,
             "snapshot-configuration-ignored",
             () -> createRetainedVoter().startInstall(A, B).finishInstall(B, true),
             script -> script.updateConfiguration(B),
-            script -> script.send(B, A, OTHER)));
+            script -> script.sendMessage(B, A, OTHER)));
   }
 }

@@ -30,7 +30,7 @@ class RecoveryCheckTest {
 
   private RecoveryCheck checkRecovery(
       List<LogEntry> history, int snapshotIndex, Consumer<Recovery> edit) {
-    var fork = new Script(script).recover(B, history, snapshotIndex, edit);
+    var fork = new Script(script).recoverNode(B, history, snapshotIndex, edit);
     return validator.checkRecovery(
         obligation, ((Event.Recovered) fork.records.get(0).event()).state());
   }
@@ -76,7 +76,7 @@ class RecoveryCheckTest {
     int recordCount = script.records.size();
     RecoveryCheck expected = checkRecovery(oldHistory, 0, state -> {});
     checkRecovery(oldHistory, 0, state -> state.entries.add(new LogEntry(5, 1, 7, null)));
-    script.finishInstall(B, true).updateConfiguration(B).write(A).save(A, B);
+    script.finishInstall(B, true).updateConfiguration(B).proposeCommand(A).saveEntries(A, B);
     script.records.stream().skip(recordCount).forEach(record -> record.sendTo(validator));
     assertThat(checkRecovery(oldHistory, 0, state -> {})).isEqualTo(expected);
     assertThat(validator.finish().verdict()).isEqualTo(Verdict.PASS);
@@ -87,7 +87,7 @@ class RecoveryCheckTest {
     List<Long> shapes = new ArrayList<>();
     for (int writeCount : new int[] {1, 5}) {
       Script trace = Script.createCluster();
-      IntStream.range(0, writeCount).forEach(count -> trace.write(A).save(A, B));
+      IntStream.range(0, writeCount).forEach(count -> trace.proposeCommand(A).saveEntries(A, B));
       TraceValidator other = trace.validateInOrder();
       shapes.add(
           other
@@ -134,9 +134,9 @@ class RecoveryCheckTest {
   void expectsTheSavedVotersWhereAConfigurationTakesEffectOnApply() {
     Violation violation =
         Script.createCluster(Scenarios.ON_APPLY)
-            .change(Script.A, Scenarios.ABCD)
-            .sync(Script.A)
-            .restart(Script.A, state -> state.configuration = Scenarios.ABCD)
+            .proposeConfiguration(Script.A, Scenarios.ABCD)
+            .syncLog(Script.A)
+            .restartNode(Script.A, state -> state.configuration = Scenarios.ABCD)
             .validateInOrder()
             .getFirstViolation();
     assertThat(violation)

@@ -40,7 +40,7 @@ final class Scenarios {
 
   /** Index 2 holds a command that A and B saved; C ends at index 1. */
   static Script createSavedWrite() {
-    return Script.createCluster().write(A).save(A, B);
+    return Script.createCluster().proposeCommand(A).saveEntries(A, B);
   }
 
   /**
@@ -48,21 +48,21 @@ final class Scenarios {
    */
   static Script createRetainedVoter() {
     return Script.createCluster()
-        .change(A, JOINT)
-        .save(A, B)
-        .change(A, ABD)
-        .save(A, D)
-        .write(A)
-        .save(A, D)
+        .proposeConfiguration(A, JOINT)
+        .saveEntries(A, B)
+        .proposeConfiguration(A, ABD)
+        .saveEntries(A, D)
+        .proposeCommand(A)
+        .saveEntries(A, D)
         .saveSnapshot(A);
   }
 
   /** A holds an uncommitted entry of term 1 at index 2; B leads term 2 with another entry there. */
   static Script createDivergedLogs(Configuration uncommitted) {
     Script script = Script.createCluster();
-    return (uncommitted == null ? script.write(A) : script.change(A, uncommitted))
-        .sync(A)
-        .elect(B, 2, C);
+    return (uncommitted == null ? script.proposeCommand(A) : script.proposeConfiguration(A, uncommitted))
+        .syncLog(A)
+        .electLeader(B, 2, C);
   }
 
   /**
@@ -71,15 +71,15 @@ final class Scenarios {
    */
   static Script createOldEntryOnMajority() {
     return createDivergedLogs(null)
-        .elect(A, 3, C)
+        .electLeader(A, 3, C)
         .copyEntries(A, C, 2)
-        .sync(C)
-        .acknowledge(C, A, 2);
+        .syncLog(C)
+        .acknowledgeIndex(C, A, 2);
   }
 
   /** A's snapshot ends at index 2, and B acknowledged the uncommitted index 3. */
   static Script createSuffixPastSnapshot() {
-    return Script.createCluster().write(A).save(A, C).saveSnapshot(A).write(A).replicate(A, B);
+    return Script.createCluster().proposeCommand(A).saveEntries(A, C).saveSnapshot(A).proposeCommand(A).replicateLog(A, B);
   }
 
   /**
@@ -87,7 +87,7 @@ final class Scenarios {
    * edit}.
    */
   static Script recoverInstall(Consumer<Recovery> edit) {
-    Script script = createRetainedVoter().startInstall(A, B).crash(B).start(B);
-    return script.recover(B, script.nodes[B].install, 4, edit);
+    Script script = createRetainedVoter().startInstall(A, B).crashNode(B).startNode(B);
+    return script.recoverNode(B, script.nodes[B].install, 4, edit);
   }
 }

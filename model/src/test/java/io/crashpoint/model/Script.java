@@ -45,7 +45,7 @@ final class Script {
     nodes = new ScriptNode[nodeCount];
     for (int node = 0; node < nodeCount; node++) {
       nodes[node] = new ScriptNode();
-      start(node).recover(node, 0);
+      startNode(node).recoverNode(node, 0);
     }
   }
 
@@ -62,28 +62,28 @@ final class Script {
    * 1.
    */
   static Script createCluster(ProtocolProfile profile) {
-    return new Script(profile, ABC, 5).elect(A, 1, B).save(A, B, C);
+    return new Script(profile, ABC, 5).electLeader(A, 1, B).saveEntries(A, B, C);
   }
 
   static Script createCluster() {
     return createCluster(ProtocolProfile.JOINT_CONSENSUS);
   }
 
-  Script emit(int node, Event event) {
+  Script emitEvent(int node, Event event) {
     records.add(
         new TraceRecord(
             node, nodes[node].incarnation, nodes[node].sequence++, TraceRecord.NO_STEP, event));
     return this;
   }
 
-  Script send(int sender, int receiver, Message message) {
-    return emit(sender, new Event.MessageSent(createMessageId(sender), receiver, message));
+  Script sendMessage(int sender, int receiver, Message message) {
+    return emitEvent(sender, new Event.MessageSent(createMessageId(sender), receiver, message));
   }
 
-  Script deliver(int sender, int receiver, Message message) {
+  Script deliverMessage(int sender, int receiver, Message message) {
     long messageId = createMessageId(sender);
-    return send(sender, receiver, message)
-        .emit(receiver, new Event.MessageReceived(messageId, sender, message));
+    return sendMessage(sender, receiver, message)
+        .emitEvent(receiver, new Event.MessageReceived(messageId, sender, message));
   }
 
   private long createMessageId(int sender) {
@@ -94,11 +94,11 @@ final class Script {
     nodes[node].term = term;
     nodes[node].votedFor = votedFor;
     nodes[node].leader = false;
-    return emit(node, new Event.VoteDurable(term, votedFor));
+    return emitEvent(node, new Event.VoteDurable(term, votedFor));
   }
 
   Script requestVote(int candidate, int voter) {
-    return deliver(
+    return deliverMessage(
         candidate, voter, createMessage(Kind.VOTE_REQUEST, candidate, nodes[candidate].log.size()));
   }
 
@@ -106,70 +106,70 @@ final class Script {
     long term = nodes[candidate].term;
     return requestVote(candidate, voter)
         .storeVote(voter, term, candidate)
-        .deliver(voter, candidate, new Message(Kind.VOTE_RESPONSE, term, 0, 0, true));
+        .deliverMessage(voter, candidate, new Message(Kind.VOTE_RESPONSE, term, 0, 0, true));
   }
 
   /** The new leader appends and syncs an empty entry. */
-  Script lead(int node) {
+  Script becomeLeader(int node) {
     nodes[node].leader = true;
-    return emit(node, new Event.BecameLeader(nodes[node].term)).propose(node, 0, null).sync(node);
+    return emitEvent(node, new Event.BecameLeader(nodes[node].term)).proposeEntry(node, 0, null).syncLog(node);
   }
 
-  Script elect(int candidate, long term, int... voters) {
+  Script electLeader(int candidate, long term, int... voters) {
     storeVote(candidate, term, candidate);
     Arrays.stream(voters).forEach(voter -> grantVote(voter, candidate));
-    return lead(candidate);
+    return becomeLeader(candidate);
   }
 
-  Script write(int leader) {
-    return propose(leader, 100 * nodes[leader].term + nodes[leader].log.size() + 1, null);
+  Script proposeCommand(int leader) {
+    return proposeEntry(leader, 100 * nodes[leader].term + nodes[leader].log.size() + 1, null);
   }
 
-  Script change(int leader, Configuration configuration) {
-    return propose(leader, 0, configuration);
+  Script proposeConfiguration(int leader, Configuration configuration) {
+    return proposeEntry(leader, 0, configuration);
   }
 
-  private Script propose(int leader, long commandHash, Configuration configuration) {
-    return append(
+  private Script proposeEntry(int leader, long commandHash, Configuration configuration) {
+    return appendEntry(
             leader,
             new LogEntry(
                 nodes[leader].log.size() + 1, nodes[leader].term, commandHash, configuration))
         .updateConfiguration(leader);
   }
 
-  Script append(int node, LogEntry entry) {
+  Script appendEntry(int node, LogEntry entry) {
     List<LogEntry> log = new ArrayList<>(nodes[node].log);
-    emit(node, new Event.EntryAppended(entry, getTerm(log, log.size())));
+    emitEvent(node, new Event.EntryAppended(entry, getTerm(log, log.size())));
     log.add(entry);
     nodes[node].log = log;
     return this;
   }
 
-  Script truncate(int node, int firstRemovedIndex) {
+  Script truncateLog(int node, int firstRemovedIndex) {
     nodes[node].log = nodes[node].log.subList(0, firstRemovedIndex - 1);
-    return emit(node, new Event.LogTruncated(firstRemovedIndex));
+    return emitEvent(node, new Event.LogTruncated(firstRemovedIndex));
   }
 
   Script updateConfiguration(int node) {
     Configuration newest = getConfiguration(nodes[node].log);
     boolean onAppend =
         profile.configurationEffect() == ProtocolProfile.ConfigurationEffect.ON_APPEND;
-    return onAppend && !newest.equals(nodes[node].configuration) ? configure(node, newest) : this;
+    return onAppend && !newest.equals(nodes[node].configuration) ? setConfiguration(node, newest) : this;
   }
 
-  Script configure(int node, Configuration configuration) {
+  Script setConfiguration(int node, Configuration configuration) {
     nodes[node].configuration = configuration;
-    return emit(node, new Event.ConfigurationChanged(configuration));
+    return emitEvent(node, new Event.ConfigurationChanged(configuration));
   }
 
-  Script sync(int node) {
+  Script syncLog(int node) {
     List<LogEntry> log = nodes[node].log;
-    return emit(node, new Event.LogDurable(log.size(), getTerm(log, log.size())));
+    return emitEvent(node, new Event.LogDurable(log.size(), getTerm(log, log.size())));
   }
 
   /** Delivers a request of {@code leader}, whose term {@code follower} then stores. */
-  Script contact(int leader, int follower, Kind kind, int index) {
-    deliver(leader, follower, createMessage(kind, leader, index));
+  Script deliverLeaderMessage(int leader, int follower, Kind kind, int index) {
+    deliverMessage(leader, follower, createMessage(kind, leader, index));
     return nodes[follower].term < nodes[leader].term
         ? storeVote(follower, nodes[leader].term, NodeSet.NO_NODE)
         : this;
@@ -177,50 +177,50 @@ final class Script {
 
   /** Copies the leader's log through {@code index} into the follower's memory. */
   Script copyEntries(int leader, int follower, int index) {
-    contact(leader, follower, Kind.APPEND_REQUEST, index);
+    deliverLeaderMessage(leader, follower, Kind.APPEND_REQUEST, index);
     for (LogEntry entry : nodes[leader].log.subList(0, index)) {
       int position = (int) entry.index() - 1;
       if (position < nodes[follower].log.size()
           && !nodes[follower].log.get(position).equals(entry)) {
-        truncate(follower, position + 1);
+        truncateLog(follower, position + 1);
       }
       if (position == nodes[follower].log.size()) {
-        append(follower, entry);
+        appendEntry(follower, entry);
       }
     }
     return this;
   }
 
-  Script receive(int leader, int follower) {
+  Script receiveEntries(int leader, int follower) {
     return copyEntries(leader, follower, nodes[leader].log.size()).updateConfiguration(follower);
   }
 
-  Script acknowledge(int follower, int leader, int index) {
-    return deliver(
+  Script acknowledgeIndex(int follower, int leader, int index) {
+    return deliverMessage(
         follower, leader, new Message(Kind.APPEND_RESPONSE, nodes[leader].term, index, 0, true));
   }
 
-  Script replicate(int leader, int... followers) {
+  Script replicateLog(int leader, int... followers) {
     Arrays.stream(followers)
         .forEach(
             follower ->
-                receive(leader, follower)
-                    .sync(follower)
-                    .acknowledge(follower, leader, nodes[leader].log.size()));
+                receiveEntries(leader, follower)
+                    .syncLog(follower)
+                    .acknowledgeIndex(follower, leader, nodes[leader].log.size()));
     return this;
   }
 
-  Script commit(int node, int index) {
+  Script commitIndex(int node, int index) {
     nodes[node].commitIndex = index;
-    return emit(node, new Event.Committed(index));
+    return emitEvent(node, new Event.Committed(index));
   }
 
-  Script apply(int node) {
+  Script applyEntries(int node) {
     ScriptNode state = nodes[node];
     while (state.appliedIndex < state.commitIndex) {
       LogEntry entry = state.log.get(state.appliedIndex++);
       if (entry.commandHash() != 0) {
-        emit(
+        emitEvent(
             node,
             new Event.Applied(
                 entry.index(), entry.commandHash(), getState(node, state.appliedIndex).digest()));
@@ -230,24 +230,24 @@ final class Script {
   }
 
   /** Replicates, commits and applies the leader's whole log. */
-  Script save(int leader, int... followers) {
+  Script saveEntries(int leader, int... followers) {
     int index = nodes[leader].log.size();
-    sync(leader).replicate(leader, followers).commit(leader, index).apply(leader);
-    Arrays.stream(followers).forEach(follower -> commit(follower, index).apply(follower));
+    syncLog(leader).replicateLog(leader, followers).commitIndex(leader, index).applyEntries(leader);
+    Arrays.stream(followers).forEach(follower -> commitIndex(follower, index).applyEntries(follower));
     return this;
   }
 
   Script saveSnapshot(int node) {
     int index = nodes[node].commitIndex;
     nodes[node].snapshotIndex = index;
-    return emit(node, new Event.SnapshotCaptured(getState(node, index)))
-        .emit(node, new Event.SnapshotSaved(getMetadata(nodes[node].log.subList(0, index))));
+    return emitEvent(node, new Event.SnapshotCaptured(getState(node, index)))
+        .emitEvent(node, new Event.SnapshotSaved(getMetadata(nodes[node].log.subList(0, index))));
   }
 
   Script startInstall(int leader, int follower) {
     nodes[follower].install = nodes[leader].log.subList(0, nodes[leader].snapshotIndex);
-    return contact(leader, follower, Kind.SNAPSHOT_CHUNK, nodes[leader].snapshotIndex)
-        .emit(follower, new Event.InstallStarted(getMetadata(nodes[follower].install)));
+    return deliverLeaderMessage(leader, follower, Kind.SNAPSHOT_CHUNK, nodes[leader].snapshotIndex)
+        .emitEvent(follower, new Event.InstallStarted(getMetadata(nodes[follower].install)));
   }
 
   Script finishInstall(int node, boolean keepMatchingSuffix) {
@@ -258,26 +258,26 @@ final class Script {
     state.snapshotIndex = snapshot.size();
     state.commitIndex = snapshot.size();
     state.appliedIndex = snapshot.size();
-    return emit(node, new Event.SnapshotRestored(getState(node, snapshot.size()), 1))
-        .emit(node, new Event.InstallFinished(getMetadata(snapshot), state.log.size()));
+    return emitEvent(node, new Event.SnapshotRestored(getState(node, snapshot.size()), 1))
+        .emitEvent(node, new Event.InstallFinished(getMetadata(snapshot), state.log.size()));
   }
 
-  Script install(int leader, int follower) {
+  Script installSnapshot(int leader, int follower) {
     return startInstall(leader, follower)
         .finishInstall(follower, true)
         .updateConfiguration(follower)
-        .acknowledge(follower, leader, nodes[leader].snapshotIndex);
+        .acknowledgeIndex(follower, leader, nodes[leader].snapshotIndex);
   }
 
-  Script crash(int node) {
-    return emit(node, new Event.Crashed(true));
+  Script crashNode(int node) {
+    return emitEvent(node, new Event.Crashed(true));
   }
 
-  Script start(int node) {
-    return start(node, Event.DiskOrigin.RETAINED);
+  Script startNode(int node) {
+    return startNode(node, Event.DiskOrigin.RETAINED);
   }
 
-  Script start(int node, Event.DiskOrigin origin) {
+  Script startNode(int node, Event.DiskOrigin origin) {
     nodes[node].incarnation++;
     nodes[node].sequence = 0;
     nodes[node].leader = false;
@@ -286,30 +286,30 @@ final class Script {
       nodes[node].votedFor = NodeSet.NO_NODE;
       nodes[node].snapshotIndex = 0;
     }
-    return emit(node, new Event.Started(origin));
+    return emitEvent(node, new Event.Started(origin));
   }
 
   /**
    * Restarts the node on a copy with {@code term}, no vote and the first {@code lastIndex} entries.
    */
-  Script rollBack(int node, long term, int lastIndex) {
-    crash(node).start(node, Event.DiskOrigin.ROLLED_BACK);
+  Script rollBackDisk(int node, long term, int lastIndex) {
+    crashNode(node).startNode(node, Event.DiskOrigin.ROLLED_BACK);
     nodes[node].term = term;
     nodes[node].votedFor = NodeSet.NO_NODE;
     nodes[node].snapshotIndex = 0;
-    return recover(node, lastIndex);
+    return recoverNode(node, lastIndex);
   }
 
   /** Recovers the node's own log through {@code lastIndex}. */
-  Script recover(int node, int lastIndex) {
-    return recover(
+  Script recoverNode(int node, int lastIndex) {
+    return recoverNode(
         node, nodes[node].log.subList(0, lastIndex), nodes[node].snapshotIndex, state -> {});
   }
 
   /**
    * Recovers {@code history} with a snapshot at {@code snapshotIndex}, as altered by {@code edit}.
    */
-  Script recover(int node, List<LogEntry> history, int snapshotIndex, Consumer<Recovery> edit) {
+  Script recoverNode(int node, List<LogEntry> history, int snapshotIndex, Consumer<Recovery> edit) {
     ScriptNode state = nodes[node];
     state.log = history;
     state.install = null;
@@ -319,15 +319,15 @@ final class Script {
     var recovery = new Recovery(this, node);
     edit.accept(recovery);
     state.configuration = recovery.configuration;
-    return emit(node, new Event.Recovered(recovery.createState()));
+    return emitEvent(node, new Event.Recovered(recovery.createState()));
   }
 
-  Script restart(int node) {
-    return restart(node, recovery -> {});
+  Script restartNode(int node) {
+    return restartNode(node, recovery -> {});
   }
 
-  Script restart(int node, Consumer<Recovery> edit) {
-    return crash(node).start(node).recover(node, nodes[node].log, nodes[node].snapshotIndex, edit);
+  Script restartNode(int node, Consumer<Recovery> edit) {
+    return crashNode(node).startNode(node).recoverNode(node, nodes[node].log, nodes[node].snapshotIndex, edit);
   }
 
   Message createMessage(Kind kind, int sender, int index) {

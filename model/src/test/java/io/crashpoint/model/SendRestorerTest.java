@@ -37,9 +37,9 @@ class SendRestorerTest {
   @Test
   void restoresOnlyOriginalEventsWhicheverAreMissing() {
     Script script = new Script(Script.createCluster());
-    script.deliver(A, B, OTHER).deliver(A, C, OTHER).emit(A, new Event.TimerFired());
-    script.deliver(A, B, OTHER).send(A, C, OTHER).deliver(A, B, OTHER).crash(A).start(A);
-    script.deliver(A, B, OTHER);
+    script.deliverMessage(A, B, OTHER).deliverMessage(A, C, OTHER).emitEvent(A, new Event.TimerFired());
+    script.deliverMessage(A, B, OTHER).sendMessage(A, C, OTHER).deliverMessage(A, B, OTHER).crashNode(A).startNode(A);
+    script.deliverMessage(A, B, OTHER);
     List<TraceRecord> records = script.records;
     for (int keptMask = 0; keptMask < 1 << records.size(); keptMask++) {
       int mask = keptMask;
@@ -70,9 +70,9 @@ class SendRestorerTest {
   @ParameterizedTest
   @CsvSource({"true,VIOLATION", "false,PASS"})
   void closesAGapOnlyIfTheManifestDeclaresOrderedIds(boolean orderedMessageIds, Verdict expected) {
-    Script script = Script.createCluster().write(A).replicate(A, B);
+    Script script = Script.createCluster().proposeCommand(A).replicateLog(A, B);
     long missingSequence = script.nodes[A].sequence;
-    script.deliver(A, C, OTHER).deliver(A, C, OTHER).commit(A, 2);
+    script.deliverMessage(A, C, OTHER).deliverMessage(A, C, OTHER).commitIndex(A, 2);
     script.records.removeIf(record -> record.node() == A && record.sequence() == missingSequence);
     ValidationResult result = script.validateByNode(script.records, orderedMessageIds);
     assertThat(result.verdict()).isEqualTo(expected);

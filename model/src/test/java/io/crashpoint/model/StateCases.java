@@ -52,10 +52,10 @@ final class StateCases {
         bad ->
             createSavedWrite()
                 .saveSnapshot(B)
-                .write(A)
-                .write(A)
-                .save(A, B)
-                .restart(B, bad ? edit : state -> {}));
+                .proposeCommand(A)
+                .proposeCommand(A)
+                .saveEntries(A, B)
+                .restartNode(B, bad ? edit : state -> {}));
   }
 
   private static List<RuleCase> listSnapshotCases() {
@@ -65,17 +65,17 @@ final class StateCases {
             "saved-snapshot-configuration",
             bad ->
                 createSavedWrite()
-                    .change(A, JOINT)
-                    .emit(
+                    .proposeConfiguration(A, JOINT)
+                    .emitEvent(
                         A, new Event.SnapshotSaved(new SnapshotMetadata(2, 1, bad ? JOINT : ABC)))),
         new RuleCase(
             Rule.WRONG_SNAPSHOT_VOTERS,
             "received-snapshot-configuration",
             bad ->
                 createCluster()
-                    .change(A, JOINT)
-                    .save(A, B)
-                    .emit(
+                    .proposeConfiguration(A, JOINT)
+                    .saveEntries(A, B)
+                    .emitEvent(
                         C,
                         new Event.InstallStarted(new SnapshotMetadata(2, 1, bad ? ABD : JOINT)))),
         new RuleCase(
@@ -83,21 +83,21 @@ final class StateCases {
             "index-disagrees-with-content",
             bad ->
                 createSavedWrite()
-                    .emit(A, new Event.SnapshotCaptured(STATE))
-                    .emit(A, new Event.SnapshotSaved(new SnapshotMetadata(bad ? 1 : 2, 1, ABC)))),
+                    .emitEvent(A, new Event.SnapshotCaptured(STATE))
+                    .emitEvent(A, new Event.SnapshotSaved(new SnapshotMetadata(bad ? 1 : 2, 1, ABC)))),
         new RuleCase(
             Rule.WRONG_SNAPSHOT_DATA,
             "saved-snapshot-of-unsaved-entry",
             bad ->
                 createSavedWrite()
-                    .write(A)
-                    .emit(A, new Event.SnapshotSaved(new SnapshotMetadata(bad ? 3 : 2, 1, ABC)))),
+                    .proposeCommand(A)
+                    .emitEvent(A, new Event.SnapshotSaved(new SnapshotMetadata(bad ? 3 : 2, 1, ABC)))),
         new RuleCase(
             Rule.WRONG_SNAPSHOT_DATA,
             "restored-bytes-damaged",
             bad ->
                 createSavedWrite()
-                    .emit(
+                    .emitEvent(
                         C,
                         new Event.SnapshotRestored(new StateDigest(2, STATE.digest(), !bad), 9))),
         new RuleCase(
@@ -105,7 +105,7 @@ final class StateCases {
             "restored-state-not-saved",
             bad ->
                 createSavedWrite()
-                    .emit(
+                    .emitEvent(
                         C,
                         new Event.SnapshotRestored(bad ? new StateDigest(2, 5, true) : STATE, 9))));
   }
@@ -115,44 +115,44 @@ final class StateCases {
         omitStep(
             Rule.WRONG_APPLY,
             "entry-not-saved",
-            () -> createCluster().write(A).receive(A, C),
-            script -> script.save(A, B),
-            script -> script.emit(C, new Event.Applied(2, 102, STATE.digest()))),
+            () -> createCluster().proposeCommand(A).receiveEntries(A, C),
+            script -> script.saveEntries(A, B),
+            script -> script.emitEvent(C, new Event.Applied(2, 102, STATE.digest()))),
         new RuleCase(
             Rule.WRONG_APPLY,
             "wrong-command",
             bad ->
                 createSavedWrite()
-                    .receive(A, C)
-                    .emit(C, new Event.Applied(2, bad ? 7 : 102, STATE.digest()))),
+                    .receiveEntries(A, C)
+                    .emitEvent(C, new Event.Applied(2, bad ? 7 : 102, STATE.digest()))),
         addStep(
             Rule.WRONG_APPLY,
             "command-repeated",
             Scenarios::createSavedWrite,
             script ->
-                script.emit(
+                script.emitEvent(
                     B, new Event.Applied(2, 102, Digests.extendState(STATE.digest(), 102)))),
         addStep(
             Rule.WRONG_APPLY,
             "command-skipped",
-            () -> createSavedWrite().write(A).save(A, B).receive(A, C),
+            () -> createSavedWrite().proposeCommand(A).saveEntries(A, B).receiveEntries(A, C),
             script ->
-                script.emit(
+                script.emitEvent(
                     C, new Event.Applied(3, 103, Digests.extendState(Digests.EMPTY_STATE, 103)))),
         new RuleCase(
             Rule.STALE_READ,
             "completed-operation-missing",
             bad ->
                 createSavedWrite()
-                    .emit(A, new Event.WriteAcknowledged(1, 102, 2))
-                    .emit(C, new Event.ClientCalled(2, 0))
-                    .emit(C, new Event.ReadAnswered(2, bad ? StateDigest.EMPTY : STATE))),
+                    .emitEvent(A, new Event.WriteAcknowledged(1, 102, 2))
+                    .emitEvent(C, new Event.ClientCalled(2, 0))
+                    .emitEvent(C, new Event.ReadAnswered(2, bad ? StateDigest.EMPTY : STATE))),
         omitStep(
             Rule.STALE_READ,
             "state-not-saved",
-            () -> createCluster().write(A),
-            script -> script.save(A, B),
-            script -> script.emit(A, new Event.ReadAnswered(2, STATE))));
+            () -> createCluster().proposeCommand(A),
+            script -> script.saveEntries(A, B),
+            script -> script.emitEvent(A, new Event.ReadAnswered(2, STATE))));
   }
 
   private static List<RuleCase> listRecoveryCases() {
@@ -160,23 +160,23 @@ final class StateCases {
         new RuleCase(
             Rule.DURABLE_ENTRY_LOST,
             "acknowledged-entries-missing",
-            bad -> createSavedWrite().crash(B).start(B).recover(B, bad ? 1 : 2)),
+            bad -> createSavedWrite().crashNode(B).startNode(B).recoverNode(B, bad ? 1 : 2)),
         new RuleCase(
             Rule.DURABLE_ENTRY_LOST,
             "durable-entries-missing",
-            bad -> createCluster().write(A).sync(A).crash(A).start(A).recover(A, bad ? 1 : 2)),
+            bad -> createCluster().proposeCommand(A).syncLog(A).crashNode(A).startNode(A).recoverNode(A, bad ? 1 : 2)),
         new RuleCase(
             Rule.DURABLE_ENTRY_LOST,
             "acknowledged-entries-missing",
             bad ->
                 createCluster()
-                    .write(A)
-                    .receive(A, B)
-                    .restart(B)
-                    .acknowledge(B, A, bad ? 2 : 1)
-                    .crash(B)
-                    .start(B)
-                    .recover(B, 1)),
+                    .proposeCommand(A)
+                    .receiveEntries(A, B)
+                    .restartNode(B)
+                    .acknowledgeIndex(B, A, bad ? 2 : 1)
+                    .crashNode(B)
+                    .startNode(B)
+                    .recoverNode(B, 1)),
         alterRecovery(Rule.INCOHERENT_RECOVERY, "hole-in-log", state -> state.entries.remove(0)),
         alterRecovery(
             Rule.INCOHERENT_RECOVERY,
@@ -214,33 +214,33 @@ final class StateCases {
         new RuleCase(
             Rule.INCOHERENT_RECOVERY,
             "commit-not-saved",
-            bad -> createCluster().write(A).restart(A, state -> state.commitIndex = bad ? 2 : 1)),
+            bad -> createCluster().proposeCommand(A).restartNode(A, state -> state.commitIndex = bad ? 2 : 1)),
         new RuleCase(
             Rule.INCOHERENT_RECOVERY,
             "state-ahead-of-history",
             bad ->
                 createCluster()
-                    .write(A)
-                    .restart(A, state -> state.state = bad ? STATE : StateDigest.EMPTY)),
+                    .proposeCommand(A)
+                    .restartNode(A, state -> state.state = bad ? STATE : StateDigest.EMPTY)),
         omitStep(
             Rule.INCOHERENT_RECOVERY,
             "history-never-held",
             Scenarios::createSavedWrite,
-            script -> script.receive(A, C),
-            script -> script.crash(C).start(C).recover(C, script.nodes[A].log, 0, state -> {})),
+            script -> script.receiveEntries(A, C),
+            script -> script.crashNode(C).startNode(C).recoverNode(C, script.nodes[A].log, 0, state -> {})),
         new RuleCase(
             Rule.INCOHERENT_RECOVERY,
             "log-conflicts-with-snapshot",
             bad -> {
               Script script =
                   createDivergedLogs(null)
-                      .save(B, C)
+                      .saveEntries(B, C)
                       .saveSnapshot(B)
                       .startInstall(B, A)
-                      .crash(A)
-                      .start(A);
+                      .crashNode(A)
+                      .startNode(A);
               List<LogEntry> retained = script.nodes[bad ? A : B].log;
-              return script.recover(
+              return script.recoverNode(
                   A, script.nodes[B].log, 2, state -> state.retainLogFrom(1).entries = retained);
             }));
   }
@@ -257,7 +257,7 @@ final class StateCases {
             bad ->
                 createRetainedVoter()
                     .startInstall(A, B)
-                    .restart(B, state -> state.configuration = bad ? ABD : JOINT)),
+                    .restartNode(B, state -> state.configuration = bad ? ABD : JOINT)),
         alterRecovery(
             Rule.WRONG_SNAPSHOT_VOTERS,
             "recovered-snapshot-configuration",
@@ -269,8 +269,8 @@ final class StateCases {
   }
 
   private static List<RuleCase> listLifecycleCases() {
-    Supplier<Script> recovering = () -> createSavedWrite().storeVote(B, 2, B).crash(B).start(B);
-    UnaryOperator<Script> recover = script -> script.recover(B, 2);
+    Supplier<Script> recovering = () -> createSavedWrite().storeVote(B, 2, B).crashNode(B).startNode(B);
+    UnaryOperator<Script> recover = script -> script.recoverNode(B, 2);
     return List.of(
         omitStep(
             Rule.ACTIVE_BEFORE_RECOVERY,
@@ -283,51 +283,51 @@ final class StateCases {
             "voted",
             recovering,
             recover,
-            script -> script.send(B, C, new Message(Kind.PRE_VOTE_RESPONSE, 3, 0, 0, true))),
+            script -> script.sendMessage(B, C, new Message(Kind.PRE_VOTE_RESPONSE, 3, 0, 0, true))),
         omitStep(
             Rule.ACTIVE_BEFORE_RECOVERY,
             "acknowledged",
             recovering,
             recover,
-            script -> script.acknowledge(B, A, 1)),
+            script -> script.acknowledgeIndex(B, A, 1)),
         omitStep(
             Rule.ACTIVE_BEFORE_RECOVERY,
             "served",
             recovering,
             recover,
-            script -> script.emit(B, new Event.ReadAnswered(1, STATE))),
+            script -> script.emitEvent(B, new Event.ReadAnswered(1, STATE))),
         new RuleCase(
             Rule.CANNOT_RESTART,
             "stopped",
-            bad -> recovering.get().emit(B, new Event.Failed(Event.FailureKind.STOPPED, "", !bad))),
+            bad -> recovering.get().emitEvent(B, new Event.Failed(Event.FailureKind.STOPPED, "", !bad))),
         new RuleCase(
             Rule.NODE_FAILED,
             "threw",
-            bad -> createCluster().emit(B, new Event.Failed(Event.FailureKind.THREW, "", !bad))),
+            bad -> createCluster().emitEvent(B, new Event.Failed(Event.FailureKind.THREW, "", !bad))),
         addStep(
             Rule.NODE_HUNG,
             "hung",
             Script::createCluster,
-            script -> script.emit(B, new Event.Failed(Event.FailureKind.HUNG, "", false))),
+            script -> script.emitEvent(B, new Event.Failed(Event.FailureKind.HUNG, "", false))),
         addStep(
             Rule.NODE_HUNG,
             "hung",
             Script::createCluster,
-            script -> script.emit(B, new Event.Failed(Event.FailureKind.HUNG, "", true))),
+            script -> script.emitEvent(B, new Event.Failed(Event.FailureKind.HUNG, "", true))),
         addStep(
             Rule.NO_PROGRESS,
             "stalled",
             Script::createCluster,
-            script -> script.emit(B, new Event.Failed(Event.FailureKind.STALLED, "", false))),
+            script -> script.emitEvent(B, new Event.Failed(Event.FailureKind.STALLED, "", false))),
         addStep(
             Rule.WRONG_WORKLOAD_STATE,
             "diverged",
             Script::createCluster,
-            script -> script.emit(B, new Event.Failed(Event.FailureKind.DIVERGED, "", true))),
+            script -> script.emitEvent(B, new Event.Failed(Event.FailureKind.DIVERGED, "", true))),
         addStep(
             Rule.RESOURCE_LEAK,
             "leaked",
             Script::createCluster,
-            script -> script.emit(B, new Event.Failed(Event.FailureKind.LEAKED, "", false))));
+            script -> script.emitEvent(B, new Event.Failed(Event.FailureKind.LEAKED, "", false))));
   }
 }

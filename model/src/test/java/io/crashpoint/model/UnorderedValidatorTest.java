@@ -39,12 +39,12 @@ class UnorderedValidatorTest {
     Script script = Script.createCluster();
     long tailStart = script.nodes[B].sequence;
     script
-        .write(A)
-        .save(A, B)
-        .crash(B)
-        .start(B)
-        .recover(B, lastIndex)
-        .contact(A, B, Kind.HEARTBEAT, 0);
+        .proposeCommand(A)
+        .saveEntries(A, B)
+        .crashNode(B)
+        .startNode(B)
+        .recoverNode(B, lastIndex)
+        .deliverLeaderMessage(A, B, Kind.HEARTBEAT, 0);
     ValidationResult result =
         validateWithout(
             script,
@@ -59,15 +59,15 @@ class UnorderedValidatorTest {
     Script script =
         Scenarios.createSavedWrite()
             .saveSnapshot(A)
-            .write(A)
-            .save(A, B)
-            .receive(A, C)
-            .commit(C, 3)
-            .crash(C)
-            .start(C)
-            .recover(C, 1)
-            .acknowledge(C, A, 1)
-            .install(A, C);
+            .proposeCommand(A)
+            .saveEntries(A, B)
+            .receiveEntries(A, C)
+            .commitIndex(C, 3)
+            .crashNode(C)
+            .startNode(C)
+            .recoverNode(C, 1)
+            .acknowledgeIndex(C, A, 1)
+            .installSnapshot(A, C);
     assertThat(
             validateWithout(script, record -> record.event() instanceof Event.Recovered).verdict())
         .isEqualTo(Verdict.PASS);
@@ -77,14 +77,14 @@ class UnorderedValidatorTest {
   void findsAnEarlyAcknowledgementAfterAGap() {
     assertThat(
             listRules(
-                skipEvent(Script.createCluster(), B).write(A).receive(A, B).acknowledge(B, A, 2)))
+                skipEvent(Script.createCluster(), B).proposeCommand(A).receiveEntries(A, B).acknowledgeIndex(B, A, 2)))
         .containsExactly(Rule.ACKNOWLEDGED_BEFORE_DURABLE);
   }
 
   @Test
   void findsACommitWithoutQuorumAfterAGap() {
     assertThat(
-            listRules(skipEvent(Script.createCluster(), A).write(A).replicate(A, B).commit(A, 2)))
+            listRules(skipEvent(Script.createCluster(), A).proposeCommand(A).replicateLog(A, B).commitIndex(A, 2)))
         .containsExactly(Rule.COMMIT_WITHOUT_QUORUM);
   }
 
@@ -92,11 +92,11 @@ class UnorderedValidatorTest {
   void findsStaleVotersAfterOneMissingEvent() {
     Message other = new Message(Kind.OTHER, 1, 0, 0, false);
     Script script =
-        skipEvent(Scenarios.createRetainedVoter().send(B, A, other), B)
-            .send(B, A, other)
+        skipEvent(Scenarios.createRetainedVoter().sendMessage(B, A, other), B)
+            .sendMessage(B, A, other)
             .startInstall(A, B)
             .finishInstall(B, true)
-            .send(B, A, other);
+            .sendMessage(B, A, other);
     assertThat(listRules(script)).containsExactly(Rule.WRONG_VOTERS);
   }
 
@@ -121,12 +121,12 @@ class UnorderedValidatorTest {
   void findsASecondVoteAfterALostDisk(
       boolean savedAfterLoss, Verdict expected, Verdict expectedUnordered) {
     Script script = Script.createCluster();
-    script.receive(A, D).storeVote(D, 2, D).grantVote(B, D);
-    script.crash(B).start(B, Event.DiskOrigin.REPLACED).recover(B, 0).replicate(A, B);
+    script.receiveEntries(A, D).storeVote(D, 2, D).grantVote(B, D);
+    script.crashNode(B).startNode(B, Event.DiskOrigin.REPLACED).recoverNode(B, 0).replicateLog(A, B);
     if (savedAfterLoss) {
-      script.write(A).save(A, C, B);
+      script.proposeCommand(A).saveEntries(A, C, B);
     }
-    script.elect(C, 2, B).save(C, B);
+    script.electLeader(C, 2, B).saveEntries(C, B);
     assertThat(script.validateInOrder().finish().verdict()).isEqualTo(expected);
     ValidationResult result =
         validateWithout(script, record -> record.event() instanceof Event.Crashed);
@@ -136,8 +136,8 @@ class UnorderedValidatorTest {
 
   @Test
   void findsAVoteBeforeTheCatchUpAfterALostDisk() {
-    Script script = Scenarios.createSavedWrite().crash(B).start(B, Event.DiskOrigin.REPLACED);
-    skipEvent(script.recover(B, 0), B).storeVote(C, 2, C).grantVote(B, C);
+    Script script = Scenarios.createSavedWrite().crashNode(B).startNode(B, Event.DiskOrigin.REPLACED);
+    skipEvent(script.recoverNode(B, 0), B).storeVote(C, 2, C).grantVote(B, C);
     assertThat(script.validateByNode(script.records).violations())
         .extracting(Violation::cause)
         .containsExactly("voted-before-catch-up");
@@ -147,7 +147,7 @@ class UnorderedValidatorTest {
   void isInconclusiveWhenMostEventsAreMissing() {
     Script script = Scenarios.createSavedWrite();
     script.nodes[C].sequence += script.records.size() + 1;
-    assertThat(script.validateByNode(script.emit(C, new Event.TimerFired()).records).verdict())
+    assertThat(script.validateByNode(script.emitEvent(C, new Event.TimerFired()).records).verdict())
         .isEqualTo(Verdict.INCONCLUSIVE);
   }
 
@@ -187,9 +187,9 @@ class UnorderedValidatorTest {
   void leavesALossUndecidedOnADiskOfUnknownOrigin(int lastIndex, Verdict expected) {
     Script script =
         Scenarios.createSavedWrite()
-            .crash(B)
-            .start(B, Event.DiskOrigin.UNKNOWN)
-            .recover(B, lastIndex);
+            .crashNode(B)
+            .startNode(B, Event.DiskOrigin.UNKNOWN)
+            .recoverNode(B, lastIndex);
     assertThat(script.validateInOrder().finish().verdict()).isEqualTo(expected);
     assertThat(validateWithout(script, record -> record.event() instanceof Event.Crashed).verdict())
         .isEqualTo(expected);
@@ -198,9 +198,9 @@ class UnorderedValidatorTest {
   @Test
   void leavesALostVoteUndecidedOnADiskOfUnknownOrigin() {
     Script script =
-        Scenarios.createSavedWrite().storeVote(B, 2, B).crash(B).start(B, Event.DiskOrigin.UNKNOWN);
+        Scenarios.createSavedWrite().storeVote(B, 2, B).crashNode(B).startNode(B, Event.DiskOrigin.UNKNOWN);
     script.nodes[B].term = 1;
-    assertThat(script.validateByNode(script.recover(B, 2).records).undecidedReasons())
+    assertThat(script.validateByNode(script.recoverNode(B, 2).records).undecidedReasons())
         .singleElement()
         .asString()
         .startsWith("wrong-recovered-vote");
@@ -208,11 +208,11 @@ class UnorderedValidatorTest {
 
   @Test
   void leavesAVoteUndecidedThatMayPrecedeTheCommitOfALostEntry() {
-    Script script = Script.createCluster().write(A).sync(A).replicate(A, B).commit(A, 2);
+    Script script = Script.createCluster().proposeCommand(A).syncLog(A).replicateLog(A, B).commitIndex(A, 2);
     script
-        .crash(B)
-        .start(B, Event.DiskOrigin.REPLACED)
-        .recover(B, 0)
+        .crashNode(B)
+        .startNode(B, Event.DiskOrigin.REPLACED)
+        .recoverNode(B, 0)
         .storeVote(C, 2, C)
         .grantVote(B, C);
     assertThat(script.validateByNode(script.records).undecidedReasons())
@@ -224,20 +224,20 @@ class UnorderedValidatorTest {
   @ParameterizedTest
   @CsvSource({"0,VIOLATION", "1,PASS"})
   void findsAWriteThatALeaderAcknowledgesBeforeItsCommit(int missingCount, Verdict expected) {
-    Script script = Script.createCluster().write(A).sync(A).replicate(A, B);
+    Script script = Script.createCluster().proposeCommand(A).syncLog(A).replicateLog(A, B);
     script.nodes[A].sequence += missingCount;
-    script.emit(A, new Event.WriteAcknowledged(1, script.nodes[A].log.get(1).commandHash(), 2));
+    script.emitEvent(A, new Event.WriteAcknowledged(1, script.nodes[A].log.get(1).commandHash(), 2));
     assertThat(script.validateByNode(script.records).verdict()).isEqualTo(expected);
   }
 
   @ParameterizedTest
   @CsvSource({"true,PASS", "false,INCONCLUSIVE"})
   void excusesALostUncommittedEntryOnlyByAConflictingLeader(boolean conflicting, Verdict expected) {
-    Script script = Script.createCluster().write(A).sync(A);
+    Script script = Script.createCluster().proposeCommand(A).syncLog(A);
     if (conflicting) {
-      script.elect(B, 2, C).contact(B, A, Kind.HEARTBEAT, 0);
+      script.electLeader(B, 2, C).deliverLeaderMessage(B, A, Kind.HEARTBEAT, 0);
     }
-    script.crash(A).start(A).recover(A, 1);
+    script.crashNode(A).startNode(A).recoverNode(A, 1);
     assertThat(script.validateByNode(script.listWithoutCrashRecords()).verdict())
         .isEqualTo(expected);
   }
@@ -246,13 +246,13 @@ class UnorderedValidatorTest {
   void leavesASecondVoteUndecidedOnADiskOfUnknownOrigin() {
     Script script = Script.createCluster();
     script
-        .receive(A, D)
+        .receiveEntries(A, D)
         .storeVote(D, 2, D)
         .grantVote(B, D)
-        .crash(B)
-        .start(B, Event.DiskOrigin.UNKNOWN);
+        .crashNode(B)
+        .startNode(B, Event.DiskOrigin.UNKNOWN);
     script.nodes[B].term = 1;
-    script.recover(B, 1).elect(C, 2, B).save(C, B);
+    script.recoverNode(B, 1).electLeader(C, 2, B).saveEntries(C, B);
     assertThat(script.validateInOrder().finish().verdict()).isEqualTo(Verdict.INCONCLUSIVE);
     assertThat(script.validateByNode(script.records).verdict()).isEqualTo(Verdict.INCONCLUSIVE);
   }

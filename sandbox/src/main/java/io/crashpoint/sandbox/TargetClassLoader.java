@@ -62,7 +62,7 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader, Li
       }
     }
     try (InputStream resource = openEntry(InterceptionPolicy.RESOURCE_NAME)) {
-      policy = InterceptionPolicy.read(resource);
+      policy = InterceptionPolicy.readPolicy(resource);
     }
     rewriter = new ClassRewriter(this::readClass, this::getOrigin, policy);
   }

@@ -75,9 +75,9 @@ public final class SimulatedDisk {
    * Makes every later storage call throw {@code IOException}, without reaching the interceptor or
    * changing anything. Closing a handle still succeeds.
    */
-  public void fence() {
+  public void fenceCalls() {
     volume.getMappingTable().flushStores();
-    volume.getGate().fence();
+    volume.getGate().fenceCalls();
   }
 
   /** Returns a counter that increases with each mutation or sync. */

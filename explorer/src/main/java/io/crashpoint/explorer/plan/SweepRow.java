@@ -45,7 +45,7 @@ public record SweepRow(
         profile, address, 1, violation == null ? 0 : 1, data, voters, histories, configurations);
   }
 
-  SweepRow merge(SweepRow other) {
+  SweepRow mergeRow(SweepRow other) {
     return new SweepRow(
         profile,
         address,

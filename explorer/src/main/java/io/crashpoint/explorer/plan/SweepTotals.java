@@ -38,7 +38,7 @@ final class SweepTotals {
       rows.merge(
           new RowKey(profileIndex, address),
           SweepRow.create(config.profiles().get(profileIndex).name(), address, result),
-          SweepRow::merge);
+          SweepRow::mergeRow);
     } else if (result.verdict() == Verdict.PASS) {
       listedProfileIndexes.add(profileIndex);
     }

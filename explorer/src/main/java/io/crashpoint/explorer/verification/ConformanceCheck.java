@@ -22,7 +22,7 @@ import java.util.Set;
 record ConformanceCheck(String name, boolean optional, String script, List<ExpectedEvent> expectedEvents) {
   /** The check without which no other can pass. */
   static final ConformanceCheck REPLICATION =
-      create(
+      createCheck(
           "replication",
           false,
           "steps: [{write: 5}]",
@@ -51,14 +51,14 @@ record ConformanceCheck(String name, boolean optional, String script, List<Expec
   static List<ConformanceCheck> listFeatureChecks(Set<Capability> capabilities, ClaimLevel level) {
     List<ConformanceCheck> checks = new ArrayList<>();
     checks.add(
-        create(
+        createCheck(
             "restart",
             false,
             "steps: [{write: 5}, {crash: {nodes: all, kind: process-kill}}, {restart: all}]",
             expectRecovery(state -> state.term() > 0, "a term"),
             expectRecovery(state -> !state.entries().isEmpty(), "entries")));
     checks.add(
-        create(
+        createCheck(
             "log truncation",
             false,
             "steps: [{elect: A}, {write: 3}, {isolate: A}, {burst: {count: 3, nodes: A}}, {wait: 100ms}, {elect: [B, C]}, {write: 3}, {heal: all}]",
@@ -67,7 +67,7 @@ record ConformanceCheck(String name, boolean optional, String script, List<Expec
             expectEvent(
                 Event.LogTruncated.class, "report it before conflicting entries are replaced")));
     checks.add(
-        create(
+        createCheck(
             "snapshot",
             true,
             "steps: [{write: 5}, {catch_up: all}, {snapshot: {nodes: all, optional: true}}, {wait: 1s}, {crash: {nodes: all, kind: process-kill}}, {restart: all}]",
@@ -80,7 +80,7 @@ record ConformanceCheck(String name, boolean optional, String script, List<Expec
                 "load the snapshot with KeyValueStateMachine.beginRestore"),
             expectRecovery(state -> state.snapshot() != null, "a snapshot")));
     checks.add(
-        create(
+        createCheck(
             "snapshot install",
             true,
             "steps: [{elect: A}, {isolate: B}, {write: 200}, {snapshot: {nodes: all, optional: true}}, {wait: 1s}, {write: 2}, {heal: all}]",
@@ -95,7 +95,7 @@ record ConformanceCheck(String name, boolean optional, String script, List<Expec
                 Event.InstallFinished.class, "report it when the peer's snapshot is durable")));
     if (level.includes(ClaimLevel.VOTERS)) {
       checks.add(
-          create(
+          createCheck(
               "voter change",
               true,
               "steps: [{elect: A}, {write: 3}, {change_voters: {to: [A, B, D], optional: true}}]",
@@ -111,7 +111,7 @@ record ConformanceCheck(String name, boolean optional, String script, List<Expec
     }
     if (capabilities.contains(Capability.LINEARIZABLE_READS)) {
       checks.add(
-          create(
+          createCheck(
               "reads",
               false,
               "traffic: {read_percent: 50}\nsteps: [{write: 40}]",
@@ -121,7 +121,7 @@ record ConformanceCheck(String name, boolean optional, String script, List<Expec
     }
     if (capabilities.contains(Capability.LEADERSHIP_TRANSFER)) {
       checks.add(
-          create(
+          createCheck(
               "leadership transfer",
               false,
               "steps: [{elect: A}, {write: 3}, {catch_up: all}, {transfer: B}, {wait: 1s}]",
@@ -143,7 +143,7 @@ record ConformanceCheck(String name, boolean optional, String script, List<Expec
         : 0;
   }
 
-  private static ConformanceCheck create(
+  private static ConformanceCheck createCheck(
       String name, boolean optional, String script, ExpectedEvent... expectedEvents) {
     return new ConformanceCheck(name, optional, script, List.of(expectedEvents));
   }

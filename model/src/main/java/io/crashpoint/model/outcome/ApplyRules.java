@@ -39,7 +39,7 @@ final class ApplyRules {
       history.addCommand(event);
     } else if (node.phase == NodeState.Phase.SERVING) {
       // The steps of a recovery are judged together, by the state that it returns.
-      model.reject(
+      model.rejectEvent(
           node,
           defect,
           Comparison.createIncorrect(
@@ -87,7 +87,7 @@ final class ApplyRules {
     Configuration actual = event.configuration();
     Configuration saved = history.configurations.putIfAbsent(event.index(), actual);
     if (saved != null && !saved.equals(actual)) {
-      model.reject(
+      model.rejectEvent(
           node,
           new Defect(
               Rule.WRONG_VOTERS,
@@ -99,7 +99,7 @@ final class ApplyRules {
     }
     Long savedHash = history.findCommandHash(event.index());
     if (savedHash != null && savedHash != 0) {
-      model.reject(
+      model.rejectEvent(
           node,
           Rule.SAVED_ENTRY_LOST,
           "configuration-replaces-command",
@@ -114,7 +114,7 @@ final class ApplyRules {
   void checkWrite(NodeState node, Event.WriteAcknowledged write) {
     Long savedHash = history.findCommandHash(write.index());
     if (savedHash != null && savedHash != write.commandHash()) {
-      model.reject(
+      model.rejectEvent(
           node,
           Rule.UNSAVED_WRITE_ACKNOWLEDGED,
           "other-entry-saved",
@@ -135,7 +135,7 @@ final class ApplyRules {
     }
     node.configuration = history.getConfiguration(state.lastCommandIndex()).getValue();
     if (!history.isSaved(state)) {
-      model.reject(
+      model.rejectEvent(
           node,
           StateMachineRules.createRestoreDefect(state),
           Comparison.createIncorrect("a saved state", formatState(state)),

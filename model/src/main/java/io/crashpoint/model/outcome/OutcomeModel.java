@@ -105,7 +105,7 @@ public final class OutcomeModel {
     if (check.violation() != null) {
       // Keeping the broken promises would report the same loss at every restart.
       node.promises = new Promises(model.history.root);
-      model.reject(check.violation());
+      model.rejectEvent(check.violation());
     }
   }
 

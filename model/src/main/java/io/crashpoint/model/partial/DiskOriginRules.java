@@ -44,7 +44,7 @@ final class DiskOriginRules {
     Vote vote = new Vote(state.term(), state.votedFor());
     if (promises.owed.isMissingFrom(tip)) {
       addUndecided(model, node, Rule.DURABLE_ENTRY_LOST, "a history through " + tip, promises.owed);
-    } else if (!vote.covers(promises.vote)) {
+    } else if (!vote.coversVote(promises.vote)) {
       addUndecided(model, node, Rule.WRONG_RECOVERED_VOTE, vote, promises.vote);
     }
   }

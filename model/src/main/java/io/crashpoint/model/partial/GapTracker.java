@@ -141,7 +141,7 @@ public final class GapTracker {
     node.gap.seen = false;
     node.gap.lastAffectedIndex = 0;
     node.gap.hiddenGrantTerm = 0;
-    node.gap.captures.clear();
+    node.gap.captures.clearCaptures();
     DiskOriginRules.checkRecovered(model, node, state);
     HiddenTruncationRules.checkRecovered(model, node, state);
     LostTailRules.recordRecovery(model, node, state, Objects.requireNonNull(node.log.tip));

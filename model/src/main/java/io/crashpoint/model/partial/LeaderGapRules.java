@@ -86,7 +86,7 @@ final class LeaderGapRules {
         && index > node.log.commit.index
         && index >= term.firstIndex
         && node.vote.leaderMessageTerm <= term.number) {
-      model.reject(
+      model.rejectEvent(
           node,
           rule,
           cause,

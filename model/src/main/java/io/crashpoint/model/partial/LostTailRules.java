@@ -98,9 +98,9 @@ final class LostTailRules {
 
   private static void checkVote(Model model, int peer, Vote promised, Restart.Recovery recovery) {
     Vote recovered = new Vote(recovery.state().term(), recovery.state().votedFor());
-    if (!recovered.covers(promised)) {
+    if (!recovered.coversVote(promised)) {
       RecoveryObligation obligation = recovery.obligation();
-      model.reject(
+      model.rejectEvent(
           new Defect(
                   Rule.WRONG_RECOVERED_VOTE,
                   recovered.term() < promised.term() ? "term-lost" : "vote-lost",
@@ -129,7 +129,7 @@ final class LostTailRules {
         history.getCommonPrefix(entry, history.getCommittedThrough(acknowledgement.term()));
     if (owed.isMissingFrom(recovery.tip())) {
       RecoveryObligation obligation = recovery.obligation();
-      model.reject(
+      model.rejectEvent(
           new Defect(
                   Rule.DURABLE_ENTRY_LOST,
                   "acknowledged-entries-missing",

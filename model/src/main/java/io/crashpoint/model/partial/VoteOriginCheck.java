@@ -119,7 +119,7 @@ public final class VoteOriginCheck implements EventSink {
     boolean precedesCampaign = false;
     Vote storedVote = findStoredVote(event);
     if (storedVote != null) {
-      precedesCampaign = !storedVote.covers(unverified.vote());
+      precedesCampaign = !storedVote.coversVote(unverified.vote());
       campaignObserved |= storedVote.equals(unverified.vote());
       campaignEventCount++;
     } else if (event instanceof Event.EntryAppended appended) {

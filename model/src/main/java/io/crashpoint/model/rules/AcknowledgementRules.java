@@ -34,7 +34,7 @@ public final class AcknowledgementRules {
     }
     boolean late = message.term() < node.term;
     if (late && message.index() > node.log.highestIndexInEarlierTerms) {
-      model.reject(
+      model.rejectEvent(
           node,
           Rule.TERM_REGRESSION,
           "acknowledged-in-earlier-term",
@@ -47,8 +47,8 @@ public final class AcknowledgementRules {
     }
     Vote promised = new Vote(message.term(), NodeSet.NO_NODE);
     if (term.leader == receiver) {
-      if (node.vote.durable != null && !node.vote.durable.covers(promised)) {
-        model.reject(
+      if (node.vote.durable != null && !node.vote.durable.coversVote(promised)) {
+        model.rejectEvent(
             node,
             Rule.ACKNOWLEDGED_BEFORE_DURABLE,
             "term-not-durable",
@@ -104,7 +104,7 @@ public final class AcknowledgementRules {
 
   private static void rejectAcknowledgement(
       Model model, NodeState node, Message message, String cause, String reason) {
-    model.reject(
+    model.rejectEvent(
         node,
         Rule.ACKNOWLEDGED_BEFORE_DURABLE,
         cause,

@@ -26,7 +26,7 @@ public final class ClientRules {
   public static void checkWrite(Model model, NodeState node, Event.WriteAcknowledged write) {
     Entry entry = StateMachineRules.findSaved(model, node, write.index());
     if (entry == null && model.complete) {
-      model.reject(
+      model.rejectEvent(
           node,
           Rule.UNSAVED_WRITE_ACKNOWLEDGED,
           "index-not-saved",
@@ -37,7 +37,7 @@ public final class ClientRules {
     } else if (entry != null
         && entry.content != null
         && entry.content.commandHash() != write.commandHash()) {
-      model.reject(
+      model.rejectEvent(
           node,
           Rule.UNSAVED_WRITE_ACKNOWLEDGED,
           "other-entry-saved",
@@ -75,7 +75,7 @@ public final class ClientRules {
   private static void rejectRead(
       Model model, NodeState node, String cause, StateDigest state, String expected) {
     String actual = StateMachineRules.formatState(state);
-    model.reject(
+    model.rejectEvent(
         node,
         new Defect(
             Rule.STALE_READ, cause, "answered a read from " + actual + "; expected " + expected),

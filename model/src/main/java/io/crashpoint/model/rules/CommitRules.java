@@ -27,7 +27,7 @@ public final class CommitRules {
     Entry entry = node.log.findEntry(index);
     if (entry == null) {
       if (node.log.tip != null && index > node.log.tip.index && !node.gap.seen) {
-        model.reject(
+        model.rejectEvent(
             node,
             Rule.UNSAVED_ENTRY_COMMITTED,
             "commit-beyond-log",
@@ -42,7 +42,7 @@ public final class CommitRules {
       markSaved(model, node, entry);
       model.history.recordCommit(leadership, entry);
     } else if (!acceptSaved(model, node, entry)) {
-      model.reject(
+      model.rejectEvent(
           node,
           Rule.UNSAVED_ENTRY_COMMITTED,
           entry.conflictsWith(model.history.saved)
@@ -84,7 +84,7 @@ public final class CommitRules {
 
   public static void markSaved(Model model, NodeState node, Entry entry) {
     if (entry.conflictsWith(model.history.saved)) {
-      model.reject(
+      model.rejectEvent(
           node,
           Rule.SAVED_ENTRY_LOST,
           "two-saved-histories",
@@ -132,7 +132,7 @@ public final class CommitRules {
     }
     Defect defect = findQuorumDefect(model, node, term, entry, configuration);
     if (defect != null) {
-      model.reject(node, defect, Comparison.UNKNOWN, Comparison.UNKNOWN);
+      model.rejectEvent(node, defect, Comparison.UNKNOWN, Comparison.UNKNOWN);
     }
     // After a gap, node.log.durable is only an upper bound; an observed notice also raises what is
     // owed.

@@ -45,7 +45,7 @@ public final class ElectionRules {
       return;
     }
     if (termNumber < node.term) {
-      model.reject(
+      model.rejectEvent(
           node,
           Rule.TERM_REGRESSION,
           "leads-earlier-term",
@@ -69,7 +69,7 @@ public final class ElectionRules {
     Arrays.fill(node.matchIndexes, 0);
     Defect defect = findMissingEntry(term, model.history.getCommittedThrough(termNumber - 1));
     if (defect != null) {
-      model.reject(node, defect, Comparison.UNKNOWN, Comparison.UNKNOWN);
+      model.rejectEvent(node, defect, Comparison.UNKNOWN, Comparison.UNKNOWN);
     }
   }
 
@@ -83,7 +83,7 @@ public final class ElectionRules {
     if (configuration != null
         && term.number > node.gap.hiddenGrantTerm
         && !Quorums.isMajority(configuration, votes)) {
-      model.reject(
+      model.rejectEvent(
           node,
           Rule.LEADER_WITHOUT_QUORUM,
           "too-few-votes",
@@ -103,7 +103,7 @@ public final class ElectionRules {
         && configuration != null
         && term.votersByCoordinator.values().stream()
             .noneMatch(voters -> Quorums.isMajority(configuration, voters))) {
-      model.reject(
+      model.rejectEvent(
           node,
           Rule.LEADER_WITHOUT_QUORUM,
           "too-few-votes",
@@ -119,7 +119,7 @@ public final class ElectionRules {
         && new Vote(term.number, node.id).equals(node.vote.durable)) {
       checkElection(model, node, term.number);
     } else if (node.leadership != term) {
-      model.reject(
+      model.rejectEvent(
           node,
           Rule.LOG_MISMATCH,
           "entry-not-from-leader",
@@ -135,7 +135,7 @@ public final class ElectionRules {
     }
     Term term = model.history.getTerm(message.term());
     if (model.complete && term.leader == NodeSet.NO_NODE) {
-      model.reject(
+      model.rejectEvent(
           node,
           Rule.LEADER_WITHOUT_QUORUM,
           "replicated-without-election",
@@ -150,7 +150,7 @@ public final class ElectionRules {
       term.leaderIncarnation = node.incarnation;
       term.leaderSequence = node.sequence;
     } else if (term.leader != node.id) {
-      model.reject(
+      model.rejectEvent(
           node,
           Rule.TWO_LEADERS,
           "two-nodes",
@@ -160,7 +160,7 @@ public final class ElectionRules {
               + NodeSet.formatNode(term.leader)
               + " also leads");
     } else if (term.leaderIncarnation != node.incarnation) {
-      model.reject(
+      model.rejectEvent(
           node,
           Rule.TWO_LEADERS,
           "two-incarnations",

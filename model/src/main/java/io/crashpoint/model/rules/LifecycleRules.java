@@ -84,14 +84,14 @@ public final class LifecycleRules {
   }
 
   public static void rejectEarlyAction(Model model, NodeState node, String action) {
-    model.reject(
+    model.rejectEvent(
         node, Rule.ACTIVE_BEFORE_RECOVERY, action, action + " before its recovery finished");
   }
 
   public static void checkRecovered(Model model, NodeState node, RecoveredState state) {
     History history = model.history;
     RecoveredHistory recovered =
-        RecoveredHistory.locate(history, state, node.disk.formatted || !model.complete);
+        RecoveredHistory.locateState(history, state, node.disk.formatted || !model.complete);
     Entry tip = recovered.tip();
     if (node.disk.formatted && node.incarnation == 1) {
       history.formattedIndex = Math.max(history.formattedIndex, tip.index);
@@ -104,7 +104,7 @@ public final class LifecycleRules {
       // restart.
       node.promises = new Promises(history.root);
       node.phase = NodeState.Phase.SERVING;
-      model.reject(check.violation());
+      model.rejectEvent(check.violation());
     }
     Entry snapshot = Objects.requireNonNullElse(recovered.snapshot(), history.root);
     Entry commit =
@@ -129,7 +129,7 @@ public final class LifecycleRules {
     node.vote.durable = new Vote(state.term(), state.votedFor());
     node.vote.grantTerm = 0;
     node.vote.grants = 0;
-    node.log.reset(snapshot, tip);
+    node.log.resetToRecovered(snapshot, tip);
     node.configuration = state.configuration();
     node.apply.captures.clear();
     node.apply.indexKnown = true;
@@ -148,7 +148,7 @@ public final class LifecycleRules {
       return;
     }
     if (recovering && !diverged) {
-      model.reject(createRecoveryFailure(new RecoveryObligation(model, node), failure));
+      model.rejectEvent(createRecoveryFailure(new RecoveryObligation(model, node), failure));
       return;
     }
     Rule rule =
@@ -159,7 +159,7 @@ public final class LifecycleRules {
           case LEAKED -> Rule.RESOURCE_LEAK;
           case DIVERGED -> Rule.WRONG_WORKLOAD_STATE;
         };
-    model.reject(node, rule, formatKind(failure), formatKind(failure) + ": " + failure.reason());
+    model.rejectEvent(node, rule, formatKind(failure), formatKind(failure) + ": " + failure.reason());
   }
 
   public static Violation createRecoveryFailure(

@@ -31,7 +31,7 @@ public final class LogRules {
       node.log.tip = parent;
     }
     if (parent == null || (node.log.tip != null && parent != node.log.tip)) {
-      model.reject(
+      model.rejectEvent(
           node,
           Rule.LOG_MISMATCH,
           "append-not-contiguous",
@@ -49,7 +49,7 @@ public final class LogRules {
     }
     Entry entry = model.history.defineEntry(content, parent);
     if (entry == null) {
-      model.reject(
+      model.rejectEvent(
           node,
           Rule.LOG_MISMATCH,
           "entry-differs",
@@ -60,7 +60,7 @@ public final class LogRules {
     }
     Entry known = node.log.install == null ? node.log.commit : node.log.install;
     if (entry.index <= known.index && entry.isMissingFrom(known)) {
-      model.reject(
+      model.rejectEvent(
           node,
           Rule.SAVED_ENTRY_LOST,
           "append-replaces-saved-entry",
@@ -118,7 +118,7 @@ public final class LogRules {
   /** A leader only appends, because its voters compared their logs with the whole of its own. */
   static void checkLeaderKeepsLog(Model model, NodeState node, Entry kept) {
     if (node.leadership != null && node.vote.receivedTerm <= node.term) {
-      model.reject(
+      model.rejectEvent(
           node,
           Rule.LOG_MISMATCH,
           "leader-log-replaced",
@@ -182,7 +182,7 @@ public final class LogRules {
 
   private static void rejectDiscard(
       Model model, NodeState node, Entry kept, Entry owed, Defect defect) {
-    model.reject(
+    model.rejectEvent(
         node,
         defect,
         Comparison.createIncorrect("history through " + owed, "history through " + kept),
@@ -196,7 +196,7 @@ public final class LogRules {
   public static void recordDurable(Model model, NodeState node, Event.LogDurable event) {
     Entry entry = model.findEntry(event.index(), event.term());
     if (entry == null || !node.mayHaveHeld(entry)) {
-      model.reject(
+      model.rejectEvent(
           node,
           Rule.LOG_MISMATCH,
           "notice-for-unknown-entry",

@@ -36,12 +36,12 @@ public final class MembershipRules {
             + (parent.index + 1);
     if (parent.index >= model.history.formattedIndex
         && !isOverlappingStep(model.profile, current.configuration(), next)) {
-      model.reject(
+      model.rejectEvent(
           node, Rule.UNSAFE_MEMBERSHIP_CHANGE, "quorums-do-not-overlap", change + " in one step");
     }
     Entry pending = node.leadership == null ? null : findPendingChange(model, node, parent);
     if (pending != null) {
-      model.reject(
+      model.rejectEvent(
           node,
           Rule.UNSAFE_MEMBERSHIP_CHANGE,
           "previous-change-uncommitted",
@@ -52,7 +52,7 @@ public final class MembershipRules {
         (node.leadership != null && node.log.commitKnown && node.log.commit.term != node.leadership)
             || (!model.complete && node.gap.uncommittedTerm == term);
     if (current.configuration().outgoingVoters() == 0 && uncommitted) {
-      model.reject(
+      model.rejectEvent(
           node,
           Rule.UNSAFE_MEMBERSHIP_CHANGE,
           "no-commit-in-own-term",
@@ -117,7 +117,7 @@ public final class MembershipRules {
     Membership expected = last.membership;
     if (model.isEffectiveOnAppend()
         && node.log.install == null
-        && (actual == null || expected.matches(actual, node.joining))) {
+        && (actual == null || expected.matchesConfiguration(actual, node.joining))) {
       // However a gap is filled, any other claim would break this rule now. A joining node's empty
       // configuration is legal only where the initial one is, so the initial one can stand for it.
       node.configuration = Objects.requireNonNullElse(actual, expected.configuration());
@@ -127,7 +127,7 @@ public final class MembershipRules {
       return;
     }
     if (model.isEffectiveOnAppend()
-        ? expected.matches(actual, node.joining)
+        ? expected.matchesConfiguration(actual, node.joining)
         : !node.log.commitKnown
             || expected.matchesSince(node.log.adoptedSnapshot.index, actual, node.joining)) {
       return;
@@ -135,7 +135,7 @@ public final class MembershipRules {
     Entry install = node.log.install;
     if (install != null
         && node.log.installMayBeAdopted
-        && (install.membership == null || install.membership.matches(actual, node.joining))) {
+        && (install.membership == null || install.membership.matchesConfiguration(actual, node.joining))) {
       return;
     }
     String cause = "configuration-entry-ignored";
@@ -144,7 +144,7 @@ public final class MembershipRules {
     } else if (expected.entry().index <= node.log.adoptedSnapshot.index) {
       cause = "snapshot-configuration-ignored";
     }
-    model.reject(
+    model.rejectEvent(
         node,
         new Defect(
             Rule.WRONG_VOTERS,
@@ -168,8 +168,8 @@ public final class MembershipRules {
         && node.log.commitKnown
         && committed != null
         && node.configuration != null
-        && !committed.matches(node.configuration, node.joining)) {
-      model.reject(
+        && !committed.matchesConfiguration(node.configuration, node.joining)) {
+      model.rejectEvent(
           node,
           Rule.UNSAFE_MEMBERSHIP_CHANGE,
           "campaign-with-unapplied-change",
@@ -185,7 +185,7 @@ public final class MembershipRules {
     if (expected == null || actual == null) {
       return Comparison.UNKNOWN;
     }
-    return expected.matches(actual, joining)
+    return expected.matchesConfiguration(actual, joining)
         ? Comparison.createCorrect(actual)
         : Comparison.createIncorrect(expected.configuration(), actual);
   }

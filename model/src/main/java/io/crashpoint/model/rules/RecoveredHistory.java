@@ -24,7 +24,7 @@ public record RecoveredHistory(@Nullable Entry snapshot, Entry tip, @Nullable De
    * @param defineEntries whether to add entries that the tree lacks; otherwise the tree is only
    *     read
    */
-  public static RecoveredHistory locate(
+  public static RecoveredHistory locateState(
       History history, RecoveredState state, boolean defineEntries) {
     SnapshotMetadata metadata = state.snapshot();
     Entry snapshot = history.root;

@@ -219,7 +219,7 @@ public final class RecoveryRules {
     if (metadata != null
         && recovered.snapshot() != null
         && snapshot.membership != null
-        && !snapshot.membership.matches(
+        && !snapshot.membership.matchesConfiguration(
             metadata.configuration(), obligation.joining || snapshot.index == 0)) {
       return new Mismatch(
           new Defect(
@@ -256,7 +256,7 @@ public final class RecoveryRules {
       RecoveredState state) {
     Configuration actual = state.configuration();
     if (model.isEffectiveOnAppend()) {
-      return newest == null || newest.matches(actual, obligation.joining) ? null : newest;
+      return newest == null || newest.matchesConfiguration(actual, obligation.joining) ? null : newest;
     }
     Membership committed = newest;
     while (committed != null && isUnsaved(model, obligation, committed.entry())) {
@@ -309,7 +309,7 @@ public final class RecoveryRules {
   /** Returns the defect if {@code state} lacks the term or vote that the node promised. */
   public static @Nullable Defect findLostVote(RecoveryObligation obligation, RecoveredState state) {
     Vote vote = new Vote(state.term(), state.votedFor());
-    return vote.covers(obligation.vote)
+    return vote.coversVote(obligation.vote)
         ? null
         : new Defect(
             Rule.WRONG_RECOVERED_VOTE,

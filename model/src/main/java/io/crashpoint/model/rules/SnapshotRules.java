@@ -31,7 +31,7 @@ public final class SnapshotRules {
     }
     Comparison data = compareCaptures(node, entry);
     if (data.answer() == Answer.INCORRECT) {
-      model.reject(
+      model.rejectEvent(
           node,
           new Defect(
               Rule.WRONG_SNAPSHOT_DATA,
@@ -96,7 +96,7 @@ public final class SnapshotRules {
     if (event.lastIndex() != entry.index) {
       if (event.lastIndex() < entry.index
           || (tip != null && (entry.isMissingFrom(tip) || event.lastIndex() > tip.index))) {
-        model.reject(
+        model.rejectEvent(
             node,
             new Defect(
                 Rule.LOG_MISMATCH,
@@ -153,7 +153,7 @@ public final class SnapshotRules {
             atIndex == null ? null : atIndex.membership, snapshot.configuration(), node.joining);
     if (entry == null || !CommitRules.acceptSaved(model, node, entry)) {
       String position = Entry.formatPosition(snapshot.index(), snapshot.term());
-      model.reject(
+      model.rejectEvent(
           node,
           new Defect(
               Rule.WRONG_SNAPSHOT_DATA,
@@ -164,7 +164,7 @@ public final class SnapshotRules {
               "snapshot at " + position),
           voters);
     } else if (voters.answer() == Answer.INCORRECT) {
-      model.reject(
+      model.rejectEvent(
           node,
           new Defect(
               Rule.WRONG_SNAPSHOT_VOTERS,

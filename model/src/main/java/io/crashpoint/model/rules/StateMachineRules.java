@@ -46,7 +46,7 @@ public final class StateMachineRules {
 
   private static void rejectApply(
       Model model, NodeState node, String cause, StateDigest actual, String expected) {
-    model.reject(
+    model.rejectEvent(
         node,
         new Defect(
             Rule.WRONG_APPLY,
@@ -68,7 +68,7 @@ public final class StateMachineRules {
           node.log.install == null && state.intact()
               ? model.history.findSaved(state.lastCommandIndex())
               : node.log.install;
-      model.reject(
+      model.rejectEvent(
           node,
           createRestoreDefect(state),
           Comparison.createIncorrect(

@@ -21,13 +21,13 @@ public final class VoteRules {
   public static void checkDurable(Model model, NodeState node, Vote vote) {
     Vote previous = node.vote.durable == null ? node.promises.vote : node.vote.durable;
     if (vote.term() < previous.term()) {
-      model.reject(
+      model.rejectEvent(
           node,
           Rule.TERM_REGRESSION,
           "durable-term-lowered",
           "stored " + vote + " after " + previous);
-    } else if (!vote.covers(previous)) {
-      model.reject(
+    } else if (!vote.coversVote(previous)) {
+      model.rejectEvent(
           node,
           Rule.DOUBLE_VOTE,
           vote.candidate() == NodeSet.NO_NODE ? "vote-cleared" : "vote-replaced",
@@ -64,7 +64,7 @@ public final class VoteRules {
     // A vote that may have been cast earlier is repeated without a comparison of logs. It is then
     // bound only by what the node acknowledged in earlier terms.
     Promises promises = node.promises;
-    if (node.vote.durable != null && !node.vote.durable.covers(requested)) {
+    if (node.vote.durable != null && !node.vote.durable.coversVote(requested)) {
       node.vote.requests[candidate] = new VoteState.Request(message, promises.owed);
     } else if (promises.acknowledgedTerm < message.term()) {
       node.vote.requests[candidate] = new VoteState.Request(message, promises.acknowledged);
@@ -101,7 +101,7 @@ public final class VoteRules {
         && message.logTerm() != 0
         && node.vote.receivedTerm < message.term()
         && isBehind(tip.term.number, tip.index, message.logTerm(), message.index())) {
-      model.reject(
+      model.rejectEvent(
           node,
           Rule.VOTE_FOR_STALE_LOG,
           "log-overstated",
@@ -125,10 +125,10 @@ public final class VoteRules {
       earlier = node.disk.lostVotes.get(vote.term());
     }
     if (earlier != null && earlier != vote.candidate()) {
-      model.reject(node, Rule.DOUBLE_VOTE, "two-candidates", formatVotes(earlier, vote));
+      model.rejectEvent(node, Rule.DOUBLE_VOTE, "two-candidates", formatVotes(earlier, vote));
     }
-    if (node.vote.durable != null && !node.vote.durable.covers(vote)) {
-      model.reject(
+    if (node.vote.durable != null && !node.vote.durable.coversVote(vote)) {
+      model.rejectEvent(
           node,
           Rule.VOTE_BEFORE_DURABLE,
           action + "-before-durable",
@@ -192,7 +192,7 @@ public final class VoteRules {
     boolean carriesLogTerm = request.logTerm() != 0 || request.index() == 0;
     if (carriesLogTerm
         && isBehind(request.logTerm(), request.index(), owed.term.number, owed.index)) {
-      model.reject(
+      model.rejectEvent(
           node,
           Rule.VOTE_FOR_STALE_LOG,
           cause,

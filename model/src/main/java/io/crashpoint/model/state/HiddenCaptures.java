@@ -61,7 +61,7 @@ public final class HiddenCaptures {
     singleGapCount = 0;
   }
 
-  public void clear() {
+  public void clearCaptures() {
     maxIndex = -1;
     singleIndexes.clear();
   }

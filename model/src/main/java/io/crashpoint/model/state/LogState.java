@@ -53,7 +53,7 @@ public final class LogState {
   }
 
   /** Starts from a recovered history. */
-  public void reset(Entry recoveredSnapshot, Entry recoveredTip) {
+  public void resetToRecovered(Entry recoveredSnapshot, Entry recoveredTip) {
     tip = recoveredTip;
     highestIndex = recoveredTip.index;
     highestIndexInEarlierTerms = recoveredTip.index;

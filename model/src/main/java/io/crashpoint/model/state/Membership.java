@@ -30,7 +30,7 @@ public record Membership(Configuration configuration, Entry entry, @Nullable Mem
    *
    * @param joining whether the node may be unaware of the initial configuration
    */
-  public boolean matches(Configuration actual, boolean joining) {
+  public boolean matchesConfiguration(Configuration actual, boolean joining) {
     return configuration.equals(actual)
         || (joining && entry.index == 0 && actual.equals(Configuration.EMPTY));
   }
@@ -41,7 +41,7 @@ public record Membership(Configuration configuration, Entry entry, @Nullable Mem
    */
   public boolean matchesSince(long fromIndex, Configuration actual, boolean joining) {
     for (Membership current = this; current != null; current = current.previous) {
-      if (current.matches(actual, joining)) {
+      if (current.matchesConfiguration(actual, joining)) {
         return true;
       } else if (current.entry.index <= fromIndex) {
         return false;

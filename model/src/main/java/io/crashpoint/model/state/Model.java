@@ -78,15 +78,15 @@ public final class Model {
   }
 
   /** Rejects the current event of {@code node}; {@code message} continues the node's name. */
-  public void reject(NodeState node, Rule rule, String cause, String message) {
-    reject(node, new Defect(rule, cause, message), Comparison.UNKNOWN, Comparison.UNKNOWN);
+  public void rejectEvent(NodeState node, Rule rule, String cause, String message) {
+    rejectEvent(node, new Defect(rule, cause, message), Comparison.UNKNOWN, Comparison.UNKNOWN);
   }
 
-  public void reject(NodeState node, Defect defect, Comparison data, Comparison voters) {
-    reject(defect.createViolation(node, data, voters));
+  public void rejectEvent(NodeState node, Defect defect, Comparison data, Comparison voters) {
+    rejectEvent(defect.createViolation(node, data, voters));
   }
 
-  public void reject(Violation violation) {
+  public void rejectEvent(Violation violation) {
     if (enabledRules.contains(violation.rule())) {
       throw new Rejection(violation);
     }

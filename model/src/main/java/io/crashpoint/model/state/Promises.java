@@ -91,7 +91,7 @@ public final class Promises {
   }
 
   public void raiseVote(Vote promised) {
-    if (!vote.covers(promised)) {
+    if (!vote.coversVote(promised)) {
       vote = promised;
       if (requestedVotes != null) {
         requestedVotes =

@@ -7,7 +7,7 @@ public record Vote(long term, int candidate) {
   public static final Vote NONE = new Vote(0, NodeSet.NO_NODE);
 
   /** Returns whether a node that holds this vote still satisfies {@code earlier}. */
-  public boolean covers(Vote earlier) {
+  public boolean coversVote(Vote earlier) {
     return term > earlier.term
         || (term == earlier.term
             && (earlier.candidate == NodeSet.NO_NODE || candidate == earlier.candidate));

@@ -213,8 +213,8 @@ public final class TraceValidator implements EventSink {
     // What formatting wrote enters the shared tree only with a real recovery.
     RecoveredHistory recovered =
         obligation.formatted
-            ? RecoveredHistory.locate(new History(model.initialConfiguration), state, true)
-            : RecoveredHistory.locate(model.history, state, false);
+            ? RecoveredHistory.locateState(new History(model.initialConfiguration), state, true)
+            : RecoveredHistory.locateState(model.history, state, false);
     return RecoveryRules.checkRecovery(model, obligation, state, recovered);
   }
 

@@ -16,25 +16,25 @@ public final class MonitorCalls {
     Objects.requireNonNull(object);
     ThreadScheduler scheduler = ThreadScheduler.findCurrent();
     if (scheduler != null) {
-      scheduler.getMonitors().enter(object);
+      scheduler.getMonitors().enterMonitor(object);
     }
   }
 
   public static void exitMonitor(Object object) {
     ThreadScheduler scheduler = ThreadScheduler.findCurrent();
     if (scheduler != null) {
-      scheduler.getMonitors().exit(object);
+      scheduler.getMonitors().exitMonitor(object);
     }
   }
 
   /** Enters a monitor in a class whose static fields parallel simulations share. */
   public static void enterSharedMonitor(Object object) {
     enterMonitor(object);
-    SharedLocks.lock(Sandbox.getCurrent(), object);
+    SharedLocks.lockObject(Sandbox.getCurrent(), object);
   }
 
   public static void exitSharedMonitor(Object object) {
-    SharedLocks.unlock(Sandbox.getCurrent(), object);
+    SharedLocks.unlockObject(Sandbox.getCurrent(), object);
     exitMonitor(object);
   }
 

@@ -197,7 +197,7 @@ public class SimulatedThread implements Runnable {
     if (timeoutNanos == 0) {
       scheduler.yieldProcessor();
     } else if (!scheduler.getCurrentThread().isInterrupted()) {
-      scheduler.block(WaitKind.INTERRUPTIBLE, timeoutNanos);
+      scheduler.blockThread(WaitKind.INTERRUPTIBLE, timeoutNanos);
     }
     if (interrupted()) {
       throw new InterruptedException("sleep interrupted");

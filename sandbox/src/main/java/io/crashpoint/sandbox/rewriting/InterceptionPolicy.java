@@ -26,7 +26,7 @@ public record InterceptionPolicy(
     List<String> isolatedClasses) {
   public static final String RESOURCE_NAME = "META-INF/crashpoint/interception.properties";
 
-  public static InterceptionPolicy read(@Nullable InputStream resource) throws IOException {
+  public static InterceptionPolicy readPolicy(@Nullable InputStream resource) throws IOException {
     Properties properties = new Properties();
     if (resource != null) {
       properties.load(resource);

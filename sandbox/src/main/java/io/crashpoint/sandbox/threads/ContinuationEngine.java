@@ -76,7 +76,7 @@ final class ContinuationEngine implements Engine {
   }
 
   @Override
-  public void suspend(ScheduledThread thread) {
+  public void suspendThread(ScheduledThread thread) {
     try {
       Handles.YIELD.invokeExact();
     } catch (Error error) {

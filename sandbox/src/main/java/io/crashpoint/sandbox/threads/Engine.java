@@ -6,7 +6,7 @@ interface Engine {
   void runThreads();
 
   /** Suspends the running {@code thread} until the scheduler selects it again. */
-  void suspend(ScheduledThread thread);
+  void suspendThread(ScheduledThread thread);
 
   /** Frees the stack of a suspended {@code thread} whose node has ended. */
   void discardStack(ScheduledThread thread);

@@ -35,7 +35,7 @@ public final class Monitors {
     this.scheduler = scheduler;
   }
 
-  public void enter(Object object) {
+  public void enterMonitor(Object object) {
     Monitor monitor = findMonitor(object);
     if (monitor == null) {
       monitor = spareMonitor == null ? new Monitor() : spareMonitor;
@@ -44,17 +44,17 @@ public final class Monitors {
       activeMonitors.add(monitor);
     }
     monitor.useCount++;
-    acquire(monitor, 1);
+    acquireMonitor(monitor, 1);
   }
 
-  public void exit(Object object) {
+  public void exitMonitor(Object object) {
     Monitor monitor = findMonitor(object);
     // The handler of a synchronized block covers itself, so an exception here would loop forever.
     if (monitor == null || monitor.owner != scheduler.getCurrentThread()) {
       return;
     }
     if (--monitor.holdCount == 0) {
-      release(monitor);
+      releaseMonitor(monitor);
     }
     if (--monitor.useCount == 0) {
       activeMonitors.remove(activeMonitors.lastIndexOf(monitor));
@@ -80,10 +80,10 @@ public final class Monitors {
     }
     int holdCount = monitor.holdCount;
     monitor.waiters.add(thread);
-    release(monitor);
-    scheduler.block(WaitKind.INTERRUPTIBLE, timeoutNanos);
+    releaseMonitor(monitor);
+    scheduler.blockThread(WaitKind.INTERRUPTIBLE, timeoutNanos);
     boolean notified = !monitor.waiters.remove(thread);
-    acquire(monitor, holdCount);
+    acquireMonitor(monitor, holdCount);
     if (!notified && thread.clearInterrupt()) {
       throw new InterruptedException();
     }
@@ -95,28 +95,28 @@ public final class Monitors {
     for (int count = 0; count < maxCount && !waiters.isEmpty(); count++) {
       ScheduledThread waiter = waiters.remove(0);
       if (waiter.waitKind == WaitKind.INTERRUPTIBLE) {
-        scheduler.wake(waiter);
+        scheduler.wakeThread(waiter);
       }
     }
   }
 
-  private void acquire(Monitor monitor, int holdCount) {
+  private void acquireMonitor(Monitor monitor, int holdCount) {
     ScheduledThread thread = scheduler.getCurrentThread();
     while (monitor.owner != null && monitor.owner != thread) {
       monitor.entrants.add(thread);
       thread.blocker = monitor;
-      scheduler.block(WaitKind.MONITOR, ThreadScheduler.NO_TIMEOUT);
+      scheduler.blockThread(WaitKind.MONITOR, ThreadScheduler.NO_TIMEOUT);
       thread.blocker = null;
     }
     monitor.owner = thread;
     monitor.holdCount += holdCount;
   }
 
-  private void release(Monitor monitor) {
+  private void releaseMonitor(Monitor monitor) {
     monitor.owner = null;
     monitor.holdCount = 0;
     if (!monitor.entrants.isEmpty()) {
-      monitor.entrants.forEach(scheduler::wake);
+      monitor.entrants.forEach(scheduler::wakeThread);
       monitor.entrants.clear();
     }
   }

@@ -40,12 +40,12 @@ final class PlatformEngine implements Engine {
       this.owner = owner;
     }
 
-    void grant() {
+    void grantTurn() {
       granted = true;
       LockSupport.unpark(owner);
     }
 
-    void await() {
+    void awaitTurn() {
       boolean interrupted = false;
       while (!granted) {
         LockSupport.park(PlatformEngine.this);
@@ -72,7 +72,7 @@ final class PlatformEngine implements Engine {
     ScheduledThread first = scheduler.selectNextThread();
     if (first != null) {
       passTurn(first);
-      simulationTurn.await();
+      simulationTurn.awaitTurn();
     }
     if (failure instanceof Error error) {
       throw error;
@@ -82,27 +82,27 @@ final class PlatformEngine implements Engine {
   }
 
   @Override
-  public void suspend(ScheduledThread thread) {
+  public void suspendThread(ScheduledThread thread) {
     Turn turn = (Turn) Objects.requireNonNull(thread.stack);
     ScheduledThread next = scheduler.selectNextThread();
     if (next != thread) {
       passTurn(next);
-      turn.await();
+      turn.awaitTurn();
     }
   }
 
   @Override
   public void discardStack(ScheduledThread thread) {
     passTurn(thread);
-    simulationTurn.await();
+    simulationTurn.awaitTurn();
   }
 
   private void passTurn(@Nullable ScheduledThread next) {
     executingThread = null;
     if (next == null) {
-      simulationTurn.grant();
+      simulationTurn.grantTurn();
     } else if (next.stack instanceof Turn turn) {
-      turn.grant();
+      turn.grantTurn();
     } else {
       POOL.execute(() -> runBodies(next));
     }

@@ -85,7 +85,7 @@ public final class ScheduledThread {
     if (permit || interrupted) {
       scheduler.chargePoll();
     } else {
-      scheduler.block(WaitKind.PARK, timeoutNanos);
+      scheduler.blockThread(WaitKind.PARK, timeoutNanos);
     }
     permit = false;
   }
@@ -93,14 +93,14 @@ public final class ScheduledThread {
   public void unpark() {
     permit = true;
     if (waitKind == WaitKind.PARK) {
-      wake();
+      endWait();
     }
   }
 
   public void interrupt() {
     interrupted = true;
     if (waitKind == WaitKind.PARK || waitKind == WaitKind.INTERRUPTIBLE) {
-      wake();
+      endWait();
     }
   }
 
@@ -116,12 +116,12 @@ public final class ScheduledThread {
   }
 
   /** Makes this thread runnable if it is waiting. */
-  void wake() {
+  void endWait() {
     if (ThreadScheduler.findCurrent() != scheduler) {
       throw Escapes.blockEscape(
           "a thread of another node is woken through a shared object; list the class whose static"
               + " field holds that object in isolatedClasses");
     }
-    scheduler.wake(this);
+    scheduler.wakeThread(this);
   }
 }

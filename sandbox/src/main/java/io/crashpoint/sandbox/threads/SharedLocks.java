@@ -18,7 +18,7 @@ public final class SharedLocks {
 
   private SharedLocks() {}
 
-  public static void lock(Sandbox sandbox, Object object) {
+  public static void lockObject(Sandbox sandbox, Object object) {
     int stripe = getStripe(object);
     while (OWNERS.get(stripe) != sandbox && !OWNERS.compareAndSet(stripe, null, sandbox)) {
       LockSupport.parkNanos(OWNERS, 1);
@@ -26,7 +26,7 @@ public final class SharedLocks {
     sandbox.getHeldLockStripes().add(stripe);
   }
 
-  public static void unlock(Sandbox sandbox, Object object) {
+  public static void unlockObject(Sandbox sandbox, Object object) {
     List<Integer> stripes = sandbox.getHeldLockStripes();
     Integer stripe = getStripe(object);
     if (stripes.remove(stripe) && !stripes.contains(stripe)) {

@@ -32,11 +32,11 @@ final class StaticFieldTable {
       return running.fields;
     } else if (running != null) {
       running.waiters.add(thread);
-      scheduler.block(WaitKind.MONITOR, ThreadScheduler.NO_TIMEOUT);
+      scheduler.blockThread(WaitKind.MONITOR, ThreadScheduler.NO_TIMEOUT);
       return getFields(index, type);
     }
     Initialization started =
-        new Initialization(StaticFields.create(type), thread, new ArrayList<>());
+        new Initialization(StaticFields.createInstance(type), thread, new ArrayList<>());
     initializations.put(type, started);
     thread.initializerDepth++;
     try {
@@ -46,7 +46,7 @@ final class StaticFieldTable {
     } finally {
       thread.initializerDepth--;
       initializations.remove(type);
-      started.waiters.forEach(scheduler::wake);
+      started.waiters.forEach(scheduler::wakeThread);
     }
     if (index >= initializedFields.length) {
       initializedFields = Arrays.copyOf(initializedFields, 2 * index + 1);

@@ -50,7 +50,7 @@ public abstract class StaticFields {
     Map<Class<?>, Object> instances = sandbox.getRunState().getSingletons();
     StaticFields fields = (StaticFields) instances.get(type);
     if (fields == null) {
-      fields = create(type);
+      fields = createInstance(type);
       instances.put(type, fields);
       fields.initialize();
     }
@@ -65,7 +65,7 @@ public abstract class StaticFields {
     }
   }
 
-  static StaticFields create(Class<?> type) {
+  static StaticFields createInstance(Class<?> type) {
     try {
       return (StaticFields) CONSTRUCTORS.get(type).newInstance();
     } catch (ReflectiveOperationException exception) {

@@ -123,7 +123,7 @@ public final class ThreadScheduler implements NodeProcess {
    */
   public void startTask(ScheduledThread thread, Runnable body) {
     enqueueBody(thread, body);
-    dispatch();
+    dispatchThreads();
   }
 
   /** Sets the thread of a task that runs on the caller's stack and cannot block; null ends it. */
@@ -155,7 +155,7 @@ public final class ThreadScheduler implements NodeProcess {
       long delayMicros =
           policy.chooseDelay(thread, runnableThreads, site, methodHash, object != null);
       if (delayMicros != PreemptionPolicy.NO_SWITCH) {
-        delay(delayMicros);
+        delayThread(delayMicros);
       }
     }
   }
@@ -166,7 +166,7 @@ public final class ThreadScheduler implements NodeProcess {
   }
 
   /** Suspends the running thread until it is woken, or for {@code timeoutNanos} of its clock. */
-  public void block(WaitKind kind, long timeoutNanos) {
+  public void blockThread(WaitKind kind, long timeoutNanos) {
     ScheduledThread thread = getCurrentThread();
     if (thread.stack == null) {
       throw Escapes.blockEscape("a task blocks" + Escapes.THREAD_ADVICE);
@@ -179,18 +179,18 @@ public final class ThreadScheduler implements NodeProcess {
       startWait(thread, kind, -1);
       deadlocks.checkWait(thread);
     }
-    suspend(thread);
+    suspendThread(thread);
   }
 
   /** Suspends the running thread for {@code delayMicros}; 0 lets the runnable threads go first. */
-  public void delay(long delayMicros) {
+  public void delayThread(long delayMicros) {
     ScheduledThread thread = getCurrentThread();
     if (delayMicros == 0) {
       runnableThreads.add(thread);
     } else {
       startWait(thread, WaitKind.DELAY, delayMicros);
     }
-    suspend(thread);
+    suspendThread(thread);
   }
 
   private void startWait(ScheduledThread thread, WaitKind kind, long timeoutMicros) {
@@ -204,16 +204,16 @@ public final class ThreadScheduler implements NodeProcess {
             if (thread.waitCount == waitCount && thread.waitKind != null) {
               thread.waitKind = null;
               runnableThreads.add(thread);
-              dispatch();
+              dispatchThreads();
             }
           });
     }
   }
 
-  private void suspend(ScheduledThread thread) {
+  private void suspendThread(ScheduledThread thread) {
     SharedLocks.releaseAll(sandbox);
     while (host.isAlive()) {
-      engine.suspend(thread);
+      engine.suspendThread(thread);
       if (!thread.stackRequested) {
         break;
       }
@@ -225,7 +225,7 @@ public final class ThreadScheduler implements NodeProcess {
     }
   }
 
-  void wake(ScheduledThread thread) {
+  void wakeThread(ScheduledThread thread) {
     if (thread.waitKind != null) {
       thread.waitKind = null;
       runnableThreads.add(thread);
@@ -245,7 +245,7 @@ public final class ThreadScheduler implements NodeProcess {
       thread.stackRequested = true;
       runnableThreads.addFirst(thread);
     }
-    dispatch();
+    dispatchThreads();
     return true;
   }
 
@@ -264,10 +264,10 @@ public final class ThreadScheduler implements NodeProcess {
 
   private void dispatchOnSchedule() {
     dispatchScheduled = false;
-    dispatch();
+    dispatchThreads();
   }
 
-  private void dispatch() {
+  private void dispatchThreads() {
     if (!host.isAlive()) {
       return;
     } else if (host.getNowMicros() < pauseEndMicros) {
@@ -359,7 +359,7 @@ public final class ThreadScheduler implements NodeProcess {
       long delayMicros = computeSpinDelay(thread.spinMicros);
       thread.spinMicros += delayMicros;
       thread.loopCost = 0;
-      delay(delayMicros);
+      delayThread(delayMicros);
     }
   }
 

@@ -72,11 +72,11 @@ record ResolvedProfile(
     return Stream.concat(
             Stream.of(target),
             earlierTargets.stream().map(earlier -> new CommonTarget(target, earlier)))
-        .map(claims -> resolve(profile, claims, earlierTargets.size()))
+        .map(claims -> resolveProfile(profile, claims, earlierTargets.size()))
         .toList();
   }
 
-  private static ResolvedProfile resolve(Profile profile, Target target, int earlierCount) {
+  private static ResolvedProfile resolveProfile(Profile profile, Target target, int earlierCount) {
     Map<Setting<?>, List<?>> choices = new LinkedHashMap<>();
     Setting.listSettings()
         .forEach(setting -> choices.put(setting, resolveChoices(profile, setting, target)));

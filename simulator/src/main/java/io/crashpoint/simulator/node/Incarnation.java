@@ -153,7 +153,7 @@ public final class Incarnation implements NodeEnvironment, NodeObserver {
   public DiskState endProcess() {
     DiskState state = disk.captureState();
     runner.markEnded();
-    disk.fence();
+    disk.fenceCalls();
     return state;
   }
 
@@ -168,7 +168,7 @@ public final class Incarnation implements NodeEnvironment, NodeObserver {
       try {
         node.releaseResources();
       } finally {
-        context.sandbox().exit();
+        context.sandbox().exitTask();
       }
     }
   }

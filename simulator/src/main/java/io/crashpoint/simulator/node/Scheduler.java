@@ -197,7 +197,7 @@ public final class Scheduler {
   void awaitTaskTime() {
     long delayMicros = endTaskTime() - queue.getNowMicros();
     if (delayMicros > 0) {
-      Objects.requireNonNull(threads).delay(delayMicros);
+      Objects.requireNonNull(threads).delayThread(delayMicros);
     }
   }
 

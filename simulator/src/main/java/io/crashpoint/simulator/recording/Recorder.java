@@ -87,7 +87,7 @@ public final class Recorder {
         || isEventLimitReached()) {
       lastEvent = event;
       stopped = true;
-      queue.halt();
+      queue.haltRun();
     }
   }
 

@@ -49,7 +49,7 @@ public final class EventQueue {
   }
 
   /** Ends the run: no further action runs, and every wait returns at once. */
-  public void halt() {
+  public void haltRun() {
     halted = true;
   }
 

@@ -153,15 +153,15 @@ public final class Clients {
     }
     sentCount++;
     Operation operation = new Operation();
-    queue.scheduleAfter(context.getElectionTimeouts(1), () -> operation.finish(false));
-    startCall(leader, read, operation::finish);
+    queue.scheduleAfter(context.getElectionTimeouts(1), () -> operation.finishOperation(false));
+    startCall(leader, read, operation::finishOperation);
   }
 
   /** One operation of a closed-loop client, which ends with its reply or its timeout. */
   private final class Operation {
     private boolean finished;
 
-    void finish(boolean success) {
+    void finishOperation(boolean success) {
       if (finished) {
         return;
       }

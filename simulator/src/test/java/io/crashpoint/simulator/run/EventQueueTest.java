@@ -29,7 +29,7 @@ class EventQueueTest {
 
   @Test
   void runsNothingAfterAHalt() {
-    queue.scheduleAt(1, queue::halt);
+    queue.scheduleAt(1, queue::haltRun);
     queue.scheduleAt(2, () -> order.add("late"));
     assertThat(queue.runUntil(() -> false, 100)).isFalse();
     assertThat(order).isEmpty();

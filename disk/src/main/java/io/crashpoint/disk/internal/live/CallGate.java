@@ -17,7 +17,7 @@ public final class CallGate {
     this.interceptor = interceptor;
   }
 
-  public void fence() {
+  public void fenceCalls() {
     isFenced = true;
   }
 
