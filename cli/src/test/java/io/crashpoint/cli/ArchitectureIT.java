@@ -79,8 +79,7 @@ class ArchitectureIT {
         .should()
         .beFreeOfCycles()
         .ignoreDependency(
-            nameMatching("io\\.crashpoint\\.raft\\.(RaftNode|MessageCodec)"),
-            resideInAPackage("io.crashpoint.raft.internal.."))
+            nameMatching("io\\.crashpoint\\.raft\\.(RaftNode|MessageCodec)"), nameMatching(".*\\.raft\\.internal\\.(Encoding|protocol\\.DefaultRaftNode|storage\\.NodeStorage)"))
         .check(classes);
   }
 
