@@ -1,22 +1,14 @@
 package io.crashpoint.campaign;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.io.TempDir;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.crashpoint.report.SummaryWriter;
-import io.crashpoint.scenario.config.CampaignConfig;
-import io.crashpoint.scenario.config.ConfigException;
-import io.crashpoint.scenario.config.ConfigReader;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class FindingFileTest {
   @TempDir Path directory;
@@ -28,18 +20,22 @@ class FindingFileTest {
     writeFile("README", "text");
     writeFile("notes.md", "text");
     writeFile(".git/config", "text");
-    assertThat(FindingFile.readSaved(directory)).map(FindingFile::id).containsExactly("first", "second");
+    assertThat(FindingFile.readSaved(directory))
+        .map(FindingFile::id)
+        .containsExactly("first", "second");
   }
 
   @Test
   void rejectsADirectoryWithoutFindings() {
-    assertThatThrownBy(() -> FindingFile.readSaved(directory)).hasMessageContaining("holds no finding file");
+    assertThatThrownBy(() -> FindingFile.readSaved(directory))
+        .hasMessageContaining("holds no finding file");
   }
 
   @Test
   void rejectsAScenarioWithoutAnId() throws IOException {
     writeFile("a.yaml", "steps: [elect]");
-    assertThatThrownBy(() -> FindingFile.readSaved(directory)).hasMessageContaining("a.yaml: expected a finding file");
+    assertThatThrownBy(() -> FindingFile.readSaved(directory))
+        .hasMessageContaining("a.yaml: expected a finding file");
   }
 
   @Test
@@ -47,21 +43,28 @@ class FindingFileTest {
     writeFinding("findings/listed.yaml", "listed");
     writeFinding("findings/stale.yaml", "stale");
     writeSummary(SummaryWriter.FORMAT_VERSION);
-    assertThat(FindingFile.readBaseline(directory, "raft")).map(FindingFile::id).containsExactly("listed");
+    assertThat(FindingFile.readBaseline(directory, "raft"))
+        .map(FindingFile::id)
+        .containsExactly("listed");
   }
 
   @Test
   void rejectsABaselineOfAnotherTargetOrVersion() throws IOException {
     writeSummary(SummaryWriter.FORMAT_VERSION);
-    assertThatThrownBy(() -> FindingFile.readBaseline(directory, "kafka")).hasMessageContaining("checked target 'raft', not 'kafka'");
+    assertThatThrownBy(() -> FindingFile.readBaseline(directory, "kafka"))
+        .hasMessageContaining("checked target 'raft', not 'kafka'");
     writeSummary(SummaryWriter.FORMAT_VERSION + 1);
-    assertThatThrownBy(() -> FindingFile.readBaseline(directory, "raft")).hasMessageContaining("is not a summary of version");
+    assertThatThrownBy(() -> FindingFile.readBaseline(directory, "raft"))
+        .hasMessageContaining("is not a summary of version");
   }
 
   private void writeSummary(int version) throws IOException {
-    writeFile("summary.json", """
+    writeFile(
+        "summary.json",
+        """
         {"version": %d, "target": "raft", "findings": [{"id": "listed"}]}
-        """.formatted(version));
+        """
+            .formatted(version));
   }
 
   private void writeFinding(String name, String id) throws IOException {

@@ -1,28 +1,13 @@
 package io.crashpoint.campaign;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.io.TempDir;
-import io.crashpoint.explorer.RunResult;
-import io.crashpoint.report.CampaignReport;
-import io.crashpoint.report.SummaryWriter;
-import io.crashpoint.report.html.HtmlReport;
-import io.crashpoint.report.xml.JUnitWriter;
-import io.crashpoint.scenario.config.ConfigException;
-import java.io.BufferedWriter;
-import java.io.Closeable;
+
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class OutputDirectoryTest {
   @TempDir Path directory;
@@ -53,7 +38,9 @@ class OutputDirectoryTest {
 
     new OutputDirectory(directory, input).close();
 
-    assertThat(List.of(input, earlier, other)).filteredOn(Files::exists).containsExactly(input, other);
+    assertThat(List.of(input, earlier, other))
+        .filteredOn(Files::exists)
+        .containsExactly(input, other);
     assertThat(directory.resolve("previous/findings/double-vote-000002.yaml")).exists();
   }
 }

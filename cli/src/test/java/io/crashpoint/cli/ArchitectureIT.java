@@ -1,6 +1,5 @@
 package io.crashpoint.cli;
 
-import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -79,7 +78,9 @@ class ArchitectureIT {
         .should()
         .beFreeOfCycles()
         .ignoreDependency(
-            nameMatching("io\\.crashpoint\\.raft\\.(RaftNode|MessageCodec)"), nameMatching(".*\\.raft\\.internal\\.(Encoding|protocol\\.DefaultRaftNode|storage\\.NodeStorage)"))
+            nameMatching("io\\.crashpoint\\.raft\\.(RaftNode|MessageCodec)"),
+            nameMatching(
+                ".*\\.raft\\.internal\\.(Encoding|protocol\\.DefaultRaftNode|storage\\.NodeStorage)"))
         .check(classes);
   }
 

@@ -48,7 +48,7 @@ public enum Rule {
   WRONG_WORKLOAD_STATE(
       Severity.INCONSISTENCY,
       "A workload's state equals a replay of the committed commands through its applied index."),
-TWO_LEADERS(Severity.UNSAFE_PROTOCOL, "A term has at most one leader."),
+  TWO_LEADERS(Severity.UNSAFE_PROTOCOL, "A term has at most one leader."),
   LEADER_WITHOUT_QUORUM(
       Severity.UNSAFE_PROTOCOL,
       "A node leads only with the votes of a majority of every voter set in force."),

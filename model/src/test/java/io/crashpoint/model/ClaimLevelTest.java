@@ -34,6 +34,10 @@ class ClaimLevelTest {
   record Case(Rule rule, String cause, UnaryOperator<Script> steps) {}
 
   static Stream<Case> listCases() {
+    return Stream.concat(listStateMachineCases(), listClaimCases());
+  }
+
+  private static Stream<Case> listStateMachineCases() {
     return Stream.of(
         new Case(
             Rule.SAVED_ENTRY_LOST,
@@ -44,7 +48,9 @@ class ClaimLevelTest {
             "acknowledged-write-missing",
             script -> applyCommand(script, B, 2, 12, 0)),
         new Case(
-            Rule.WRONG_APPLY, "command-repeated", script -> applyCommand(script, A, 1, 11, FIRST_STATE)),
+            Rule.WRONG_APPLY,
+            "command-repeated",
+            script -> applyCommand(script, A, 1, 11, FIRST_STATE)),
         new Case(
             Rule.WRONG_APPLY,
             "command-never-proposed",
@@ -83,18 +89,26 @@ class ClaimLevelTest {
         new Case(
             Rule.WRONG_SNAPSHOT_DATA,
             "restored-state-not-saved",
-            script -> script.emitEvent(B, new Event.SnapshotRestored(new StateDigest(1, 5, true), 9))),
+            script ->
+                script.emitEvent(B, new Event.SnapshotRestored(new StateDigest(1, 5, true), 9))),
         new Case(
             Rule.INCOHERENT_RECOVERY,
             "gap-after-snapshot",
-            script -> restartNode(script, 1, ABC, new LogEntry(2, 1, 12, null))),
+            script -> restartNode(script, 1, ABC, new LogEntry(2, 1, 12, null))));
+  }
+
+  private static Stream<Case> listClaimCases() {
+    return Stream.of(
         new Case(
-            Rule.TWO_LEADERS, "two-nodes", script -> script.emitEvent(B, new Event.BecameLeader(1))),
+            Rule.TWO_LEADERS,
+            "two-nodes",
+            script -> script.emitEvent(B, new Event.BecameLeader(1))),
         new Case(
             Rule.WRONG_RECOVERED_VOTERS,
             "voters-older-than-history",
             script ->
-                restartNode(script, 1, ABC, new LogEntry(1, 1, 11, null), new LogEntry(2, 1, 0, ABD))),
+                restartNode(
+                    script, 1, ABC, new LogEntry(1, 1, 11, null), new LogEntry(2, 1, 0, ABD))),
         new Case(
             Rule.WRONG_VOTERS,
             "applied-configuration-differs",
@@ -111,10 +125,15 @@ class ClaimLevelTest {
             "acknowledged-entries-missing",
             script ->
                 restartNode(
-                    hearNewLeader(acknowledgeIndex(script, 2)), 2, ABC, new LogEntry(1, 2, 12, null))),
+                    hearNewLeader(acknowledgeIndex(script, 2)),
+                    2,
+                    ABC,
+                    new LogEntry(1, 2, 12, null))),
         new Case(Rule.DOUBLE_VOTE, "two-candidates", script -> grantVote(grantVote(script, A), C)),
         new Case(
-            Rule.WRONG_RECOVERED_VOTE, "vote-lost", script -> restartNode(grantVote(script, C), 2, ABC)));
+            Rule.WRONG_RECOVERED_VOTE,
+            "vote-lost",
+            script -> restartNode(grantVote(script, C), 2, ABC)));
   }
 
   @ParameterizedTest

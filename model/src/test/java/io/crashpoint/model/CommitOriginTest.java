@@ -12,7 +12,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** B leads term 2 and commits index 2 of term 1, whose leader A has no record of its crash. */
 class CommitOriginTest {
-  private final Script script = Script.createCluster().proposeCommand(A).syncLog(A).replicateLog(A, B, C);
+  private final Script script =
+      Script.createCluster().proposeCommand(A).syncLog(A).replicateLog(A, B, C);
 
   private Script skipEvent(int node) {
     script.nodes[node].sequence++;

@@ -80,7 +80,9 @@ class GapEnumerationTest {
 
   private void addRestart(char name, List<LogEntry> log, long term) {
     steps.put(
-        name, script -> script.crashNode(B).startNode(B).recoverNode(B, log, 0, state -> state.term = term));
+        name,
+        script ->
+            script.crashNode(B).startNode(B).recoverNode(B, log, 0, state -> state.term = term));
   }
 
   private Script createTrace(String names) {

@@ -43,7 +43,10 @@ class GapLengthTest {
   @CsvSource({"1,configuration-not-in-history", "2,"})
   void keepsTheConfigurationThroughAnObservedTruncation(int missingCount, String expectedCause) {
     Script script = Scenarios.createDivergedLogs(JOINT).sendMessage(A, C, OTHER);
-    skipEvents(script, A, missingCount).sendMessage(A, C, OTHER).copyEntries(B, A, 2).sendMessage(A, C, OTHER);
+    skipEvents(script, A, missingCount)
+        .sendMessage(A, C, OTHER)
+        .copyEntries(B, A, 2)
+        .sendMessage(A, C, OTHER);
     assertCause(script, expectedCause);
   }
 
@@ -51,7 +54,11 @@ class GapLengthTest {
   @CsvSource({"1,snapshot-configuration-ignored", "2,"})
   void keepsTheConfigurationOfAJoiningNode(int missingCount, String expectedCause) {
     Script script =
-        Script.createCluster().proposeConfiguration(A, JOINT).saveEntries(A, B).saveSnapshot(A).sendMessage(D, A, OTHER);
+        Script.createCluster()
+            .proposeConfiguration(A, JOINT)
+            .saveEntries(A, B)
+            .saveSnapshot(A)
+            .sendMessage(D, A, OTHER);
     skipEvents(script, D, missingCount)
         .sendMessage(D, A, OTHER)
         .startInstall(A, D)
@@ -63,8 +70,13 @@ class GapLengthTest {
   @ParameterizedTest
   @CsvSource({"1,snapshot-configuration-ignored", "2,"})
   void keepsTheConfigurationThroughAnAcknowledgement(int missingCount, String expectedCause) {
-    Script script = skipEvents(Scenarios.createRetainedVoter().sendMessage(B, A, OTHER), B, missingCount);
-    script.acknowledgeIndex(B, A, 2).startInstall(A, B).finishInstall(B, true).sendMessage(B, A, OTHER);
+    Script script =
+        skipEvents(Scenarios.createRetainedVoter().sendMessage(B, A, OTHER), B, missingCount);
+    script
+        .acknowledgeIndex(B, A, 2)
+        .startInstall(A, B)
+        .finishInstall(B, true)
+        .sendMessage(B, A, OTHER);
     assertCause(script, expectedCause);
   }
 
@@ -73,7 +85,10 @@ class GapLengthTest {
   @CsvSource({"0,entry-of-earlier-term", "1,"})
   void hidesAnEarlierLeadersCommitOnlyInItsGap(int missingCount, String expectedCause) {
     Script script = Script.createCluster().proposeCommand(A).syncLog(A).replicateLog(A, B, C);
-    skipEvents(script, A, missingCount).deliverLeaderMessage(A, B, Kind.HEARTBEAT, 0).crashNode(A).electLeader(B, 2, C);
+    skipEvents(script, A, missingCount)
+        .deliverLeaderMessage(A, B, Kind.HEARTBEAT, 0)
+        .crashNode(A)
+        .electLeader(B, 2, C);
     assertCause(script.acknowledgeIndex(C, B, 2).commitIndex(B, 2), expectedCause);
   }
 
@@ -81,7 +96,8 @@ class GapLengthTest {
   @CsvSource({"1,false,no-commit-in-own-term", "1,true,", "2,false,"})
   void hidesACommitOnlyAfterAQuorum(int missingCount, boolean replicated, String expectedCause) {
     Script script = Script.createCluster().electLeader(B, 2, C);
-    skipEvents(replicated ? script.replicateLog(B, C) : script, B, missingCount).proposeConfiguration(B, JOINT);
+    skipEvents(replicated ? script.replicateLog(B, C) : script, B, missingCount)
+        .proposeConfiguration(B, JOINT);
     assertCause(script, expectedCause);
   }
 
@@ -94,7 +110,8 @@ class GapLengthTest {
     }
     script
         .emitEvent(B, new Event.SnapshotCaptured(script.getState(B, 4)))
-        .emitEvent(B, new Event.SnapshotSaved(script.getMetadata(script.nodes[B].log.subList(0, 2))));
+        .emitEvent(
+            B, new Event.SnapshotSaved(script.getMetadata(script.nodes[B].log.subList(0, 2))));
     assertCause(script, expectedCause);
   }
 
@@ -109,7 +126,8 @@ class GapLengthTest {
         .proposeCommand(A)
         .saveEntries(A, B)
         .emitEvent(B, new Event.SnapshotCaptured(script.getState(B, 4)))
-        .emitEvent(B, new Event.SnapshotSaved(script.getMetadata(script.nodes[B].log.subList(0, 2))));
+        .emitEvent(
+            B, new Event.SnapshotSaved(script.getMetadata(script.nodes[B].log.subList(0, 2))));
     assertCause(script, expectedCause);
   }
 
@@ -117,7 +135,10 @@ class GapLengthTest {
   @CsvSource({"true,snapshot-configuration-ignored", "false,"})
   void checksTheVotersWhenAnInstallIsAcknowledged(boolean stale, String expectedCause) {
     Script script = skipEvents(Scenarios.createRetainedVoter(), B, 9).startInstall(A, B);
-    script.finishInstall(B, true).setConfiguration(B, stale ? JOINT : Script.ABD).acknowledgeIndex(B, A, 4);
+    script
+        .finishInstall(B, true)
+        .setConfiguration(B, stale ? JOINT : Script.ABD)
+        .acknowledgeIndex(B, A, 4);
     assertCause(script, expectedCause);
   }
 
@@ -127,7 +148,10 @@ class GapLengthTest {
   void hidesNoTruncationBelowTheCommitIndex(int commitIndex, String expectedCause) {
     Script script = Script.createCluster().proposeCommand(A).syncLog(A).replicateLog(A, B);
     long commitSequence = script.nodes[A].sequence;
-    skipEvents(script.commitIndex(A, 2).commitIndex(B, commitIndex), B, 9).crashNode(B).startNode(B).recoverNode(B, 1);
+    skipEvents(script.commitIndex(A, 2).commitIndex(B, commitIndex), B, 9)
+        .crashNode(B)
+        .startNode(B)
+        .recoverNode(B, 1);
     assertCause(
         script, record -> record.node() == A && record.sequence() >= commitSequence, expectedCause);
   }
@@ -145,7 +169,8 @@ class GapLengthTest {
     if (stillLeads) {
       script.proposeCommand(A).receiveEntries(A, C);
     }
-    assertCause(skipEvents(script, B, 9).crashNode(B).startNode(B).recoverNode(B, 1), expectedCause);
+    assertCause(
+        skipEvents(script, B, 9).crashNode(B).startNode(B).recoverNode(B, 1), expectedCause);
   }
 
   @ParameterizedTest
@@ -170,7 +195,14 @@ class GapLengthTest {
   void assumesNoNoticeForALeadersReplayedAppend() {
     Script script = skipEvents(Script.createCluster(), A, 2).proposeCommand(A);
     long missingSequence = script.nodes[A].sequence;
-    script.proposeCommand(A).replicateLog(A, B, C).commitIndex(A, 3).proposeCommand(A).crashNode(A).startNode(A).recoverNode(A, 1);
+    script
+        .proposeCommand(A)
+        .replicateLog(A, B, C)
+        .commitIndex(A, 3)
+        .proposeCommand(A)
+        .crashNode(A)
+        .startNode(A)
+        .recoverNode(A, 1);
     assertCause(
         script,
         record ->
@@ -180,13 +212,16 @@ class GapLengthTest {
 
   @Test
   void keepsPromisesThroughAGapInAnObservedRecovery() {
-    Script script = Script.createCluster().proposeCommand(A).replicateLog(A, B).crashNode(B).startNode(B);
+    Script script =
+        Script.createCluster().proposeCommand(A).replicateLog(A, B).crashNode(B).startNode(B);
     assertCause(skipEvents(script, B, 9).recoverNode(B, 1), "acknowledged-entries-missing");
   }
 
   @Test
   void hidesNoRecoveryThatIsObservedLater() {
-    Script script = skipEvents(Script.createCluster().crashNode(B).startNode(B), B, 9).acknowledgeIndex(B, A, 1);
+    Script script =
+        skipEvents(Script.createCluster().crashNode(B).startNode(B), B, 9)
+            .acknowledgeIndex(B, A, 1);
     assertCause(script, null);
     assertCause(script.recoverNode(B, 1), "acknowledged");
   }
@@ -196,7 +231,8 @@ class GapLengthTest {
   void usesThePeersRecordOfAVoteInALostTail(long term, int votedFor, String expectedCause) {
     Script script = Script.createCluster();
     long tailStart = script.nodes[B].sequence;
-    recoverVote(script.storeVote(C, 2, C).grantVote(B, C), term, votedFor).deliverMessage(C, B, OTHER);
+    recoverVote(script.storeVote(C, 2, C).grantVote(B, C), term, votedFor)
+        .deliverMessage(C, B, OTHER);
     assertCause(
         script,
         record -> record.node() == B && record.incarnation() == 1 && record.sequence() >= tailStart,
@@ -217,7 +253,8 @@ class GapLengthTest {
   void hidesNoRequestInAGapThatPrecedesItsCampaign(
       int candidateMissingCount, boolean delivered, String expectedCause) {
     Script script = skipEvents(skipEvents(Script.createCluster(), A, candidateMissingCount), B, 1);
-    assertCause(recoverVote(delivered ? script.deliverMessage(B, A, OTHER) : script, 2, A), expectedCause);
+    assertCause(
+        recoverVote(delivered ? script.deliverMessage(B, A, OTHER) : script, 2, A), expectedCause);
   }
 
   @ParameterizedTest
@@ -248,7 +285,12 @@ class GapLengthTest {
   @Test
   void acceptsACampaignOfANodeThatVotedForAnotherOnALostDisk() {
     Script script = Script.createCluster().receiveEntries(A, D).storeVote(D, 2, D).grantVote(C, D);
-    script.crashNode(C).startNode(C, Event.DiskOrigin.REPLACED).recoverNode(C, 0).proposeCommand(A).saveEntries(A, B, C);
+    script
+        .crashNode(C)
+        .startNode(C, Event.DiskOrigin.REPLACED)
+        .recoverNode(C, 0)
+        .proposeCommand(A)
+        .saveEntries(A, B, C);
     script.storeVote(C, 2, C).requestVote(C, B);
     long requestSequence = script.nodes[B].sequence - 1;
     assertThat(recoverVote(script, 2, C).validateInOrder().finish().violations()).isEmpty();

@@ -147,7 +147,8 @@ final class ModelSearch {
         int[] voterIds = NodeSet.toArray(voters);
         int newTerm = term;
         if (!NodeSet.contains(voters, node)) {
-          steps.add(new Step("elect", node, voters, next -> next.electLeader(node, newTerm, voterIds)));
+          steps.add(
+              new Step("elect", node, voters, next -> next.electLeader(node, newTerm, voterIds)));
         }
       }
     }
@@ -161,7 +162,10 @@ final class ModelSearch {
               index ->
                   steps.add(
                       new Step(
-                          "commit", node, index, next -> next.syncLog(node).commitIndex(node, index))));
+                          "commit",
+                          node,
+                          index,
+                          next -> next.syncLog(node).commitIndex(node, index))));
     } else if (lastIndex > state.commitIndex && state.install == null) {
       steps.add(
           new Step(
@@ -192,7 +196,8 @@ final class ModelSearch {
       steps.add(new Step("changeToNew", leader, 0, next -> next.proposeConfiguration(leader, ABD)));
     }
     if (bounds.nodeCount() > D && state.configuration.equals(ABC)) {
-      steps.add(new Step("changeToJoint", leader, 0, next -> next.proposeConfiguration(leader, JOINT)));
+      steps.add(
+          new Step("changeToJoint", leader, 0, next -> next.proposeConfiguration(leader, JOINT)));
     }
     boolean snapshotTaken =
         Arrays.stream(script.nodes)
@@ -213,7 +218,8 @@ final class ModelSearch {
                     next.receiveEntries(leader, follower)
                         .acknowledgeIndex(follower, leader, state.log.size())));
         if (follower == B) {
-          steps.add(new Step("receive", leader, follower, next -> next.receiveEntries(leader, follower)));
+          steps.add(
+              new Step("receive", leader, follower, next -> next.receiveEntries(leader, follower)));
         }
         if (follower == B && !snapshotTaken && state.commitIndex > 0) {
           steps.add(

@@ -34,6 +34,7 @@ final class ProtocolCases {
 
   static Stream<RuleCase> listCases() {
     return Stream.of(
+            listAcknowledgementCases(),
             listLogCases(),
             listCommitCases(),
             listVoteCases(),
@@ -42,7 +43,7 @@ final class ProtocolCases {
         .flatMap(List::stream);
   }
 
-  private static List<RuleCase> listLogCases() {
+  private static List<RuleCase> listAcknowledgementCases() {
     return List.of(
         omitStep(
             Rule.ACKNOWLEDGED_BEFORE_DURABLE,
@@ -53,7 +54,10 @@ final class ProtocolCases {
         omitStep(
             Rule.ACKNOWLEDGED_BEFORE_DURABLE,
             "entries-not-durable",
-            () -> createDivergedLogs(null).receiveEntries(B, A).emitEvent(A, new Event.LogDurable(2, 1)),
+            () ->
+                createDivergedLogs(null)
+                    .receiveEntries(B, A)
+                    .emitEvent(A, new Event.LogDurable(2, 1)),
             script -> script.syncLog(A),
             script -> script.acknowledgeIndex(A, B, 2)),
         omitStep(
@@ -67,7 +71,11 @@ final class ProtocolCases {
             "term-not-durable",
             () -> createCluster().electLeader(B, 2, A),
             script -> script.storeVote(C, 2, NodeSet.NO_NODE),
-            script -> script.acknowledgeIndex(C, B, 1)),
+            script -> script.acknowledgeIndex(C, B, 1)));
+  }
+
+  private static List<RuleCase> listLogCases() {
+    return List.of(
         addStep(
             Rule.ACKNOWLEDGED_ENTRY_DISCARDED,
             "truncation-without-conflict",
@@ -110,9 +118,14 @@ final class ProtocolCases {
         new RuleCase(
             Rule.LOG_MISMATCH,
             "append-not-contiguous",
-            bad -> createSavedWrite().proposeCommand(A).appendEntry(bad ? C : B, new LogEntry(3, 1, 103, null))),
+            bad ->
+                createSavedWrite()
+                    .proposeCommand(A)
+                    .appendEntry(bad ? C : B, new LogEntry(3, 1, 103, null))),
         new RuleCase(
-            Rule.LOG_MISMATCH, "entry-not-from-leader", bad -> createCluster().proposeCommand(bad ? B : A)),
+            Rule.LOG_MISMATCH,
+            "entry-not-from-leader",
+            bad -> createCluster().proposeCommand(bad ? B : A)),
         new RuleCase(
             Rule.LOG_MISMATCH,
             "notice-for-unknown-entry",
@@ -188,7 +201,10 @@ final class ProtocolCases {
         omitStep(
             Rule.UNSAVED_ENTRY_COMMITTED,
             "conflicts-with-saved",
-            () -> createDivergedLogs(null).saveEntries(B, C).deliverLeaderMessage(B, A, Kind.HEARTBEAT, 0),
+            () ->
+                createDivergedLogs(null)
+                    .saveEntries(B, C)
+                    .deliverLeaderMessage(B, A, Kind.HEARTBEAT, 0),
             script -> script.receiveEntries(B, A),
             script -> script.commitIndex(A, 2)),
         omitStep(
@@ -244,7 +260,8 @@ final class ProtocolCases {
                       .sendMessage(C, B, GRANT)
                       .crashNode(C)
                       .startNode(C, Event.DiskOrigin.REPLACED)
-                      .recoverNode(C, List.of(), 0, state -> state.configuration = Configuration.EMPTY);
+                      .recoverNode(
+                          C, List.of(), 0, state -> state.configuration = Configuration.EMPTY);
               return (bad ? script : script.proposeCommand(A).saveEntries(A, B))
                   .storeVote(C, 2, A)
                   .sendMessage(C, A, GRANT);
@@ -256,7 +273,8 @@ final class ProtocolCases {
         new RuleCase(
             Rule.DOUBLE_VOTE,
             "vote-cleared",
-            bad -> createCluster().electLeader(B, 2, C).storeVote(C, bad ? 2 : 3, NodeSet.NO_NODE)));
+            bad ->
+                createCluster().electLeader(B, 2, C).storeVote(C, bad ? 2 : 3, NodeSet.NO_NODE)));
   }
 
   private static List<RuleCase> listElectionCases() {
@@ -276,7 +294,11 @@ final class ProtocolCases {
         omitStep(
             Rule.VOTE_FOR_STALE_LOG,
             "voted-before-catch-up",
-            () -> createSavedWrite().crashNode(B).startNode(B, Event.DiskOrigin.REPLACED).recoverNode(B, 0),
+            () ->
+                createSavedWrite()
+                    .crashNode(B)
+                    .startNode(B, Event.DiskOrigin.REPLACED)
+                    .recoverNode(B, 0),
             script -> script.replicateLog(A, C),
             script -> script.electLeader(C, 2, B)),
         new RuleCase(
@@ -293,7 +315,11 @@ final class ProtocolCases {
         new RuleCase(
             Rule.TERM_REGRESSION,
             "acknowledged-in-earlier-term",
-            bad -> createCluster().electLeader(B, 2, C).proposeCommand(A).replicateLog(bad ? A : B, C)),
+            bad ->
+                createCluster()
+                    .electLeader(B, 2, C)
+                    .proposeCommand(A)
+                    .replicateLog(bad ? A : B, C)),
         new RuleCase(
             Rule.LEADER_WITHOUT_QUORUM,
             "too-few-votes",
@@ -301,7 +327,11 @@ final class ProtocolCases {
         new RuleCase(
             Rule.LEADER_WITHOUT_QUORUM,
             "too-few-votes",
-            bad -> createCluster().proposeConfiguration(A, JOINT).replicateLog(A, B).electLeader(B, 2, D, bad ? E : C)),
+            bad ->
+                createCluster()
+                    .proposeConfiguration(A, JOINT)
+                    .replicateLog(A, B)
+                    .electLeader(B, 2, D, bad ? E : C)),
         new RuleCase(
             Rule.TWO_LEADERS,
             "two-nodes",
@@ -322,7 +352,9 @@ final class ProtocolCases {
         new RuleCase(
             Rule.UNSAFE_MEMBERSHIP_CHANGE,
             "quorums-do-not-overlap",
-            bad -> createCluster(Scenarios.SINGLE_SERVER).proposeConfiguration(A, bad ? ABD : Scenarios.ABCD)),
+            bad ->
+                createCluster(Scenarios.SINGLE_SERVER)
+                    .proposeConfiguration(A, bad ? ABD : Scenarios.ABCD)),
         omitStep(
             Rule.UNSAFE_MEMBERSHIP_CHANGE,
             "previous-change-uncommitted",
@@ -338,14 +370,21 @@ final class ProtocolCases {
         omitStep(
             Rule.UNSAFE_MEMBERSHIP_CHANGE,
             "campaign-with-unapplied-change",
-            () -> createCluster(Scenarios.ON_APPLY).proposeConfiguration(A, Scenarios.ABCD).saveEntries(A, B),
+            () ->
+                createCluster(Scenarios.ON_APPLY)
+                    .proposeConfiguration(A, Scenarios.ABCD)
+                    .saveEntries(A, B),
             script -> script.setConfiguration(B, Scenarios.ABCD),
             script -> script.storeVote(B, 2, B).requestVote(B, C)),
         omitStep(
             Rule.WRONG_VOTERS,
             "configuration-entry-ignored",
             () ->
-                createCluster().proposeConfiguration(A, JOINT).copyEntries(A, B, 2).syncLog(B).acknowledgeIndex(B, A, 2),
+                createCluster()
+                    .proposeConfiguration(A, JOINT)
+                    .copyEntries(A, B, 2)
+                    .syncLog(B)
+                    .acknowledgeIndex(B, A, 2),
             script -> script.updateConfiguration(B),
             script -> script.acknowledgeIndex(B, A, 2)),
         omitStep(

@@ -60,7 +60,9 @@ final class Scenarios {
   /** A holds an uncommitted entry of term 1 at index 2; B leads term 2 with another entry there. */
   static Script createDivergedLogs(Configuration uncommitted) {
     Script script = Script.createCluster();
-    return (uncommitted == null ? script.proposeCommand(A) : script.proposeConfiguration(A, uncommitted))
+    return (uncommitted == null
+            ? script.proposeCommand(A)
+            : script.proposeConfiguration(A, uncommitted))
         .syncLog(A)
         .electLeader(B, 2, C);
   }
@@ -79,7 +81,12 @@ final class Scenarios {
 
   /** A's snapshot ends at index 2, and B acknowledged the uncommitted index 3. */
   static Script createSuffixPastSnapshot() {
-    return Script.createCluster().proposeCommand(A).saveEntries(A, C).saveSnapshot(A).proposeCommand(A).replicateLog(A, B);
+    return Script.createCluster()
+        .proposeCommand(A)
+        .saveEntries(A, C)
+        .saveSnapshot(A)
+        .proposeCommand(A)
+        .replicateLog(A, B);
   }
 
   /**

@@ -112,7 +112,9 @@ final class Script {
   /** The new leader appends and syncs an empty entry. */
   Script becomeLeader(int node) {
     nodes[node].leader = true;
-    return emitEvent(node, new Event.BecameLeader(nodes[node].term)).proposeEntry(node, 0, null).syncLog(node);
+    return emitEvent(node, new Event.BecameLeader(nodes[node].term))
+        .proposeEntry(node, 0, null)
+        .syncLog(node);
   }
 
   Script electLeader(int candidate, long term, int... voters) {
@@ -154,7 +156,9 @@ final class Script {
     Configuration newest = getConfiguration(nodes[node].log);
     boolean onAppend =
         profile.configurationEffect() == ProtocolProfile.ConfigurationEffect.ON_APPEND;
-    return onAppend && !newest.equals(nodes[node].configuration) ? setConfiguration(node, newest) : this;
+    return onAppend && !newest.equals(nodes[node].configuration)
+        ? setConfiguration(node, newest)
+        : this;
   }
 
   Script setConfiguration(int node, Configuration configuration) {
@@ -233,7 +237,8 @@ final class Script {
   Script saveEntries(int leader, int... followers) {
     int index = nodes[leader].log.size();
     syncLog(leader).replicateLog(leader, followers).commitIndex(leader, index).applyEntries(leader);
-    Arrays.stream(followers).forEach(follower -> commitIndex(follower, index).applyEntries(follower));
+    Arrays.stream(followers)
+        .forEach(follower -> commitIndex(follower, index).applyEntries(follower));
     return this;
   }
 
@@ -327,7 +332,9 @@ final class Script {
   }
 
   Script restartNode(int node, Consumer<Recovery> edit) {
-    return crashNode(node).startNode(node).recoverNode(node, nodes[node].log, nodes[node].snapshotIndex, edit);
+    return crashNode(node)
+        .startNode(node)
+        .recoverNode(node, nodes[node].log, nodes[node].snapshotIndex, edit);
   }
 
   Message createMessage(Kind kind, int sender, int index) {

@@ -37,8 +37,16 @@ class SendRestorerTest {
   @Test
   void restoresOnlyOriginalEventsWhicheverAreMissing() {
     Script script = new Script(Script.createCluster());
-    script.deliverMessage(A, B, OTHER).deliverMessage(A, C, OTHER).emitEvent(A, new Event.TimerFired());
-    script.deliverMessage(A, B, OTHER).sendMessage(A, C, OTHER).deliverMessage(A, B, OTHER).crashNode(A).startNode(A);
+    script
+        .deliverMessage(A, B, OTHER)
+        .deliverMessage(A, C, OTHER)
+        .emitEvent(A, new Event.TimerFired());
+    script
+        .deliverMessage(A, B, OTHER)
+        .sendMessage(A, C, OTHER)
+        .deliverMessage(A, B, OTHER)
+        .crashNode(A)
+        .startNode(A);
     script.deliverMessage(A, B, OTHER);
     List<TraceRecord> records = script.records;
     for (int keptMask = 0; keptMask < 1 << records.size(); keptMask++) {

@@ -38,7 +38,8 @@ final class StateCases {
     return Stream.of(
             listSnapshotCases(),
             listStateMachineCases(),
-            listRecoveryCases(),
+            listDurabilityCases(),
+            listCoherenceCases(),
             listVoterCases(),
             listLifecycleCases())
         .flatMap(List::stream);
@@ -84,14 +85,16 @@ final class StateCases {
             bad ->
                 createSavedWrite()
                     .emitEvent(A, new Event.SnapshotCaptured(STATE))
-                    .emitEvent(A, new Event.SnapshotSaved(new SnapshotMetadata(bad ? 1 : 2, 1, ABC)))),
+                    .emitEvent(
+                        A, new Event.SnapshotSaved(new SnapshotMetadata(bad ? 1 : 2, 1, ABC)))),
         new RuleCase(
             Rule.WRONG_SNAPSHOT_DATA,
             "saved-snapshot-of-unsaved-entry",
             bad ->
                 createSavedWrite()
                     .proposeCommand(A)
-                    .emitEvent(A, new Event.SnapshotSaved(new SnapshotMetadata(bad ? 3 : 2, 1, ABC)))),
+                    .emitEvent(
+                        A, new Event.SnapshotSaved(new SnapshotMetadata(bad ? 3 : 2, 1, ABC)))),
         new RuleCase(
             Rule.WRONG_SNAPSHOT_DATA,
             "restored-bytes-damaged",
@@ -155,7 +158,7 @@ final class StateCases {
             script -> script.emitEvent(A, new Event.ReadAnswered(2, STATE))));
   }
 
-  private static List<RuleCase> listRecoveryCases() {
+  private static List<RuleCase> listDurabilityCases() {
     return List.of(
         new RuleCase(
             Rule.DURABLE_ENTRY_LOST,
@@ -164,7 +167,13 @@ final class StateCases {
         new RuleCase(
             Rule.DURABLE_ENTRY_LOST,
             "durable-entries-missing",
-            bad -> createCluster().proposeCommand(A).syncLog(A).crashNode(A).startNode(A).recoverNode(A, bad ? 1 : 2)),
+            bad ->
+                createCluster()
+                    .proposeCommand(A)
+                    .syncLog(A)
+                    .crashNode(A)
+                    .startNode(A)
+                    .recoverNode(A, bad ? 1 : 2)),
         new RuleCase(
             Rule.DURABLE_ENTRY_LOST,
             "acknowledged-entries-missing",
@@ -177,7 +186,11 @@ final class StateCases {
                     .crashNode(B)
                     .startNode(B)
                     .recoverNode(B, 1)),
-        alterRecovery(Rule.INCOHERENT_RECOVERY, "hole-in-log", state -> state.entries.remove(0)),
+        alterRecovery(Rule.INCOHERENT_RECOVERY, "hole-in-log", state -> state.entries.remove(0)));
+  }
+
+  private static List<RuleCase> listCoherenceCases() {
+    return List.of(
         alterRecovery(
             Rule.INCOHERENT_RECOVERY,
             "hole-in-log",
@@ -214,7 +227,10 @@ final class StateCases {
         new RuleCase(
             Rule.INCOHERENT_RECOVERY,
             "commit-not-saved",
-            bad -> createCluster().proposeCommand(A).restartNode(A, state -> state.commitIndex = bad ? 2 : 1)),
+            bad ->
+                createCluster()
+                    .proposeCommand(A)
+                    .restartNode(A, state -> state.commitIndex = bad ? 2 : 1)),
         new RuleCase(
             Rule.INCOHERENT_RECOVERY,
             "state-ahead-of-history",
@@ -227,7 +243,11 @@ final class StateCases {
             "history-never-held",
             Scenarios::createSavedWrite,
             script -> script.receiveEntries(A, C),
-            script -> script.crashNode(C).startNode(C).recoverNode(C, script.nodes[A].log, 0, state -> {})),
+            script ->
+                script
+                    .crashNode(C)
+                    .startNode(C)
+                    .recoverNode(C, script.nodes[A].log, 0, state -> {})),
         new RuleCase(
             Rule.INCOHERENT_RECOVERY,
             "log-conflicts-with-snapshot",
@@ -269,7 +289,8 @@ final class StateCases {
   }
 
   private static List<RuleCase> listLifecycleCases() {
-    Supplier<Script> recovering = () -> createSavedWrite().storeVote(B, 2, B).crashNode(B).startNode(B);
+    Supplier<Script> recovering =
+        () -> createSavedWrite().storeVote(B, 2, B).crashNode(B).startNode(B);
     UnaryOperator<Script> recover = script -> script.recoverNode(B, 2);
     return List.of(
         omitStep(
@@ -299,11 +320,15 @@ final class StateCases {
         new RuleCase(
             Rule.CANNOT_RESTART,
             "stopped",
-            bad -> recovering.get().emitEvent(B, new Event.Failed(Event.FailureKind.STOPPED, "", !bad))),
+            bad ->
+                recovering
+                    .get()
+                    .emitEvent(B, new Event.Failed(Event.FailureKind.STOPPED, "", !bad))),
         new RuleCase(
             Rule.NODE_FAILED,
             "threw",
-            bad -> createCluster().emitEvent(B, new Event.Failed(Event.FailureKind.THREW, "", !bad))),
+            bad ->
+                createCluster().emitEvent(B, new Event.Failed(Event.FailureKind.THREW, "", !bad))),
         addStep(
             Rule.NODE_HUNG,
             "hung",

@@ -77,14 +77,21 @@ class UnorderedValidatorTest {
   void findsAnEarlyAcknowledgementAfterAGap() {
     assertThat(
             listRules(
-                skipEvent(Script.createCluster(), B).proposeCommand(A).receiveEntries(A, B).acknowledgeIndex(B, A, 2)))
+                skipEvent(Script.createCluster(), B)
+                    .proposeCommand(A)
+                    .receiveEntries(A, B)
+                    .acknowledgeIndex(B, A, 2)))
         .containsExactly(Rule.ACKNOWLEDGED_BEFORE_DURABLE);
   }
 
   @Test
   void findsACommitWithoutQuorumAfterAGap() {
     assertThat(
-            listRules(skipEvent(Script.createCluster(), A).proposeCommand(A).replicateLog(A, B).commitIndex(A, 2)))
+            listRules(
+                skipEvent(Script.createCluster(), A)
+                    .proposeCommand(A)
+                    .replicateLog(A, B)
+                    .commitIndex(A, 2)))
         .containsExactly(Rule.COMMIT_WITHOUT_QUORUM);
   }
 
@@ -122,7 +129,11 @@ class UnorderedValidatorTest {
       boolean savedAfterLoss, Verdict expected, Verdict expectedUnordered) {
     Script script = Script.createCluster();
     script.receiveEntries(A, D).storeVote(D, 2, D).grantVote(B, D);
-    script.crashNode(B).startNode(B, Event.DiskOrigin.REPLACED).recoverNode(B, 0).replicateLog(A, B);
+    script
+        .crashNode(B)
+        .startNode(B, Event.DiskOrigin.REPLACED)
+        .recoverNode(B, 0)
+        .replicateLog(A, B);
     if (savedAfterLoss) {
       script.proposeCommand(A).saveEntries(A, C, B);
     }
@@ -136,7 +147,8 @@ class UnorderedValidatorTest {
 
   @Test
   void findsAVoteBeforeTheCatchUpAfterALostDisk() {
-    Script script = Scenarios.createSavedWrite().crashNode(B).startNode(B, Event.DiskOrigin.REPLACED);
+    Script script =
+        Scenarios.createSavedWrite().crashNode(B).startNode(B, Event.DiskOrigin.REPLACED);
     skipEvent(script.recoverNode(B, 0), B).storeVote(C, 2, C).grantVote(B, C);
     assertThat(script.validateByNode(script.records).violations())
         .extracting(Violation::cause)
@@ -198,7 +210,10 @@ class UnorderedValidatorTest {
   @Test
   void leavesALostVoteUndecidedOnADiskOfUnknownOrigin() {
     Script script =
-        Scenarios.createSavedWrite().storeVote(B, 2, B).crashNode(B).startNode(B, Event.DiskOrigin.UNKNOWN);
+        Scenarios.createSavedWrite()
+            .storeVote(B, 2, B)
+            .crashNode(B)
+            .startNode(B, Event.DiskOrigin.UNKNOWN);
     script.nodes[B].term = 1;
     assertThat(script.validateByNode(script.recoverNode(B, 2).records).undecidedReasons())
         .singleElement()
@@ -208,7 +223,8 @@ class UnorderedValidatorTest {
 
   @Test
   void leavesAVoteUndecidedThatMayPrecedeTheCommitOfALostEntry() {
-    Script script = Script.createCluster().proposeCommand(A).syncLog(A).replicateLog(A, B).commitIndex(A, 2);
+    Script script =
+        Script.createCluster().proposeCommand(A).syncLog(A).replicateLog(A, B).commitIndex(A, 2);
     script
         .crashNode(B)
         .startNode(B, Event.DiskOrigin.REPLACED)
@@ -226,7 +242,8 @@ class UnorderedValidatorTest {
   void findsAWriteThatALeaderAcknowledgesBeforeItsCommit(int missingCount, Verdict expected) {
     Script script = Script.createCluster().proposeCommand(A).syncLog(A).replicateLog(A, B);
     script.nodes[A].sequence += missingCount;
-    script.emitEvent(A, new Event.WriteAcknowledged(1, script.nodes[A].log.get(1).commandHash(), 2));
+    script.emitEvent(
+        A, new Event.WriteAcknowledged(1, script.nodes[A].log.get(1).commandHash(), 2));
     assertThat(script.validateByNode(script.records).verdict()).isEqualTo(expected);
   }
 

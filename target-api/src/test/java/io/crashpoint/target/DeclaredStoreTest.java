@@ -105,7 +105,8 @@ class DeclaredStoreTest {
         for (Crash crash : incarnation.crashes) {
           for (DiskModel model : List.of(DiskModel.PROCESS, DiskModel.LINUX, DiskModel.TORN)) {
             for (Loss loss : crash.disk().listLosses(model)) {
-              Incarnation next = new Incarnation(crash.disk().createImage(model, loss)).openStore(atomicity);
+              Incarnation next =
+                  new Incarnation(crash.disk().createImage(model, loss)).openStore(atomicity);
               assertThat(next.calls.size())
                   .isBetween(crash.durableCount(), crash.begunCalls().size());
               assertThat(next.calls).isEqualTo(crash.begunCalls().subList(0, next.calls.size()));

@@ -29,8 +29,8 @@ public interface CampaignRunner extends Closeable {
   }
 
   /**
-   * Called once the reports are written: unless runs are left, the same campaign next starts
-   * at run 0.
+   * Called once the reports are written: unless runs are left, the same campaign next starts at run
+   * 0.
    */
   void markReported() throws IOException, InterruptedException;
 }

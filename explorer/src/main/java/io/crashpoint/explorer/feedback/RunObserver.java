@@ -54,9 +54,7 @@ public final class RunObserver implements RunListener, AutoCloseable {
   }
 
   private boolean isInjected(CallAddress expected) {
-    return faultAddresses.stream()
-        .anyMatch(
-            expected::isSameCall);
+    return faultAddresses.stream().anyMatch(expected::isSameCall);
   }
 
   /** Returns the keys of the site features that the campaign did not know. */

@@ -76,8 +76,7 @@ public final class Prober {
    * promise and is released from none.
    */
   public Probe probeCrash(CapturedCrashPoint point, DiskState disk, FaultEffect effect) {
-    DiskModel model =
-        scenario.settings().getDiskModel(effect.kind());
+    DiskModel model = scenario.settings().getDiskModel(effect.kind());
     IsolatedNode.Recovery recovery =
         recoverImage(point, effect.kind(), disk.createImage(model, effect.loss()));
     long leftovers = hashFiles(recovery.files(), point.roles());

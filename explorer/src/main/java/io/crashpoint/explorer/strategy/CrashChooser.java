@@ -60,7 +60,8 @@ final class CrashChooser implements FaultPolicy {
         crashCountsByRole.computeIfAbsent(
             address.role(), role -> new int[CrashDamageKind.values().length]);
     long count = counts[damageKind.ordinal()];
-    // Few calls can tear, and a tear has the most variants, so tears have the highest sampling rate.
+    // Few calls can tear, and a tear has the most variants, so tears have the highest sampling
+    // rate.
     if (damageKind == CrashDamageKind.NONE
         || random.nextLong(
                 1 + count * count * (damageKind == CrashDamageKind.TORN_DATA ? 1 : 20) / 2)

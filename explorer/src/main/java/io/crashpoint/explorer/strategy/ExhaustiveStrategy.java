@@ -71,7 +71,10 @@ final class ExhaustiveStrategy implements SearchStrategy {
     }
   }
 
-  /** Repeats of a call are sampled less often, or the chunks of a large snapshot would fill the sample. */
+  /**
+   * Repeats of a call are sampled less often, or the chunks of a large snapshot would fill the
+   * sample.
+   */
   private boolean isSampled(CallAddress address) {
     long percent = config.getLong(Option.SWEEP_SAMPLE_PERCENT);
     return percent == 100 || sample.nextLong(100L * address.occurrence()) < percent;

@@ -19,7 +19,8 @@ import java.util.Set;
  * @param optional whether a library may lack the feature
  * @param script the body of a scenario file
  */
-record ConformanceCheck(String name, boolean optional, String script, List<ExpectedEvent> expectedEvents) {
+record ConformanceCheck(
+    String name, boolean optional, String script, List<ExpectedEvent> expectedEvents) {
   /** The check without which no other can pass. */
   static final ConformanceCheck REPLICATION =
       createCheck(

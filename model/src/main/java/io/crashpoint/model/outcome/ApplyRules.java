@@ -1,9 +1,9 @@
 package io.crashpoint.model.outcome;
 
-import io.crashpoint.model.rules.StateMachineRules;
 import static io.crashpoint.model.rules.StateMachineRules.formatState;
 
 import io.crashpoint.model.Rule;
+import io.crashpoint.model.rules.StateMachineRules;
 import io.crashpoint.model.state.Comparison;
 import io.crashpoint.model.state.Defect;
 import io.crashpoint.model.state.Model;

@@ -64,7 +64,8 @@ final class PromiseRules {
   private void castVote(NodeState node, Vote vote) {
     Integer earlier = node.vote.candidatesByTerm.putIfAbsent(vote.term(), vote.candidate());
     if (earlier != null && earlier != vote.candidate()) {
-      model.rejectEvent(node, Rule.DOUBLE_VOTE, "two-candidates", VoteRules.formatVotes(earlier, vote));
+      model.rejectEvent(
+          node, Rule.DOUBLE_VOTE, "two-candidates", VoteRules.formatVotes(earlier, vote));
     }
     node.raiseTerm(vote.term());
     node.promises.raiseVote(vote);

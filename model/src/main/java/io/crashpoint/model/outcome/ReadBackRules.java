@@ -68,9 +68,7 @@ final class ReadBackRules {
     }
     defect = defect == null ? RecoveryRules.findLostVote(obligation, state) : defect;
     return new RecoveryCheck(
-        defect == null
-            ? null
-            : defect.createViolation(obligation, data, voters),
+        defect == null ? null : defect.createViolation(obligation, data, voters),
         data.answer(),
         voters.answer(),
         snapshotIndex > obligation.appliedIndex,

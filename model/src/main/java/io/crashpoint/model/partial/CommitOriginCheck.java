@@ -74,8 +74,7 @@ public final class CommitOriginCheck implements EventSink {
       if (defect == null) {
         return;
       } else if (!node.gap.seen && node.vote.receivedTerm != Long.MAX_VALUE) {
-        violation =
-            defect.createViolation(node, Comparison.UNKNOWN, Comparison.UNKNOWN);
+        violation = defect.createViolation(node, Comparison.UNKNOWN, Comparison.UNKNOWN);
       }
     }
     model.unverifiedCommits.add(

@@ -110,9 +110,7 @@ final class LostTailRules {
                       + NodeSet.formatNode(peer)
                       + " had received its promise of "
                       + promised)
-              .createViolation(obligation,
-                  Comparison.UNKNOWN,
-                  Comparison.UNKNOWN));
+              .createViolation(obligation, Comparison.UNKNOWN, Comparison.UNKNOWN));
     }
   }
 
@@ -139,7 +137,8 @@ final class LostTailRules {
                       + NodeSet.formatNode(leader)
                       + " had received its acknowledgement of "
                       + owed)
-              .createViolation(obligation,
+              .createViolation(
+                  obligation,
                   Comparison.createIncorrect(
                       RecoveryRules.formatExpectedData(owed),
                       RecoveryRules.formatData(recovery.state())),

@@ -150,7 +150,10 @@ public final class VoteOriginCheck implements EventSink {
     return event instanceof Event.VoteDurable vote ? new Vote(vote.term(), vote.votedFor()) : null;
   }
 
-  /** Returns whether a message that follows the campaign can have reached the node before its recovery ended. */
+  /**
+   * Returns whether a message that follows the campaign can have reached the node before its
+   * recovery ended.
+   */
   public boolean hasChain() {
     int candidate = unverified.vote().candidate();
     int[] precedingCounts = countPrecedingSteps(candidate);

@@ -159,7 +159,8 @@ public final class LifecycleRules {
           case LEAKED -> Rule.RESOURCE_LEAK;
           case DIVERGED -> Rule.WRONG_WORKLOAD_STATE;
         };
-    model.rejectEvent(node, rule, formatKind(failure), formatKind(failure) + ": " + failure.reason());
+    model.rejectEvent(
+        node, rule, formatKind(failure), formatKind(failure) + ": " + failure.reason());
   }
 
   public static Violation createRecoveryFailure(
@@ -169,7 +170,8 @@ public final class LifecycleRules {
             Rule.CANNOT_RESTART,
             formatKind(failure),
             formatKind(failure) + " during recovery: " + failure.reason())
-        .createViolation(obligation,
+        .createViolation(
+            obligation,
             new Comparison(
                 Answer.UNKNOWN,
                 RecoveryRules.formatExpectedData(obligation.owed),

@@ -135,7 +135,8 @@ public final class MembershipRules {
     Entry install = node.log.install;
     if (install != null
         && node.log.installMayBeAdopted
-        && (install.membership == null || install.membership.matchesConfiguration(actual, node.joining))) {
+        && (install.membership == null
+            || install.membership.matchesConfiguration(actual, node.joining))) {
       return;
     }
     String cause = "configuration-entry-ignored";

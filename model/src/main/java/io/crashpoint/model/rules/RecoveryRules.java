@@ -49,7 +49,8 @@ public final class RecoveryRules {
     Violation violation =
         defect == null
             ? null
-            : defect.createViolation(obligation,
+            : defect.createViolation(
+                obligation,
                 getComparison(dataMismatch, data, formatData(state)),
                 getComparison(votersMismatch, voters, state.configuration().toString()));
     Entry snapshot = recovered.snapshot();
@@ -256,7 +257,9 @@ public final class RecoveryRules {
       RecoveredState state) {
     Configuration actual = state.configuration();
     if (model.isEffectiveOnAppend()) {
-      return newest == null || newest.matchesConfiguration(actual, obligation.joining) ? null : newest;
+      return newest == null || newest.matchesConfiguration(actual, obligation.joining)
+          ? null
+          : newest;
     }
     Membership committed = newest;
     while (committed != null && isUnsaved(model, obligation, committed.entry())) {

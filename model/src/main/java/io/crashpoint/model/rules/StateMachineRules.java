@@ -112,11 +112,14 @@ public final class StateMachineRules {
   }
 
   /** Returns the defect of a restore of {@code state}, which is not a saved state. */
-public static Defect createRestoreDefect(StateDigest state) {
-return new Defect( Rule.WRONG_SNAPSHOT_DATA, state.intact() ? "restored-state-not-saved" : "restored-bytes-damaged", "restored " + formatState(state));
-}
+  public static Defect createRestoreDefect(StateDigest state) {
+    return new Defect(
+        Rule.WRONG_SNAPSHOT_DATA,
+        state.intact() ? "restored-state-not-saved" : "restored-bytes-damaged",
+        "restored " + formatState(state));
+  }
 
-public static String formatState(StateDigest state) {
+  public static String formatState(StateDigest state) {
     return state.intact()
         ? "state "
             + Long.toHexString(state.digest())

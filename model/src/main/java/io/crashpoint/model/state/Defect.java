@@ -12,8 +12,10 @@ public record Defect(Rule rule, String cause, String message) {
   }
 
   /** Attributes this defect to the event at which {@code obligation} was captured. */
-  public Violation createViolation(RecoveryObligation obligation, Comparison data, Comparison voters) {
-    return createViolation(obligation.node, obligation.incarnation, obligation.sequence, data, voters);
+  public Violation createViolation(
+      RecoveryObligation obligation, Comparison data, Comparison voters) {
+    return createViolation(
+        obligation.node, obligation.incarnation, obligation.sequence, data, voters);
   }
 
   public Violation createViolation(

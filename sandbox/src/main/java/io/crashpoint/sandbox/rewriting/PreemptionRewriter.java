@@ -37,7 +37,9 @@ final class PreemptionRewriter extends ClassNode {
           "java/(lang/StringBuilder\\.(setLength|toString)|io/ByteArrayOutputStream\\.toByteArray)$",
           ".*\\.(reset|update|digest)$");
 
-  /** These calls are so frequent that they are instrumented only in a library with its own threads. */
+  /**
+   * These calls are so frequent that they are instrumented only in a library with its own threads.
+   */
   private static final Pattern COLLECTION_CALLS =
       Pattern.compile(
           "java/util/\\w*(Map|List|Set|Queue|Deque|Collection)\\."

@@ -80,12 +80,12 @@ public final class Sandbox {
   }
 
   /** Begins a task of the node that {@code environment} belongs to, with a new loop budget. */
-  public void enterTask(NodeEnvironment environment) {
-    enterTask(environment, null);
+  public void enter(NodeEnvironment environment) {
+    enter(environment, null);
   }
 
   /** {@code process} holds the node's threads, if its target has any. */
-  public void enterTask(NodeEnvironment environment, @Nullable NodeProcess process) {
+  public void enter(NodeEnvironment environment, @Nullable NodeProcess process) {
     this.process = process;
     this.environment = environment;
     remainingBudget = BASE_BUDGET;
@@ -95,7 +95,7 @@ public final class Sandbox {
   }
 
   /** Ends the task. */
-  public void exitTask() {
+  public void exit() {
     process = null;
     environment = null;
   }

@@ -123,7 +123,7 @@ public final class ThreadScheduler implements NodeProcess {
    */
   public void startTask(ScheduledThread thread, Runnable body) {
     enqueueBody(thread, body);
-    dispatchThreads();
+    dispatch();
   }
 
   /** Sets the thread of a task that runs on the caller's stack and cannot block; null ends it. */
@@ -204,7 +204,7 @@ public final class ThreadScheduler implements NodeProcess {
             if (thread.waitCount == waitCount && thread.waitKind != null) {
               thread.waitKind = null;
               runnableThreads.add(thread);
-              dispatchThreads();
+              dispatch();
             }
           });
     }
@@ -245,7 +245,7 @@ public final class ThreadScheduler implements NodeProcess {
       thread.stackRequested = true;
       runnableThreads.addFirst(thread);
     }
-    dispatchThreads();
+    dispatch();
     return true;
   }
 
@@ -264,10 +264,10 @@ public final class ThreadScheduler implements NodeProcess {
 
   private void dispatchOnSchedule() {
     dispatchScheduled = false;
-    dispatchThreads();
+    dispatch();
   }
 
-  private void dispatchThreads() {
+  private void dispatch() {
     if (!host.isAlive()) {
       return;
     } else if (host.getNowMicros() < pauseEndMicros) {

@@ -93,11 +93,7 @@ final class ScriptResolver {
         if (kind == 0) {
           effect = FaultEffect.drawSlowCall(random, settings.getValue(Setting.ELECTION_TIMEOUT));
         } else if (kind == 1 && capabilities.contains(Capability.IO_ERROR_HANDLING)) {
-          effect =
-              FaultEffect.drawIoError(
-                  random.drawElement(
-                      FaultKind.IO_ERRORS),
-                  random);
+          effect = FaultEffect.drawIoError(random.drawElement(FaultKind.IO_ERRORS), random);
         } else {
           effect = drawn.drawCrash(drawn.drawDuration(), Nodes.NONE);
         }

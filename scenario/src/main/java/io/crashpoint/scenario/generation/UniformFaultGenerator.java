@@ -9,7 +9,6 @@ import io.crashpoint.scenario.step.PhaseFilter;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
-import java.util.List;
 
 /**
  * Generates the crashes, I/O errors and slow calls of a fresh seed. A run's parts are its start and
@@ -77,8 +76,7 @@ final class UniformFaultGenerator {
       }
     }
     for (int index = 0; index < errorCounts[partIndex]; index++) {
-      FaultKind kind =
-          random.drawElement(FaultKind.IO_ERRORS);
+      FaultKind kind = random.drawElement(FaultKind.IO_ERRORS);
       steps.addArmedFault(ALL, FaultEffect.drawIoError(kind, random), callCount, PhaseFilter.ANY);
     }
     for (int index = 0; index < slowCallCounts[partIndex]; index++) {

@@ -1,8 +1,8 @@
 package io.crashpoint.scenario.seed;
 
 /**
- * Keeps the first {@code stepCount} steps and replaces the rest with steps that use a
- * recovered {@code node}.
+ * Keeps the first {@code stepCount} steps and replaces the rest with steps that use a recovered
+ * {@code node}.
  *
  * @param variant seeds those steps
  */

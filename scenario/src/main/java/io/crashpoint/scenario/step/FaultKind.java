@@ -1,7 +1,7 @@
 package io.crashpoint.scenario.step;
 
-import java.util.List;
 import io.crashpoint.disk.IoFault;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What happens to a storage call. */
@@ -16,10 +16,10 @@ public enum FaultKind {
   /** The call succeeds, but returns only after the fault's downtime. */
   SLOW_CALL;
 
-/** The kinds that make a call fail. */
-public static final List<FaultKind> IO_ERRORS = List.of(EIO, ENOSPC, SHORT_WRITE);
+  /** The kinds that make a call fail. */
+  public static final List<FaultKind> IO_ERRORS = List.of(EIO, ENOSPC, SHORT_WRITE);
 
-public boolean isCrash() {
+  public boolean isCrash() {
     return this == PROCESS_KILL || this == POWER_LOSS;
   }
 

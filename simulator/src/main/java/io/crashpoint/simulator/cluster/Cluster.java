@@ -1,6 +1,5 @@
 package io.crashpoint.simulator.cluster;
 
-import io.crashpoint.trace.Configuration;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Mask;
@@ -14,6 +13,7 @@ import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.workload.WorkloadDriver;
+import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;

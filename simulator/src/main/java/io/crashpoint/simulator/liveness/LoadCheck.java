@@ -12,7 +12,6 @@ import io.crashpoint.simulator.workload.Clients;
 import io.crashpoint.simulator.workload.PacedWriter;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.ClaimLevel;
-import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayDeque;

@@ -61,7 +61,7 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
         endWithFailure(FailureClassifier.HANG);
       }
       SharedLocks.releaseAll(sandbox);
-      sandbox.exitTask();
+      sandbox.exit();
     }
     if (runError != null) {
       discardThreads();
@@ -73,7 +73,7 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
   }
 
   void enterSandbox() {
-    context.sandbox().enterTask(incarnation, incarnation.getScheduler().getThreads());
+    context.sandbox().enter(incarnation, incarnation.getScheduler().getThreads());
     context.sandbox().extendBudget(extraIterations);
   }
 

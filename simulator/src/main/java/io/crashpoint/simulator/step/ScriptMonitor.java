@@ -58,9 +58,7 @@ final class ScriptMonitor {
         retriesExhausted = true;
         return cause + ", after " + count + " attempts";
       }
-      context
-          .queue()
-          .advanceTime(context.getElectionTimeouts(RETRY_DELAY_ELECTION_TIMEOUTS));
+      context.queue().advanceTime(context.getElectionTimeouts(RETRY_DELAY_ELECTION_TIMEOUTS));
       cause = attempt.run();
     }
     return cause;

@@ -10,7 +10,6 @@ import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
 import io.crashpoint.trace.ClaimLevel;
-import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.NodeSet;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;

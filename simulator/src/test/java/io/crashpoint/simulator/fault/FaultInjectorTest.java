@@ -1,23 +1,19 @@
 package io.crashpoint.simulator.fault;
-import io.crashpoint.scenario.step.Nodes;
-import io.crashpoint.scenario.step.PhaseFilter;
-import io.crashpoint.scenario.step.Phase;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.Loss;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.crashpoint.disk.IoFault;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.scenario.step.PhaseFilter;
 import io.crashpoint.scenario.step.Step;
-import io.crashpoint.scenario.step.ValueType;
-import io.crashpoint.trace.NodeSet;
-import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 
 class FaultInjectorTest {
   private static final FaultEffect POWER_LOSS = FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL);
@@ -30,7 +26,8 @@ class FaultInjectorTest {
 
     assertThat(injector.findInjection(createAddress(0, CallKind.SYNC, 1))).isNull();
     assertThat(injector.describeMissingFault()).contains("never made that storage call");
-    assertThat(injector.findInjection(createAddress(0, CallKind.SYNC, 2))).isEqualTo(new FaultInjector.Injection(POWER_LOSS, -1));
+    assertThat(injector.findInjection(createAddress(0, CallKind.SYNC, 2)))
+        .isEqualTo(new FaultInjector.Injection(POWER_LOSS, -1));
     assertThat(injector.findInjection(createAddress(0, CallKind.SYNC, 2))).isNull();
     assertThat(injector.describeMissingFault()).isNull();
   }
@@ -41,7 +38,8 @@ class FaultInjectorTest {
     assertThat(injector.findInjection(createAddress(0, CallKind.WRITE, 1))).isNull();
     assertThat(injector.findInjection(createAddress(0, CallKind.READ, 1))).isNull();
     assertThat(injector.findInjection(createAddress(1, CallKind.WRITE, 1))).isNull();
-    assertThat(injector.findInjection(createAddress(0, CallKind.SYNC, 1))).isEqualTo(new FaultInjector.Injection(POWER_LOSS, 4));
+    assertThat(injector.findInjection(createAddress(0, CallKind.SYNC, 1)))
+        .isEqualTo(new FaultInjector.Injection(POWER_LOSS, 4));
   }
 
   @Test
@@ -56,7 +54,8 @@ class FaultInjectorTest {
   private static FaultInjector armCrash(long atCall) {
     FaultInjector injector = new FaultInjector(List.of());
     Nodes nodes = Nodes.createSingleton(0);
-    injector.armStep(nodes.named(), Step.Crash.createArmed(nodes, POWER_LOSS, atCall, PhaseFilter.ANY), 4);
+    injector.armStep(
+        nodes.named(), Step.Crash.createArmed(nodes, POWER_LOSS, atCall, PhaseFilter.ANY), 4);
     return injector;
   }
 
