@@ -1,6 +1,11 @@
 package io.crashpoint.disk;
 
+import java.nio.file.Path;
+
 /** Implemented by the {@code FileSystem} of every simulated disk. */
 public interface DiskFileSystem {
   MappedBuffers getMappedBuffers();
+
+  /** Returns whether {@code path} is known to exist, without a storage call. */
+  boolean hasEntry(Path path);
 }

@@ -1,5 +1,6 @@
 package io.crashpoint.explorer;
 
+import io.crashpoint.sandbox.runtime.SandboxThread;
 import io.crashpoint.sandbox.threads.SimulationThreads;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
@@ -80,9 +81,7 @@ public final class WatchedTask<T> extends FutureTask<T> {
 
   /** Returns a thread that does not keep the JVM alive if it is abandoned. */
   public static Thread createThread(Runnable task) {
-    Thread created = new Thread(task, "simulation");
-    created.setDaemon(true);
-    return created;
+    return new SandboxThread(task, "simulation");
   }
 
   @Override

@@ -3,6 +3,9 @@ package io.crashpoint.explorer.probe;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Phase;
+import java.io.FilterInputStream;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,15 +19,16 @@ public final class ReadTracker {
   /** Bounds the cost, which is a walk of a few stack frames for each read. */
   private static final int MAX_OCCURRENCE = 64;
 
+  /** The checker's frames between a library and this class, so that one batch fetches them all. */
+  private static final int EXPECTED_FRAME_COUNT = 20;
+
   private static final StackWalker WALKER =
-      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+      StackWalker.getInstance(
+          Set.of(StackWalker.Option.RETAIN_CLASS_REFERENCE), EXPECTED_FRAME_COUNT);
 
   /** Base classes that only pass one read on. */
-  private static final Set<String> FORWARDING_METHODS =
-      Set.of(
-          "java.io.InputStream.read",
-          "java.io.FilterInputStream.read",
-          "java.nio.channels.FileChannel.read");
+  private static final Set<Class<?>> FORWARDING_CLASSES =
+      Set.of(InputStream.class, FilterInputStream.class, FileChannel.class);
 
   /** The node, incarnation and role of each series of reads that a JDK class took part in. */
   private final Set<List<Object>> shiftedSeries = new HashSet<>();
@@ -56,17 +60,16 @@ public final class ReadTracker {
     return WALKER.walk(
         frames ->
             frames
-                .dropWhile(frame -> !frame.getClassName().startsWith("io.crashpoint.disk."))
-                .filter(
-                    frame ->
-                        frame.getDeclaringClass().getClassLoader()
-                            != ReadTracker.class.getClassLoader())
-                .filter(
-                    frame ->
-                        !FORWARDING_METHODS.contains(
-                            frame.getClassName() + "." + frame.getMethodName()))
+                .filter(frame -> !isPassedThrough(frame))
                 .findFirst()
                 .map(frame -> !frame.getDeclaringClass().getModule().isNamed())
                 .orElse(false));
+  }
+
+  /** Asks for the name of a method last, because the JVM resolves it on demand. */
+  private static boolean isPassedThrough(StackWalker.StackFrame frame) {
+    Class<?> type = frame.getDeclaringClass();
+    return type.getClassLoader() == ReadTracker.class.getClassLoader()
+        || (FORWARDING_CLASSES.contains(type) && frame.getMethodName().equals("read"));
   }
 }

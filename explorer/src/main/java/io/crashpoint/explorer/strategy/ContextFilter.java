@@ -18,10 +18,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -32,29 +30,24 @@ final class ContextFilter {
   /**
    * A captured point with the hashes of its context.
    *
-   * @param sequence how often the run has made this sequence of three calls on this file role
+   * @param sequence a hash of the node's last three calls on this file role
    * @param error the I/O error that the incarnation met before this point, or null
    */
   record Context(
       CapturedCrashPoint crashPoint,
       ContextHashes hashes,
-      CallSequence sequence,
+      long sequence,
       ErrorTracker.@Nullable InjectedError error) {
     /**
      * Points after a survived error go first, then rare sequences; those of a stopping node go
      * last.
      */
-    int getRank() {
+    int getRank(HashCounters sequenceCounts) {
       if (error != null) {
         return error.isSurvived() ? 0 : Integer.MAX_VALUE;
       }
-      return Integer.highestOneBit(sequence.count / 4 + 1);
+      return Integer.highestOneBit(sequenceCounts.getCount(sequence) / 4 + 1);
     }
-  }
-
-  /** Counts the occurrences of one sequence of calls, until the run ends. */
-  static final class CallSequence {
-    private int count;
   }
 
   private final Predicate<Feature> knownBefore;
@@ -62,10 +55,13 @@ final class ContextFilter {
   private final boolean positional;
   private final long originSignature;
   private final int originNode;
-  private final Map<Long, CallSequence> sequences = new HashMap<>();
-  private final Map<Long, Integer> sequencesByNodeRole = new HashMap<>();
+  private final HashCounters sequenceCounts = new HashCounters();
+
+  /** By file role and node, the kinds of the last three calls, a byte each. */
+  private final Map<String, int[]> lastKindsByRole = new HashMap<>();
+
   private final long[] lastWriteBytes = new long[NodeSet.MAX_NODE_COUNT];
-  private final Set<Long> seenHashes = new HashSet<>();
+  private final HashCounters contextCounts = new HashCounters();
   private final List<Context> contexts = new ArrayList<>();
 
   /**
@@ -101,8 +97,7 @@ final class ContextFilter {
                     ? CrashContext.hashPosition(address.node(), position.stepIndex())
                     : 0));
     long sequence = appendToSequence(point);
-    CallSequence callSequence = sequences.computeIfAbsent(sequence, key -> new CallSequence());
-    callSequence.count++;
+    sequenceCounts.incrementCount(sequence);
     long writeSize = CrashContext.classifySize(lastWriteBytes[address.node()]);
     lastWriteBytes[address.node()] = address.call() == CallKind.WRITE ? point.call().length() : 0;
     if (contexts.size() == MAX_CONTEXT_COUNT) {
@@ -118,7 +113,7 @@ final class ContextFilter {
         Digests.combine(
             Digests.combine(unsynced + sequence, promises),
             early && address.node() == originNode ? originSignature : 0);
-    return seenHashes.add(fine)
+    return contextCounts.incrementCount(fine) == 1
         && !knownBefore.test(new Feature(Feature.Kind.CRASH_CONTEXT, fine))
         && contexts.add(
             new Context(
@@ -130,7 +125,7 @@ final class ContextFilter {
                     unsynced,
                     Digests.combine(~site, promises),
                     fine),
-                callSequence,
+                sequence,
                 error));
   }
 
@@ -139,13 +134,12 @@ final class ContextFilter {
    * on that role.
    */
   private long appendToSequence(CrashPoint point) {
-    long role = point.address().role().hashCode();
-    int sequence =
-        sequencesByNodeRole.merge(
-            role * NodeSet.MAX_NODE_COUNT + point.address().node(),
-            point.address().call().ordinal(),
-            (previous, kind) -> (previous << 8 | kind) & 0xffffff);
-    return Digests.combine(role, sequence);
+    CallAddress address = point.address();
+    int[] lastKinds =
+        lastKindsByRole.computeIfAbsent(address.role(), role -> new int[NodeSet.MAX_NODE_COUNT]);
+    int node = address.node();
+    lastKinds[node] = (lastKinds[node] << 8 | address.call().ordinal()) & 0xffffff;
+    return Digests.combine(address.role().hashCode(), lastKinds[node]);
   }
 
   /** Returns the captured contexts by rank, with ties in random order. */
@@ -153,7 +147,7 @@ final class ContextFilter {
     for (int index = contexts.size() - 1; index > 0; index--) {
       Collections.swap(contexts, index, random.nextInt(index + 1));
     }
-    contexts.sort(Comparator.comparingInt(Context::getRank));
+    contexts.sort(Comparator.comparingInt(context -> context.getRank(sequenceCounts)));
     return contexts;
   }
 }

@@ -11,9 +11,7 @@ import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.NodeSet;
-import java.util.HashSet;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +29,7 @@ final class IoErrorProposer {
   private final RandomStream random;
   private final @Nullable CrashPoint[] lastPoints = new CrashPoint[NodeSet.MAX_NODE_COUNT];
   private final int[] lastStepIndexes = new int[NodeSet.MAX_NODE_COUNT];
-  private final Set<Long> seenSites = new HashSet<>();
+  private final HashCounters siteCounts = new HashCounters();
 
   IoErrorProposer(
       ErrorTracker tracker, Consumer<CorpusCandidate> corpusCandidates, RandomStream random) {
@@ -60,7 +58,7 @@ final class IoErrorProposer {
             last.callHash(), last.address().call() == CallKind.WRITE ? point.callHash() : 0);
     long phase = last.address().phase().ordinal();
     // The first call of a site is atypical, since it starts from an empty disk.
-    if (!random.drawPercent(30) || !seenSites.add(site + phase)) {
+    if (!random.drawPercent(30) || siteCounts.incrementCount(site + phase) > 1) {
       return;
     }
     FaultKind kind = random.drawElement(FaultKind.IO_ERRORS);

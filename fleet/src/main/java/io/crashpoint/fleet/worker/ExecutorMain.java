@@ -3,6 +3,7 @@ package io.crashpoint.fleet.worker;
 import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.fleet.protocol.CampaignSpecification;
 import io.crashpoint.fleet.protocol.Messages;
@@ -89,7 +90,7 @@ public final class ExecutorMain {
     output.writeLong(Runtime.getRuntime().maxMemory());
     output.flush();
     DataInputStream input = new DataInputStream(System.in);
-    Executor pool = Executors.newCachedThreadPool();
+    Executor pool = Executors.newCachedThreadPool(WatchedTask::createThread);
     while (true) {
       Request request = readFrame(input, Request.class);
       if (request.specification() != null) {

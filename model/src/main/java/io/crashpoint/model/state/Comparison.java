@@ -7,7 +7,8 @@ public record Comparison(Answer answer, String expected, String actual) {
   public static final Comparison UNKNOWN = new Comparison(Answer.UNKNOWN, "", "");
 
   public static Comparison createCorrect(Object value) {
-    return new Comparison(Answer.CORRECT, value.toString(), value.toString());
+    String text = value.toString();
+    return new Comparison(Answer.CORRECT, text, text);
   }
 
   public static Comparison createIncorrect(Object expected, Object actual) {

@@ -79,6 +79,12 @@ final class MirroredFileSystem extends FileSystem implements DiskFileSystem {
     throw new UnsupportedOperationException();
   }
 
+  /** Every call must reach both file systems. */
+  @Override
+  public boolean hasEntry(Path path) {
+    return false;
+  }
+
   @Override
   public MappedBuffers getMappedBuffers() {
     throw new UnsupportedOperationException();

@@ -1,6 +1,7 @@
 package io.crashpoint.sandbox.files;
 
 import io.crashpoint.disk.DiskChannel;
+import io.crashpoint.disk.DiskFileSystem;
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.device.DiskImage;
@@ -14,6 +15,7 @@ import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystemException;
 import java.nio.file.FileSystems;
@@ -74,6 +76,18 @@ public final class PathCalls {
   @Replaces(Path.class)
   public static File toFile(Path path) {
     return new File(path.toString());
+  }
+
+  /** Makes the JDK's storage calls, without its internal exception for an existing directory. */
+  @Replaces(Files.class)
+  public static Path createDirectories(Path directory, FileAttribute<?>... attributes)
+      throws IOException {
+    if (!(directory.getFileSystem() instanceof DiskFileSystem disk && disk.hasEntry(directory))) {
+      return Files.createDirectories(directory, attributes);
+    } else if (!Files.isDirectory(directory)) {
+      throw new FileAlreadyExistsException(directory.toString());
+    }
+    return directory;
   }
 
   @Replaces(Files.class)

@@ -65,18 +65,34 @@ public final class Sandbox {
 
   /** Returns the calling thread's sandbox. */
   public static Sandbox getCurrent() {
-    return CURRENT.get();
+    return Thread.currentThread() instanceof SandboxThread thread && thread.sandbox != null
+        ? thread.sandbox
+        : lookUpCurrent();
+  }
+
+  private static Sandbox lookUpCurrent() {
+    Sandbox sandbox = CURRENT.get();
+    cacheCurrent(sandbox);
+    return sandbox;
+  }
+
+  private static void cacheCurrent(@Nullable Sandbox sandbox) {
+    if (Thread.currentThread() instanceof SandboxThread thread) {
+      thread.sandbox = sandbox;
+    }
   }
 
   /** Makes the calling thread work for the simulation that {@code sandbox} belongs to. */
   public static void setCurrent(Sandbox sandbox) {
     CURRENT.set(sandbox);
+    cacheCurrent(sandbox);
     listenToDisk();
   }
 
   /** Undoes {@link #setCurrent}. */
   public static void clearCurrent() {
     CURRENT.remove();
+    cacheCurrent(null);
   }
 
   /** Begins a task of the node that {@code environment} belongs to, with a new loop budget. */

@@ -1,6 +1,7 @@
 package io.crashpoint.sandbox.threads;
 
 import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.runtime.SandboxThread;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -15,9 +16,8 @@ final class PlatformEngine implements Engine {
   private static final ExecutorService POOL =
       Executors.newCachedThreadPool(
           task -> {
-            Thread thread = new Thread(null, task, "crashpoint-simulated-thread", 0, false);
+            Thread thread = new SandboxThread(task, "crashpoint-simulated-thread");
             thread.setContextClassLoader(null);
-            thread.setDaemon(true);
             return thread;
           });
 

@@ -35,6 +35,7 @@ public final class ScheduledThread {
   List<StackTraceElement> capturedFrames = List.of();
   private boolean permit;
   private boolean interrupted;
+  private long lastCallHash;
 
   ScheduledThread(ThreadScheduler scheduler, int id, String name) {
     this.scheduler = scheduler;
@@ -88,6 +89,13 @@ public final class ScheduledThread {
       scheduler.blockThread(WaitKind.PARK, timeoutNanos);
     }
     permit = false;
+  }
+
+  /** Stores the hash of a storage call of this thread, and returns that of the one before. */
+  public long exchangeLastCallHash(long callHash) {
+    long previous = lastCallHash;
+    lastCallHash = callHash;
+    return previous;
   }
 
   public void unpark() {

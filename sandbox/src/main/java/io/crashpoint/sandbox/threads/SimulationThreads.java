@@ -2,11 +2,14 @@ package io.crashpoint.sandbox.threads;
 
 import io.crashpoint.sandbox.runtime.Sandbox;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Inspects the platform threads that execute on behalf of a simulation's own thread. */
 public final class SimulationThreads {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   private SimulationThreads() {}
 
   /**
@@ -27,6 +30,6 @@ public final class SimulationThreads {
   }
 
   static long readOwnCpuNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    return THREADS.getCurrentThreadCpuTime();
   }
 }

@@ -23,6 +23,10 @@ public record Scenario(
     List<Fault> faults,
     List<Mask> masks) {
 
+  public Scenario {
+    steps = steps instanceof CountedSteps ? steps : new CountedSteps(steps);
+  }
+
   /** Creates a scenario without masks. */
   public Scenario(
       long seed,
@@ -45,29 +49,12 @@ public record Scenario(
 
   /** Returns the number of client operations and redeliveries that the steps ask for. */
   public long countOperations() {
-    long total = 0;
-    long cycleStart = 0;
-    for (Step step : steps) {
-      if (step instanceof Step.RepeatCycle cycle) {
-        total +=
-            (total - cycleStart + 1)
-                * Math.max(cycle.count(), Step.RepeatCycle.LEAK_REPETITION_COUNT);
-      } else if (step instanceof Step.Counted counted) {
-        total += counted.count();
-      }
-      if (step instanceof Step.StartCycle || step instanceof Step.RepeatCycle) {
-        cycleStart = total;
-      }
-    }
-    return total;
+    return ((CountedSteps) steps).operationCount;
   }
 
   /** Returns the bytes of the commands whose size a step gives. */
   public long countSizedBytes() {
-    return steps.stream()
-        .mapToLong(
-            step -> step instanceof Step.WriteSized write ? write.bytes() * write.count() : 0)
-        .sum();
+    return ((CountedSteps) steps).sizedBytes;
   }
 
   public Scenario withLibrarySetting(String name, String value) {

@@ -1,15 +1,12 @@
 package io.crashpoint.simulator.node;
 
 import io.crashpoint.sandbox.runtime.ThreadMode;
-import io.crashpoint.sandbox.threads.ScheduledThread;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.target.TaskExecutor;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -50,9 +47,6 @@ public final class Scheduler {
   private final List<SimulatedExecutor> backgroundExecutors = new ArrayList<>();
   private final ThreadMode mode;
   private final @Nullable ThreadScheduler threads;
-
-  /** The hash of the latest storage call of each thread that the library owns. */
-  private final Map<ScheduledThread, Long> lastCallHashes = new HashMap<>();
 
   private @Nullable Preemptor preemptor;
   private long diskStallEndMicros;
@@ -232,6 +226,6 @@ public final class Scheduler {
   public long exchangeLastCallHash(long callHash) {
     return threads == null
         ? currentExecutor.exchangeLastCallHash(callHash)
-        : Objects.requireNonNullElse(lastCallHashes.put(threads.getCurrentThread(), callHash), 0L);
+        : threads.getCurrentThread().exchangeLastCallHash(callHash);
   }
 }

@@ -15,7 +15,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -68,6 +68,15 @@ public final class DirectoryCalls {
     return new Location(text, directory, lastName, inode);
   }
 
+  /** Returns whether {@code names} lead from the root to an entry; "." and ".." never do. */
+  public boolean hasEntry(List<String> names) {
+    Inode inode = volume.root;
+    for (int index = 0; inode != null && index < names.size(); index++) {
+      inode = inode.children.get(names.get(index));
+    }
+    return inode != null && !gate.isFenced();
+  }
+
   /** A UTF-16 unit takes at most 3 bytes in UTF-8, so a short name needs no encoding. */
   private static boolean isTooLong(String name) {
     return 3 * name.length() > MAXIMUM_NAME_BYTES
@@ -92,9 +101,23 @@ public final class DirectoryCalls {
     if (!directory.isDirectory()) {
       throw new NotDirectoryException(location.text());
     }
-    List<String> names = new ArrayList<>(directory.readNames());
-    names.sort(Comparator.comparingLong(Hashes::hashText).thenComparing(Comparator.naturalOrder()));
+    List<HashedName> hashedNames = new ArrayList<>();
+    for (String name : directory.readNames()) {
+      hashedNames.add(new HashedName(Hashes.hashText(name), name));
+    }
+    Collections.sort(hashedNames);
+    List<String> names = new ArrayList<>(hashedNames.size());
+    for (HashedName hashedName : hashedNames) {
+      names.add(hashedName.name);
+    }
     return names;
+  }
+
+  private record HashedName(long hash, String name) implements Comparable<HashedName> {
+    @Override
+    public int compareTo(HashedName other) {
+      return hash != other.hash ? Long.compare(hash, other.hash) : name.compareTo(other.name);
+    }
   }
 
   public OpenFile openFile(Location location) throws IOException {

@@ -24,38 +24,45 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The validated options of one open call. */
-record OpenMode(Set<? extends OpenOption> options) {
-  OpenMode {
+final class OpenMode {
+  /** One bit for each {@link StandardOpenOption}, by ordinal. */
+  private int optionBits;
+
+  OpenMode(Set<? extends OpenOption> options) {
     for (OpenOption option : options) {
-      if (option == DELETE_ON_CLOSE
-          || !(option instanceof StandardOpenOption || option instanceof LinkOption)) {
+      if (option instanceof StandardOpenOption standard && standard != DELETE_ON_CLOSE) {
+        optionBits |= 1 << standard.ordinal();
+      } else if (!(option instanceof LinkOption)) {
         throw Unsupported.createException("the open option " + option);
       }
     }
-    if (options.contains(APPEND)
-        && (options.contains(READ) || options.contains(TRUNCATE_EXISTING))) {
+    if (hasOption(APPEND) && (hasOption(READ) || hasOption(TRUNCATE_EXISTING))) {
       throw new IllegalArgumentException("APPEND is not allowed with READ or TRUNCATE_EXISTING");
     }
   }
 
+  private boolean hasOption(StandardOpenOption option) {
+    return (optionBits & 1 << option.ordinal()) != 0;
+  }
+
   boolean isWritable() {
-    return options.contains(WRITE) || isAppending();
+    return hasOption(WRITE) || isAppending();
   }
 
   boolean isReadable() {
-    return options.contains(READ) || !isWritable();
+    return hasOption(READ) || !isWritable();
   }
 
   boolean isAppending() {
-    return options.contains(APPEND);
+    return hasOption(APPEND);
   }
 
   boolean isSynchronous() {
-    return options.contains(DSYNC) || syncsMetadata();
+    return hasOption(DSYNC) || syncsMetadata();
   }
 
   boolean syncsMetadata() {
-    return options.contains(SYNC);
+    return hasOption(SYNC);
   }
 
   OpenFile openFile(
@@ -65,13 +72,13 @@ record OpenMode(Set<? extends OpenOption> options) {
       return calls.openFile(location);
     }
     Inode inode = location.inode();
-    if (options.contains(CREATE_NEW) || (inode == null && options.contains(CREATE))) {
+    if (hasOption(CREATE_NEW) || (inode == null && hasOption(CREATE))) {
       return calls.createFile(location, permissions);
     } else if (inode != null && inode.isDirectory()) {
       throw new FileSystemException(location.text(), null, "Is a directory");
     }
     OpenFile file = calls.openFile(location);
-    if (options.contains(TRUNCATE_EXISTING)) {
+    if (hasOption(TRUNCATE_EXISTING)) {
       try {
         file.truncateTo(0);
       } catch (IOException e) {

@@ -25,6 +25,9 @@ public final class SimulatedFileSystem extends FileSystem implements DiskFileSys
   /** {@code Files.move} is atomic only within one provider, so all file systems share this one. */
   private static final SimulatedProvider PROVIDER = new SimulatedProvider();
 
+  private static final Set<String> ATTRIBUTE_VIEWS =
+      Collections.unmodifiableSet(new TreeSet<>(List.of("basic", "posix")));
+
   private final Supplier<DirectoryCalls> calls;
   private final boolean isForwarding;
 
@@ -51,6 +54,11 @@ public final class SimulatedFileSystem extends FileSystem implements DiskFileSys
   @Override
   public MappedBuffers getMappedBuffers() {
     return getCalls().getMappedBuffers();
+  }
+
+  @Override
+  public boolean hasEntry(Path path) {
+    return getCalls().hasEntry(SimulatedPath.castPath(path).getNames());
   }
 
   @Override
@@ -95,7 +103,7 @@ public final class SimulatedFileSystem extends FileSystem implements DiskFileSys
 
   @Override
   public Set<String> supportedFileAttributeViews() {
-    return Collections.unmodifiableSet(new TreeSet<>(List.of("basic", "posix")));
+    return ATTRIBUTE_VIEWS;
   }
 
   @Override

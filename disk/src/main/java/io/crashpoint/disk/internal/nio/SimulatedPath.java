@@ -154,11 +154,14 @@ final class SimulatedPath implements Path {
     if (child.isAbsolute) {
       return child;
     }
-    List<String> result = new ArrayList<>(names.size() + child.names.size());
-    result.addAll(names);
-    result.addAll(child.names);
+    String[] result = new String[names.size() + child.names.size()];
+    for (int index = 0; index < result.length; index++) {
+      result[index] =
+          index < names.size() ? names.get(index) : child.names.get(index - names.size());
+    }
     String separator = names.isEmpty() || child.isEmpty() ? "" : "/";
-    return new SimulatedPath(fileSystem, isAbsolute, result, text + separator + child.text);
+    return new SimulatedPath(
+        fileSystem, isAbsolute, Arrays.asList(result), text + separator + child.text);
   }
 
   @Override

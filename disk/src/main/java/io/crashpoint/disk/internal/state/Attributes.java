@@ -47,6 +47,10 @@ public record Attributes(Set<PosixFilePermission> permissions, long modifiedMill
     if (permissions.equals(OF_FILE.permissions) || permissions.equals(OF_DIRECTORY.permissions)) {
       return 0;
     }
-    return Hashes.hashText(PosixFilePermissions.toString(permissions));
+    long bits = 0;
+    for (PosixFilePermission permission : permissions) {
+      bits |= 1L << permission.ordinal();
+    }
+    return Hashes.combineHashes(bits, 0);
   }
 }

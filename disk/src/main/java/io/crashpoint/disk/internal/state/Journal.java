@@ -148,7 +148,8 @@ public final class Journal {
     if (persisted.isEmpty()) {
       return this;
     }
-    if (persisted.cardinality() < operations.size()) {
+    // An operation depends only on earlier ones, so a prefix has no further dependencies.
+    if (persisted.cardinality() < persisted.length()) {
       addDependencies(persisted);
     }
     List<Operation> remaining = new ArrayList<>();
@@ -190,10 +191,9 @@ public final class Journal {
     }
   }
 
-  /** Returns whether {@code inode} could have a name after a crash. */
+  /** Returns whether {@code inode}, which has no name, could have one after a crash. */
   public boolean referencesInode(int inode) {
-    return durable.containsInode(inode)
-        || findLastTransaction(operation -> operation.inode() == inode) != 0;
+    return findLastTransaction(operation -> operation.affectsInode(inode)) != 0;
   }
 
   long getHash() {

@@ -124,10 +124,6 @@ public final class Namespace {
     return null;
   }
 
-  boolean containsInode(int inode) {
-    return findEntry(inode) != null;
-  }
-
   /** Returns the path of {@code inode}, which has at most one name; null if it is unreachable. */
   public @Nullable String findPath(int inode) {
     if (inode == ROOT_INODE) {
@@ -151,11 +147,21 @@ public final class Namespace {
     if (path.equals(ROOT_PATH)) {
       return ROOT_INODE;
     }
-    int separator = path.lastIndexOf('/');
-    int directory = separator < 0 ? ROOT_INODE : findInode(path.substring(0, separator));
-    Slot slot = new Slot(directory, path.substring(separator + 1));
-    int position = findPosition(directory, slot.name());
-    return hasSlotAt(position, slot) ? entries[position].inode : -1;
+    List<Link> links = listLinks();
+    int low = 0;
+    int high = links.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      int order = links.get(middle).path.compareTo(path);
+      if (order == 0) {
+        return links.get(middle).inode;
+      } else if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return -1;
   }
 
   /** Returns a hash of the names in {@code directory}. */

@@ -4,8 +4,6 @@ import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.internal.content.Hashes;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param transaction its position in the ordered journal
  * @param removed the name that it removes
  * @param added the name that it points at {@code inode}
+ * @param unlinkedInode the inode that loses its last name
  * @param requiredKeys it can persist only after the earlier operations that provide one of these
  */
 public record Operation(
@@ -25,12 +24,15 @@ public record Operation(
     int inode,
     @Nullable Slot removed,
     @Nullable Slot added,
+    @Nullable Integer unlinkedInode,
     List<Slot> providedKeys,
     List<Slot> requiredKeys) {
 
+  private static final int MAX_KEY_COUNT = 5;
+
   public static Operation createTruncation(StorageCall call, long transaction, int inode) {
     List<Slot> keys = List.of(Slot.createSizeKey(inode));
-    return new Operation(call, transaction, inode, null, null, keys, keys);
+    return new Operation(call, transaction, inode, null, null, null, keys, keys);
   }
 
   /**
@@ -48,11 +50,14 @@ public record Operation(
       @Nullable Slot added,
       @Nullable Integer unlinkedInode,
       List<Integer> targetAncestors) {
-    List<Slot> provided = new ArrayList<>(List.of(Slot.createLocationKey(inode)));
-    List<Slot> required = new ArrayList<>(provided);
-    for (Slot slot : Arrays.asList(removed, added)) {
+    List<Slot> provided = new ArrayList<>(MAX_KEY_COUNT);
+    List<Slot> required = new ArrayList<>(MAX_KEY_COUNT);
+    provided.add(Slot.createLocationKey(inode));
+    required.add(provided.get(0));
+    for (Slot slot : new Slot[] {removed, added}) {
       if (slot != null) {
-        Collections.addAll(provided, slot, Slot.createEntriesKey(slot.inode()));
+        provided.add(slot);
+        provided.add(Slot.createEntriesKey(slot.inode()));
         required.add(slot);
       }
     }
@@ -60,7 +65,12 @@ public record Operation(
       required.add(Slot.createEntriesKey(unlinkedInode));
     }
     targetAncestors.forEach(ancestor -> required.add(Slot.createLocationKey(ancestor)));
-    return new Operation(call, transaction, inode, removed, added, provided, required);
+    return new Operation(
+        call, transaction, inode, removed, added, unlinkedInode, provided, required);
+  }
+
+  boolean affectsInode(int id) {
+    return inode == id || (unlinkedInode != null && unlinkedInode == id);
   }
 
   boolean changesDirectory(int directory) {
