@@ -1,5 +1,6 @@
 package io.crashpoint.targets.ratis;
 
+import java.util.concurrent.CompletionStage;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.OperationCallback;
 import io.crashpoint.target.TargetNode;
@@ -32,12 +33,13 @@ final class RatisNode implements TargetNode {
 
   private final RaftGroupId groupId = RaftGroupId.valueOf(new UUID(1, 1));
   private final ClientId clientId = ClientId.randomId();
+  private final RatisStateMachine stateMachine;
   private final RaftServer server;
   private long callCount;
 
   RatisNode(NodeEnvironment environment, RaftProperties properties) throws IOException {
     long voters = environment.getInitialConfiguration().voters();
-    RatisStateMachine stateMachine = new RatisStateMachine(environment);
+    stateMachine = new RatisStateMachine(environment);
     Parameters parameters = new Parameters();
     parameters.put(RatisTransport.PARAMETER_NAME, stateMachine, RatisStateMachine.class);
     RaftServer.Builder builder = RaftServer.newBuilder();
@@ -115,6 +117,14 @@ final class RatisNode implements TargetNode {
                     ++callCount,
                     RatisConversions.createPeer(successor).getId(),
                     REQUEST_TIMEOUT_MILLIS)));
+  }
+
+  /** Closes the server on a thread of its own, so that messages still arrive meanwhile. */
+  @Override
+  public CompletionStage<?> stopNode() {
+    stateMachine.closeExpected = true;
+    return CompletableFuture.runAsync(
+        () -> JavaUtils.runAsUnchecked(server::close), task -> new Thread(task, "stop").start());
   }
 
   private void submitRequest(

@@ -1,5 +1,10 @@
 package io.crashpoint.targets.ratis;
 
+import org.apache.ratis.io.MD5Hash;
+import java.nio.file.StandardCopyOption;
+import java.io.FileOutputStream;
+import java.nio.file.Path;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.SnapshotSink;
 import io.crashpoint.trace.Configuration;
@@ -38,14 +43,18 @@ import org.jspecify.annotations.Nullable;
  * storage, and passes Ratis's notifications on as claims.
  */
 final class RatisStateMachine extends BaseStateMachine {
+  /** Whether Ratis is told a new snapshot's digest. If not, it computes one as it sends the file. */
+  static final String DIGEST_SETTING = "report_snapshot_digest";
+
   private static final int BUFFER_BYTES = 1 << 18;
 
   final NodeEnvironment environment;
 
-  /** Whether a leader told this server that it is no member, upon which Ratis closes it. */
-  boolean removed;
+  /** Whether a stop was requested, or a leader told this server that it is no member. */
+  boolean closeExpected;
 
   private @Nullable RaftStorage raftStorage;
+  private @Nullable SingleFileSnapshotInfo latestSnapshot;
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final CompletableFuture<RaftServer.Division> recoveredDivision =
       new CompletableFuture<>();
@@ -70,6 +79,11 @@ final class RatisStateMachine extends BaseStateMachine {
   @Override
   public StateMachineStorage getStateMachineStorage() {
     return storage;
+  }
+
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    return latestSnapshot == null ? storage.getLatestSnapshot() : latestSnapshot;
   }
 
   @Override
@@ -99,9 +113,14 @@ final class RatisStateMachine extends BaseStateMachine {
     reloaded.init(raftStorage);
     SingleFileSnapshotInfo snapshot = reloaded.getLatestSnapshot();
     if (snapshot != null) {
-      storage.updateLatestSnapshot(snapshot);
+      latestSnapshot = snapshot;
       SnapshotSink sink = environment.getStateMachine().beginRestore();
-      sink.writeBytes(ByteBuffer.wrap(Files.readAllBytes(snapshot.getFile().getPath())));
+      try (FileChannel channel = FileChannel.open(snapshot.getFile().getPath())) {
+        ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, channel.size() + 1));
+        while (channel.read(buffer.clear()) >= 0) {
+          sink.writeBytes(buffer.flip());
+        }
+      }
       sink.finishRestore();
       setLastAppliedTermIndex(snapshot.getTermIndex());
     }
@@ -113,16 +132,21 @@ final class RatisStateMachine extends BaseStateMachine {
     waitForRecovery();
     TermIndex last = getLastAppliedTermIndex();
     File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
-    AtomicFileOutputStream stream = new AtomicFileOutputStream(file);
-    for (byte[] chunk : environment.getStateMachine().captureSnapshot().readChunks(BUFFER_BYTES)) {
-      stream.write(chunk);
+    Path temporaryFile = file.toPath().resolveSibling("snapshot.tmp");
+    try (FileOutputStream stream = new FileOutputStream(temporaryFile.toFile())) {
+      for (byte[] chunk : environment.getStateMachine().captureSnapshot().readChunks(BUFFER_BYTES)) {
+        stream.write(chunk);
+      }
+      stream.getFD().sync();
     }
-    stream.close(); // It publishes the file, so it must not run after a failed write.
-    FileInfo info = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
+    Files.move(temporaryFile, file.toPath(), StandardCopyOption.ATOMIC_MOVE);
+    MD5Hash digest = MD5FileUtil.computeMd5ForFile(file);
+    MD5FileUtil.saveMD5File(file, digest);
     try (FileChannel directory = FileChannel.open(file.getParentFile().toPath())) {
       directory.force(true);
     }
-    storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, last));
+    boolean reportsDigest = Boolean.parseBoolean(environment.getSettings().library().get(DIGEST_SETTING));
+    latestSnapshot = new SingleFileSnapshotInfo(new FileInfo(file.toPath(), reportsDigest ? digest : null), last.getTerm(), last.getIndex());
     return last.getIndex();
   }
 
@@ -184,7 +208,7 @@ final class RatisStateMachine extends BaseStateMachine {
   /** Ratis closes a server that failed, and one that its newest configuration leaves out. */
   @Override
   public void close() {
-    if (!removed
+    if (!closeExpected
         && waitForRecovery()
             .getRaftConf()
             .getCurrentPeers()

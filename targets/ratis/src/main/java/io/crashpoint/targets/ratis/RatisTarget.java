@@ -1,5 +1,10 @@
 package io.crashpoint.targets.ratis;
 
+import org.jspecify.annotations.Nullable;
+import java.util.TreeSet;
+import io.crashpoint.target.SizeLimits;
+import io.crashpoint.target.PayloadCodec;
+import io.crashpoint.target.LogRetention;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.NodeSettings;
@@ -18,6 +23,8 @@ import org.apache.ratis.conf.RaftProperties;
 /** Declares Ratis and starts its servers. */
 public final class RatisTarget implements Target {
   private static final String PREFIX = "raft.server.";
+  private static final int BATCH_BYTES = 32 << 10;
+  private static final int ENTRY_HEADER_BYTES = 128;
 
   @Override
   public ProtocolProfile getProtocolProfile() {
@@ -29,10 +36,16 @@ public final class RatisTarget implements Target {
     return Set.of(
         Capability.LINEARIZABLE_READS,
         Capability.LEADERSHIP_TRANSFER,
-        Capability.IO_ERROR_HANDLING);
+        Capability.IO_ERROR_HANDLING,
+        Capability.STATE_MACHINE_ERROR_HANDLING,
+        Capability.CLEAN_STOP,
+        Capability.WALL_CLOCK_JUMPS);
   }
 
-  /** Each name is a Ratis property without {@link #PREFIX}, and with underscores for its dots. */
+  /**
+   * Each name is a Ratis property without {@link #PREFIX}, and with underscores for its dots. Only
+   * {@link RatisStateMachine#DIGEST_SETTING} is a choice of the application.
+   */
   @Override
   public SortedMap<String, List<String>> getSettingChoices() {
     return new TreeMap<>(
@@ -43,7 +56,38 @@ public final class RatisTarget implements Target {
             "log_async-flush_enabled", List.of("false", "false", "false", "true"),
             "log_appender_buffer_element-limit", List.of("0", "1", "8"),
             "snapshot_retention_file_num", List.of("1", "3"),
+            RatisStateMachine.DIGEST_SETTING, List.of("true", "true", "false"),
             "leaderelection_pre-vote", List.of("true", "true", "false")));
+  }
+
+  @Override
+  public Set<String> getChangeableSettings() {
+    Set<String> names = new TreeSet<>(getSettingChoices().keySet());
+    names.addAll(List.of("snapshot.chunk_bytes", "snapshot.interval"));
+    return names;
+  }
+
+  @Override
+  public PayloadCodec getPayloadCodec() {
+    return new RatisCodec();
+  }
+
+  /** The chunk size and the entry count are Ratis's defaults. */
+  @Override
+  public SizeLimits getSizeLimits() {
+    return new SizeLimits(BATCH_BYTES - ENTRY_HEADER_BYTES, Long.MAX_VALUE, 16 << 20, 4096);
+  }
+
+  /** By default, Ratis retains every entry that some peer has not committed. */
+  @Override
+  public @Nullable LogRetention getLogRetention(NodeSettings settings) {
+    Map<String, String> library = settings.library();
+    return Boolean.parseBoolean(library.get("log_purge_upto_snapshot_index"))
+        ? new LogRetention(
+            Long.parseLong(library.get("log_purge_gap")),
+            Long.parseLong(library.get("log_segment_size_max")),
+            /* segmentsOpen= */ false)
+        : null;
   }
 
   /** Leaves out the group's directory, and the random name of a download's. */
@@ -67,8 +111,8 @@ public final class RatisTarget implements Target {
     properties.set(PREFIX + "read.option", "LINEARIZABLE");
     // The default buffers take megabytes for each start of a node.
     properties.setInt(PREFIX + "log.preallocated.size", 4096);
-    properties.setInt(PREFIX + "log.write.buffer.size", 33 << 10);
-    properties.setInt(PREFIX + "log.appender.buffer.byte-limit", 32 << 10);
+    properties.setInt(PREFIX + "log.write.buffer.size", BATCH_BYTES + ENTRY_HEADER_BYTES);
+    properties.setInt(PREFIX + "log.appender.buffer.byte-limit", BATCH_BYTES);
     properties.setInt(
         PREFIX + "log.appender.snapshot.chunk.size.max", settings.snapshotChunkBytes());
     properties.setBoolean(

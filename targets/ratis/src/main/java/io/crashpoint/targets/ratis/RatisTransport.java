@@ -1,5 +1,6 @@
 package io.crashpoint.targets.ratis;
 
+import java.io.Serializable;
 import io.crashpoint.target.NodeEnvironment;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -38,7 +39,7 @@ public final class RatisTransport implements RpcType {
   static final String PARAMETER_NAME = "stateMachine";
 
   /** A request or a reply; the body of a failed call's reply is the exception's text. */
-  record Envelope(long callId, boolean reply, Object body) {}
+  record Envelope(long callId, boolean reply, Object body) implements Serializable {}
 
   @Override
   public String name() {
@@ -120,7 +121,7 @@ public final class RatisTransport implements RpcType {
         if (reply instanceof String failure) {
           throw new IOException(failure);
         }
-        stateMachine.removed |=
+        stateMachine.closeExpected |=
             reply instanceof RequestVoteReplyProto vote && vote.getShouldShutdown();
         return reply;
       } catch (InterruptedException exception) {
