@@ -1,5 +1,7 @@
 package io.crashpoint.explorer.probe;
 
+import io.crashpoint.scenario.step.Setting;
+import java.time.Duration;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Reduction;
@@ -22,10 +24,15 @@ import org.jspecify.annotations.Nullable;
  * replayable seed.
  */
 public final class ConfirmationRun implements RunListener {
+  private static final int MAX_DOWNTIME_ELECTION_TIMEOUTS = 16;
+
   /** {@code schedule} replays to {@code outcome} without a fault policy. */
   public record Result(Schedule schedule, RunOutcome outcome) {}
 
   private final UnconfirmedViolation violation;
+
+  /** Whether the second crash may precede a read: a recovered node may never write again. */
+  private final boolean crashesAtReads;
 
   /** The faults that steps with at_call injected before the first crash. */
   private final List<Fault> earlierArmedFaults = new ArrayList<>();
@@ -33,21 +40,22 @@ public final class ConfirmationRun implements RunListener {
   private boolean firstCrashInjected;
   private int callIndex;
 
-  private ConfirmationRun(UnconfirmedViolation violation) {
+  private ConfirmationRun(UnconfirmedViolation violation, boolean crashesAtReads) {
     this.violation = violation;
+    this.crashesAtReads = crashesAtReads;
   }
 
   /**
    * Runs {@code schedule}, which {@link UnconfirmedViolation#createSchedule} returned. A fault that
    * an earlier step armed can interrupt the recovery that the probe ran undisturbed, so a run
-   * without a violation is repeated with no armed fault after the first crash.
+   * without a violation is repeated with no armed fault after the first crash. A probe is also judged by entries that were saved after its crash point, so further runs keep the node down longer.
    */
   public static Result confirmViolation(
       LoadedTarget target,
       ScenarioFactory factory,
       UnconfirmedViolation violation,
       Schedule schedule) {
-    ConfirmationRun first = new ConfirmationRun(violation);
+    ConfirmationRun first = new ConfirmationRun(violation, /* crashesAtReads= */ false);
     Result result = first.runSchedule(target, factory, schedule);
     if (result.outcome().violation() != null) {
       return result;
@@ -63,7 +71,22 @@ public final class ConfirmationRun implements RunListener {
             .withFaults(first.earlierArmedFaults)
             .withAddedFaults(schedule.faults())
             .withReduction(identity.withKeptSteps(steps));
-    return new ConfirmationRun(violation).runSchedule(target, factory, disarmed);
+    result = new ConfirmationRun(violation, /* crashesAtReads= */ true).runSchedule(target, factory, disarmed);
+    Duration electionTimeout = scenario.settings().getValue(Setting.ELECTION_TIMEOUT);
+    for (int count = 1; count <= MAX_DOWNTIME_ELECTION_TIMEOUTS && result.outcome().violation() == null; count *= 2) {
+      result =
+          new ConfirmationRun(violation, /* crashesAtReads= */ true)
+              .runSchedule(target, factory, setDowntime(disarmed, violation.getFault(), electionTimeout.multipliedBy(count)));
+    }
+    return result;
+  }
+
+  private static Schedule setDowntime(Schedule schedule, Fault crash, Duration downtime) {
+    FaultEffect effect = crash.effect();
+    Fault changed =
+        new Fault(crash.address(), new FaultEffect(effect.kind(), effect.loss(), downtime, effect.peers()));
+    return schedule.withFaults(
+        schedule.faults().stream().map(fault -> fault.equals(crash) ? changed : fault).toList());
   }
 
   private Result runSchedule(LoadedTarget target, ScenarioFactory factory, Schedule schedule) {
@@ -88,12 +111,14 @@ public final class ConfirmationRun implements RunListener {
     CallAddress address = point.address();
     if (secondCrash == null
         || address.node() != first.node()
-        || address.incarnation() != first.incarnation() + 1
-        || !address.call().isMutation()
-        || callIndex++ != secondCrash.callIndex()) {
+        || address.incarnation() != first.incarnation() + 1) {
       return null;
     }
 
-    return secondCrash.effect();
+    boolean isMutation = address.call().isMutation();
+    boolean isDue =
+        callIndex == secondCrash.callIndex() && (isMutation || (crashesAtReads && address.isJdkIndependent()));
+    callIndex += isDue || isMutation ? 1 : 0;
+    return isDue ? secondCrash.effect() : null;
   }
 }
