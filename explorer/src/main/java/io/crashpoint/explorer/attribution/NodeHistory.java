@@ -168,6 +168,8 @@ final class NodeHistory implements RunListener {
     if (event instanceof Event.StorageCalled called) {
       // The event precedes the call's effect, so the checkpoint waits for the next callback.
       runningCall = nextCall;
+      // A full disk or a descriptor limit fails a call without an injected fault.
+      ioError = called.failed() ? nextCall : ioError;
       callObligation = point.validator().captureObligation(violation.node());
       trackFile(Objects.requireNonNull(nextCall), point.call(), called.failed());
     } else if (event instanceof Event.Failed
@@ -286,6 +288,12 @@ final class NodeHistory implements RunListener {
     setFirstWrite(REPLACED_PREFIX + targetPath, firstWrites.get(targetPath));
     setFirstWrite(targetPath, firstWrites.get(call.path()));
     setFirstWrite(call.path(), null);
+    // A renamed directory takes its files along.
+    for (Map.Entry<String, NodeAction> write : firstWrites.entrySet()) {
+      if (write.getKey().startsWith(call.path() + "/")) {
+        setFirstWrite(targetPath + write.getKey().substring(call.path().length()), write.getValue());
+      }
+    }
     NodeAction creation = creations.remove(call.path());
     if (creation != null) {
       creations.put(targetPath, creation);
