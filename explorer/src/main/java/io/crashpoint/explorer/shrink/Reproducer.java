@@ -1,5 +1,6 @@
 package io.crashpoint.explorer.shrink;
 
+import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.explorer.attribution.Attributor;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.finding.Cause;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class Reproducer {
   /** Events, plus one for every 500 snapshot bytes, that shrinking one finding may execute. */
   private static final long WORK_BUDGET = 4_000_000;
+
+  /** A library with its own threads takes about this many times as long for an event. */
+  private static final long THREADED_EVENT_COST = 25;
 
   /** That of 20 MB, so that a run with larger snapshots leaves budget to try smaller ones. */
   private static final long MAX_SNAPSHOT_WORK = 40_000;
@@ -165,7 +169,7 @@ final class Reproducer {
       for (List<CapturedCrashPoint> group : List.of(run.getPointsAfterFaults(), points)) {
         int stride = group.size() / MAX_PROBED_POINT_COUNT + 1;
         for (int index = 0; index < group.size(); index += stride) {
-          work += 100 + getSnapshotWork(scenario);
+          work += 100 * getEventCost() + getSnapshotWork(scenario);
           if (prober.probeCrash(group.get(index), fault.effect()).findingId().equals(symptomId)) {
             shownByProbe = true;
             return List.of(group.get(index));
@@ -192,7 +196,7 @@ final class Reproducer {
         Simulation.runScenario(executor.getTarget(), scenario, run, run.getFaultPolicy());
     RunStatistics statistics = outcome.statistics();
     work +=
-        statistics.getEventCount()
+        statistics.getEventCount() * getEventCost()
             + (statistics.getSavedSnapshotCount() + statistics.getRestoreCount())
                 * getSnapshotWork(scenario);
     List<Fault> scripted =
@@ -225,6 +229,10 @@ final class Reproducer {
 
   boolean hasBudget() {
     return work <= WORK_BUDGET;
+  }
+
+  private long getEventCost() {
+    return executor.getTarget().getThreadMode() == ThreadMode.SIMULATED ? THREADED_EVENT_COST : 1;
   }
 
   static Reduction getReduction(Schedule schedule) {
