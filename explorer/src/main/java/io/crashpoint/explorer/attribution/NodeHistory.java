@@ -291,7 +291,8 @@ final class NodeHistory implements RunListener {
     // A renamed directory takes its files along.
     for (Map.Entry<String, NodeAction> write : firstWrites.entrySet()) {
       if (write.getKey().startsWith(call.path() + "/")) {
-        setFirstWrite(targetPath + write.getKey().substring(call.path().length()), write.getValue());
+        setFirstWrite(
+            targetPath + write.getKey().substring(call.path().length()), write.getValue());
       }
     }
     NodeAction creation = creations.remove(call.path());

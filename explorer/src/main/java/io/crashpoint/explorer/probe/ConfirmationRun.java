@@ -1,7 +1,5 @@
 package io.crashpoint.explorer.probe;
 
-import io.crashpoint.scenario.step.Setting;
-import java.time.Duration;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Reduction;
@@ -10,11 +8,13 @@ import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.recording.RunListener;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,9 @@ public final class ConfirmationRun implements RunListener {
   /**
    * Runs {@code schedule}, which {@link UnconfirmedViolation#createSchedule} returned. A fault that
    * an earlier step armed can interrupt the recovery that the probe ran undisturbed, so a run
-   * without a violation is repeated with no armed fault after the first crash. A probe is also judged by entries that were saved after its crash point, so further runs keep the node down longer.
+   * without a violation is repeated with no armed fault after the first crash. A probe is also
+   * judged by entries that were saved after its crash point, so further runs keep the node down
+   * longer.
    */
   public static Result confirmViolation(
       LoadedTarget target,
@@ -71,12 +73,19 @@ public final class ConfirmationRun implements RunListener {
             .withFaults(first.earlierArmedFaults)
             .withAddedFaults(schedule.faults())
             .withReduction(identity.withKeptSteps(steps));
-    result = new ConfirmationRun(violation, /* crashesAtReads= */ true).runSchedule(target, factory, disarmed);
+    result =
+        new ConfirmationRun(violation, /* crashesAtReads= */ true)
+            .runSchedule(target, factory, disarmed);
     Duration electionTimeout = scenario.settings().getValue(Setting.ELECTION_TIMEOUT);
-    for (int count = 1; count <= MAX_DOWNTIME_ELECTION_TIMEOUTS && result.outcome().violation() == null; count *= 2) {
+    for (int count = 1;
+        count <= MAX_DOWNTIME_ELECTION_TIMEOUTS && result.outcome().violation() == null;
+        count *= 2) {
       result =
           new ConfirmationRun(violation, /* crashesAtReads= */ true)
-              .runSchedule(target, factory, setDowntime(disarmed, violation.getFault(), electionTimeout.multipliedBy(count)));
+              .runSchedule(
+                  target,
+                  factory,
+                  setDowntime(disarmed, violation.getFault(), electionTimeout.multipliedBy(count)));
     }
     return result;
   }
@@ -84,7 +93,9 @@ public final class ConfirmationRun implements RunListener {
   private static Schedule setDowntime(Schedule schedule, Fault crash, Duration downtime) {
     FaultEffect effect = crash.effect();
     Fault changed =
-        new Fault(crash.address(), new FaultEffect(effect.kind(), effect.loss(), downtime, effect.peers()));
+        new Fault(
+            crash.address(),
+            new FaultEffect(effect.kind(), effect.loss(), downtime, effect.peers()));
     return schedule.withFaults(
         schedule.faults().stream().map(fault -> fault.equals(crash) ? changed : fault).toList());
   }
@@ -117,7 +128,8 @@ public final class ConfirmationRun implements RunListener {
 
     boolean isMutation = address.call().isMutation();
     boolean isDue =
-        callIndex == secondCrash.callIndex() && (isMutation || (crashesAtReads && address.isJdkIndependent()));
+        callIndex == secondCrash.callIndex()
+            && (isMutation || (crashesAtReads && address.isJdkIndependent()));
     callIndex += isDue || isMutation ? 1 : 0;
     return isDue ? secondCrash.effect() : null;
   }

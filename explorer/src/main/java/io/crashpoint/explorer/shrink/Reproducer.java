@@ -1,6 +1,5 @@
 package io.crashpoint.explorer.shrink;
 
-import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.explorer.attribution.Attributor;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.finding.Cause;
@@ -9,6 +8,7 @@ import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.explorer.probe.CapturedCrashPoint;
 import io.crashpoint.explorer.probe.Prober;
 import io.crashpoint.model.Violation;
+import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Reduction;
 import io.crashpoint.scenario.seed.Schedule;

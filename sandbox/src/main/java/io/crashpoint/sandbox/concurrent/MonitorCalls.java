@@ -101,6 +101,9 @@ public final class MonitorCalls {
     } else if (scheduler != null && exception instanceof OutOfMemoryError) {
       scheduler.getHost().reportUncaughtException("", exception);
     }
+    if (scheduler != null) {
+      scheduler.getHost().noteCaughtException(exception);
+    }
     return scheduler != null && !scheduler.getHost().isAlive();
   }
 }

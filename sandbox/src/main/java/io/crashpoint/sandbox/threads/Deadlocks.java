@@ -2,7 +2,9 @@ package io.crashpoint.sandbox.threads;
 
 import io.crashpoint.sandbox.runtime.Sandbox;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds cycles of threads in which each waits, without a timeout, for a lock of the next. */
@@ -10,6 +12,7 @@ final class Deadlocks {
   /** A cycle that an interrupt could break must last this long. */
   private static final long CONFIRMATION_MICROS = 10_000_000;
 
+  private static final int MAX_WAITER_COUNT = 4;
   private static final int MAX_FRAME_COUNT = 8;
   private static final StackWalker STACK_WALKER =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
@@ -41,11 +44,39 @@ final class Deadlocks {
       host.scheduleAt(
           host.getNowMicros() + CONFIRMATION_MICROS, () -> confirmCycle(thread, waitCount, true));
     } else {
-      host.reportDeadlock(
-          cycle.stream()
-              .map(member -> new BlockedThread(member.getName(), member.capturedFrames))
-              .toList());
+      host.reportDeadlock(describeThreads(cycle));
     }
+  }
+
+  /** See {@link ThreadScheduler#listLockWaiters}. */
+  List<BlockedThread> listLockWaiters(Collection<ScheduledThread> threads, long sinceMicros) {
+    List<ScheduledThread> involved =
+        threads.stream()
+            .filter(thread -> isWaitingForLock(thread) && thread.waitStartMicros <= sinceMicros)
+            .flatMap(
+                thread ->
+                    Stream.concat(Stream.ofNullable(findLockOwner(thread)), Stream.of(thread)))
+            .filter(thread -> thread.waitKind != null)
+            .distinct()
+            .limit(MAX_WAITER_COUNT)
+            .toList();
+    return involved.isEmpty() || !scheduler.captureStacks(involved)
+        ? List.of()
+        : describeThreads(involved);
+  }
+
+  /** A latch or a semaphore is an {@link OwnedLock} too, and an idle thread may wait for one. */
+  private static boolean isWaitingForLock(ScheduledThread thread) {
+    return findLockOwner(thread) != null
+        || (thread.waitKind != null
+            && thread.blocker != null
+            && thread.blocker.getClass().getName().contains("ReadWriteLock$"));
+  }
+
+  private static List<BlockedThread> describeThreads(List<ScheduledThread> threads) {
+    return threads.stream()
+        .map(thread -> new BlockedThread(thread.getName(), thread.capturedFrames))
+        .toList();
   }
 
   private static List<ScheduledThread> findCycle(ScheduledThread first) {

@@ -1,6 +1,7 @@
 package io.crashpoint.sandbox.threads;
 
 import io.crashpoint.sandbox.runtime.Escapes;
+import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +24,14 @@ public final class ScheduledThread {
   @Nullable Object blocker;
   boolean hasTimeout;
 
-  /** Tells a timeout of the current wait from that of an earlier one. */
+  /** Tells the current wait from an earlier one. */
   long waitCount;
+
+  long waitStartMicros;
+  long deadlineMicros;
+
+  /** The times of this thread's timers in the event queue, in ascending order. */
+  final ArrayDeque<Long> timerMicros = new ArrayDeque<>(4);
 
   long earliestMicros;
   int initializerDepth;

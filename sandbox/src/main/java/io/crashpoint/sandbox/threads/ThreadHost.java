@@ -25,6 +25,9 @@ public interface ThreadHost {
   /** Called when a thread stops running; returns the earliest time at which it may continue. */
   long endSlice();
 
+  /** Receives each exception at the start of each handler that it reaches. */
+  void noteCaughtException(Throwable exception);
+
   /** Receives an exception that ended a thread and that no handler of the library took. */
   void reportUncaughtException(String threadName, Throwable exception);
 

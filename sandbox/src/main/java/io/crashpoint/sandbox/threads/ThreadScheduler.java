@@ -196,17 +196,32 @@ public final class ThreadScheduler implements NodeProcess {
   private void startWait(ScheduledThread thread, WaitKind kind, long timeoutMicros) {
     thread.waitKind = kind;
     thread.hasTimeout = timeoutMicros >= 0;
-    long waitCount = ++thread.waitCount;
+    thread.waitCount++;
+    thread.waitStartMicros = host.getNowMicros();
+    thread.deadlineMicros = thread.waitStartMicros + timeoutMicros;
     if (thread.hasTimeout) {
-      host.scheduleAt(
-          host.getNowMicros() + timeoutMicros,
-          () -> {
-            if (thread.waitCount == waitCount && thread.waitKind != null) {
-              thread.waitKind = null;
-              runnableThreads.add(thread);
-              dispatch();
-            }
-          });
+      armTimer(thread);
+    }
+  }
+
+  /** Most waits end before their timeout, so a thread reuses a timer that fires early enough. */
+  private void armTimer(ScheduledThread thread) {
+    if (thread.timerMicros.isEmpty() || thread.deadlineMicros < thread.timerMicros.getFirst()) {
+      thread.timerMicros.addFirst(thread.deadlineMicros);
+      host.scheduleAt(thread.deadlineMicros, () -> fireTimer(thread));
+    }
+  }
+
+  private void fireTimer(ScheduledThread thread) {
+    thread.timerMicros.removeFirst();
+    if (thread.waitKind == null || !thread.hasTimeout) {
+      return;
+    } else if (host.getNowMicros() < thread.deadlineMicros) {
+      armTimer(thread);
+    } else {
+      thread.waitKind = null;
+      runnableThreads.add(thread);
+      dispatch();
     }
   }
 
@@ -247,6 +262,11 @@ public final class ThreadScheduler implements NodeProcess {
     }
     dispatch();
     return true;
+  }
+
+  /** Returns the threads that wait for a lock since {@code sinceMicros}, each after its owner. */
+  public List<BlockedThread> listLockWaiters(long sinceMicros) {
+    return deadlocks.listLockWaiters(liveThreads, sinceMicros);
   }
 
   private void requestDispatch() {

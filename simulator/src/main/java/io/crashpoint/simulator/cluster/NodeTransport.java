@@ -4,6 +4,7 @@ import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.network.Network;
 import io.crashpoint.simulator.network.Packet;
+import io.crashpoint.simulator.network.RetryThrottle;
 import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
@@ -13,12 +14,14 @@ import io.crashpoint.trace.Message;
 
 /** Connects one node to the network, and converts payloads between the builds of an upgrade. */
 final class NodeTransport {
+  private final RunContext context;
   private final Network network;
   private final Recorder recorder;
   private final ClusterNode node;
   private final boolean upgrading;
 
   NodeTransport(RunContext context, Network network, Recorder recorder, ClusterNode node) {
+    this.context = context;
     this.network = network;
     this.recorder = recorder;
     this.node = node;
@@ -29,8 +32,11 @@ final class NodeTransport {
     long messageId = network.createMessageId();
     node.recordEvent(new Event.MessageSent(messageId, receiver, message));
     Object sent = upgrading ? new BuildPayload(node.getRunningTarget(), payload) : payload;
+    long delayMicros =
+        RetryThrottle.computeDelayMicros(context, recorder.getStatistics().getQuietMessageCount());
     network.sendPacket(
-        new Packet(messageId, node.getId(), receiver, sent, message), departureMicros);
+        new Packet(messageId, node.getId(), receiver, sent, message),
+        departureMicros + delayMicros);
   }
 
   /** Delivers {@code packet} to {@code receiver}, unless its build cannot decode the payload. */

@@ -9,6 +9,8 @@ import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.node.Incarnation;
+import io.crashpoint.simulator.node.StallDiagnosis;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.recording.RunStatistics;
 import io.crashpoint.simulator.run.RunContext;
@@ -16,7 +18,9 @@ import io.crashpoint.simulator.workload.Clients;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -286,8 +290,12 @@ public final class LivenessCheck {
     node.start();
     // An I/O error excuses this incarnation's stall, but not the next incarnation's.
     restartRequired |= node.wasIoErrorInjected();
+    List<Incarnation> peers = new ArrayList<>();
+    cluster.getNodes().forEach(peer -> peer.withIncarnation(peers::add));
+    StallDiagnosis diagnosis = new StallDiagnosis(context, new FailureCause(reason, problem));
     node.withIncarnation(
         incarnation ->
-            node.handleFailure(Event.FailureKind.STALLED, new FailureCause(reason, problem)));
+            node.handleFailure(
+                Event.FailureKind.STALLED, diagnosis.explainStall(incarnation, peers)));
   }
 }

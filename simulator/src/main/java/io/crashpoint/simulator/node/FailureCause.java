@@ -18,6 +18,12 @@ public record FailureCause(String reason, String site, List<StackTraceElement> s
     site = ExceptionText.sanitizeText(site);
   }
 
+  /** Returns this failure with the site and stack of the earlier {@code cause}. */
+  FailureCause addExplanation(String relation, FailureCause cause) {
+    return new FailureCause(
+        reason + "; " + relation + " " + cause.reason, "earlier " + cause.site, cause.stack);
+  }
+
   /** Returns a frame such as "Log.append(Log.java:12)". */
   public static String formatFrame(StackTraceElement frame) {
     return formatMethod(frame) + "(" + frame.getFileName() + ":" + frame.getLineNumber() + ")";

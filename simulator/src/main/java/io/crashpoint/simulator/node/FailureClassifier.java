@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells a library's failures from errors of the checker or its input, and names their causes. */
 final class FailureClassifier {
-  private static final int MAX_WRAPPER_COUNT = 16;
 
   /** How an incarnation failed. */
   record Failure(Event.FailureKind kind, FailureCause cause) {}
@@ -34,6 +33,10 @@ final class FailureClassifier {
   private static final int MAX_CAUSE_DEPTH = 20;
   private static final int MAX_WORD_COUNT = 4;
 
+  /** Every failed check of a library would have one site in such a class, so its caller counts. */
+  private static final Pattern ASSERTION_CLASSES =
+      Pattern.compile(".*[.$](Preconditions|Requires|Validate|Verify|Assert(s|ions)?)");
+
   private FailureClassifier() {}
 
   /** Returns whether {@code exception} is no failure of the library, and so must end the run. */
@@ -45,15 +48,21 @@ final class FailureClassifier {
 
   /** A future or a reflective call wraps the error of a class that is missing or does not link. */
   private static @Nullable LinkageError findLinkageError(Throwable exception) {
+    return listCauses(exception).stream()
+        .filter(LinkageError.class::isInstance)
+        .map(LinkageError.class::cast)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns {@code exception} and its causes, the outermost first. */
+  private static List<Throwable> listCauses(Throwable exception) {
     try {
       return Stream.iterate(exception, Objects::nonNull, Throwable::getCause)
-          .limit(MAX_WRAPPER_COUNT)
-          .filter(LinkageError.class::isInstance)
-          .map(LinkageError.class::cast)
-          .findFirst()
-          .orElse(null);
+          .limit(MAX_CAUSE_DEPTH)
+          .toList();
     } catch (RuntimeException causeFailure) {
-      return null; // getCause is library code; classifyException describes such an exception.
+      return List.of(exception); // getCause is library code.
     }
   }
 
@@ -77,20 +86,23 @@ final class FailureClassifier {
     if (exception instanceof StackOverflowError || context.sandbox().isBudgetExceeded()) {
       return HANG;
     }
+    recordMissingHostPath(exception, context);
+    return new Failure(kind, describeException(exception, context.target()));
+  }
+
+  static FailureCause describeException(Throwable exception, LoadedTarget target) {
     try {
-      recordMissingHostPath(exception, context);
-      return new Failure(kind, describeException(exception, context.target()));
+      return describeRootCause(exception, target);
     } catch (RuntimeException descriptionFailure) {
       // The exception's getMessage, toString and getCause are library code too.
       Class<?> type = exception.getClass();
-      return new Failure(kind, new FailureCause(type.getName(), type.getSimpleName()));
+      return new FailureCause(type.getName(), type.getSimpleName());
     }
   }
 
   /** A failure on a missing directory that every host has is not a bug of the library. */
   private static void recordMissingHostPath(Throwable exception, RunContext context) {
-    Stream.iterate(exception, Objects::nonNull, Throwable::getCause)
-        .limit(MAX_CAUSE_DEPTH)
+    listCauses(exception).stream()
         .map(
             cause ->
                 cause instanceof NoSuchFileException missing
@@ -110,32 +122,52 @@ final class FailureClassifier {
 
   /** Describes a deadlock by its threads' stacks, and groups it by where they wait. */
   static Failure describeDeadlock(List<BlockedThread> cycle) {
-    String stacks =
-        cycle.stream()
-            .map(
-                thread ->
-                    thread.frames().stream()
-                        .map(FailureCause::formatFrame)
-                        .collect(
-                            Collectors.joining(" < ", "thread '" + thread.name() + "' at ", "")))
-            .collect(Collectors.joining("; ", "deadlock: ", ""));
     String site =
         cycle.stream()
             .flatMap(thread -> thread.frames().stream().limit(1))
             .map(FailureCause::formatMethod)
             .sorted()
             .collect(Collectors.joining(" and ", "deadlock in ", ""));
-    return new Failure(Event.FailureKind.HUNG, new FailureCause(stacks, site));
+    return new Failure(
+        Event.FailureKind.HUNG, new FailureCause("deadlock: " + formatStacks(cycle), site));
   }
 
-  private static FailureCause describeException(Throwable exception, LoadedTarget target) {
-    Throwable root =
-        Stream.iterate(exception, Objects::nonNull, Throwable::getCause)
-            .limit(MAX_CAUSE_DEPTH)
-            .reduce(exception, (outer, cause) -> cause);
+  static String formatStacks(List<BlockedThread> threads) {
+    return threads.stream()
+        .map(
+            thread ->
+                thread.frames().stream()
+                    .map(FailureCause::formatFrame)
+                    .collect(Collectors.joining(" < ", "thread '" + thread.name() + "' at ", "")))
+        .collect(Collectors.joining("; "));
+  }
+
+  static Throwable findRootCause(Throwable exception) {
+    List<Throwable> causes = listCauses(exception);
+    return causes.get(causes.size() - 1);
+  }
+
+  /**
+   * Returns whether the adapter used a method or field that this release of its library lacks. A
+   * library's thread would catch that error like a failure of its state machine.
+   */
+  static boolean isAdapterMismatch(Throwable exception, LoadedTarget target) {
+    return exception instanceof IncompatibleClassChangeError
+        && Arrays.stream(exception.getStackTrace())
+            .limit(1)
+            .anyMatch(
+                frame ->
+                    frame
+                        .getClassName()
+                        .startsWith(target.getTarget().getClass().getPackageName()));
+  }
+
+  private static FailureCause describeRootCause(Throwable exception, LoadedTarget target) {
+    Throwable root = findRootCause(exception);
     Optional<StackTraceElement> frame =
         Arrays.stream(root.getStackTrace())
             .filter(element -> target.isLibraryClass(element.getClassName()))
+            .filter(element -> !ASSERTION_CLASSES.matcher(element.getClassName()).matches())
             .findFirst();
     String reason = root.toString();
     return new FailureCause(

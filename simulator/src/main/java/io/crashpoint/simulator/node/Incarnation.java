@@ -182,6 +182,10 @@ public final class Incarnation implements NodeEnvironment, NodeObserver {
     return targetNode != null;
   }
 
+  RecentExceptions getExceptions() {
+    return runner.getExceptions();
+  }
+
   public Scheduler getScheduler() {
     return scheduler;
   }
@@ -317,6 +321,7 @@ public final class Incarnation implements NodeEnvironment, NodeObserver {
 
   @Override
   public void reportRecovered(RecoveredState state) {
+    getExceptions().clearCaught();
     recordEvent(new Event.Recovered(state));
   }
 

@@ -61,6 +61,11 @@ final class NodeThreads implements ThreadHost {
   }
 
   @Override
+  public void noteCaughtException(Throwable exception) {
+    runner.noteCaughtException(exception);
+  }
+
+  @Override
   public void reportUncaughtException(String threadName, Throwable exception) {
     runner.handleThreadException(threadName, exception);
   }

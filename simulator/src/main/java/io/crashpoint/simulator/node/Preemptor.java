@@ -32,6 +32,10 @@ public final class Preemptor implements PreemptionPolicy {
   /** A hand-over changes an object's thread once. After this many changes, threads share it. */
   private static final int MIN_OWNER_CHANGE_COUNT = 2;
 
+  /** Under {@code starve}, the first execution of one method in so many is slow on every node. */
+  private static final int METHODS_PER_SLOW_METHOD = 48;
+
+  private static final int MAX_SLOW_ELECTION_TIMEOUTS = 6;
   private static final int DELAY_CLASS_COUNT = 12;
   private static final int DRAWS_PER_PRIORITY_DROP = 512;
   private static final int PRIORITY_SLOT_COUNT = 256;
@@ -42,6 +46,10 @@ public final class Preemptor implements PreemptionPolicy {
   private final Preemption policy;
   private final SwitchFilter filter;
   private final long maxDelayMicros;
+
+  /** The duration of a slow first execution; 0 if the run has none. */
+  private final long slowMethodMicros;
+
   private final BooleanSupplier isSettling;
   private final Consumer<ThreadSwitch> listener;
 
@@ -88,6 +96,10 @@ public final class Preemptor implements PreemptionPolicy {
     switchRate = 2 << random.nextInt(4);
     methodsPerChosenMethod =
         context.target().getThreadMode() == ThreadMode.SIMULATED ? 4 << random.nextInt(4) : 1;
+    slowMethodMicros =
+        policy == Preemption.STARVE && context.target().getThreadMode() == ThreadMode.SIMULATED
+            ? random.nextLong(context.getElectionTimeouts(MAX_SLOW_ELECTION_TIMEOUTS))
+            : 0;
   }
 
   /** Returns null if the run preempts nothing. No switch is made once {@code isSettling} holds. */
@@ -147,7 +159,12 @@ public final class Preemptor implements PreemptionPolicy {
       boolean isContended) {
     int slot = methodHash & (SLOT_COUNT - 1);
     int occurrence = ++pointCounts[slot];
-    boolean isDrawn = --skipCounts[slot] < 0;
+    // Class loading and lazy initialization can make a first execution outlast a timeout.
+    boolean isSlow =
+        occurrence == 1
+            && slowMethodMicros > 0
+            && drawNumber(methodHash, -2) % METHODS_PER_SLOW_METHOD == 0;
+    boolean isDrawn = --skipCounts[slot] < 0 || isSlow;
     if ((!isDrawn && (policy != Preemption.PCT || !hasPrecedence(runnableThreads, thread)))
         || isSettling.getAsBoolean()) {
       return NO_SWITCH;
@@ -159,6 +176,8 @@ public final class Preemptor implements PreemptionPolicy {
     long delayMicros = NO_SWITCH;
     if (!isDrawn) {
       delayMicros = 0;
+    } else if (isSlow) {
+      delayMicros = slowMethodMicros;
     } else if (isContended) {
       delayMicros = drawDelay(pointHash);
     } else if (policy == Preemption.PCT) {

@@ -29,6 +29,7 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
   private final IncarnationHost host;
   private final Incarnation incarnation;
   private final long extraIterations;
+  private final RecentExceptions exceptions;
   private @Nullable Throwable runError;
   private int silentTaskCount;
   private boolean alive = true;
@@ -37,6 +38,7 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
     this.context = context;
     this.host = host;
     this.incarnation = incarnation;
+    exceptions = new RecentExceptions(context);
     // One task may pass twice over a snapshot and the whole log, byte by byte.
     extraIterations =
         2
@@ -95,9 +97,22 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
     if (FailureClassifier.isRunError(exception)) {
       handleTaskException(exception);
     } else {
+      exceptions.setUncaught(exception);
       incarnation.writeLog("Exception in thread \"" + threadName + "\" ");
       exception.printStackTrace(ConsoleStream.getStream());
     }
+  }
+
+  @Override
+  public void noteCaughtException(Throwable exception) {
+    if (FailureClassifier.isAdapterMismatch(exception, context.target())) {
+      handleTaskException(exception);
+    }
+    exceptions.addCaught(exception);
+  }
+
+  RecentExceptions getExceptions() {
+    return exceptions;
   }
 
   /** Frees the stacks of the threads. Their unwinding has no effect on the run. */
@@ -124,7 +139,9 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
       runError = Objects.requireNonNullElse(runError, exception);
       alive = false;
     } else if (alive) {
-      endWithFailure(FailureClassifier.classifyException(kind, exception, context));
+      FailureClassifier.Failure failure =
+          FailureClassifier.classifyException(kind, exception, context);
+      host.handleFailure(failure.kind(), exceptions.explainFailure(failure.cause()));
     }
   }
 

@@ -32,6 +32,9 @@ public final class Scheduler {
     /** Handles an exception that ended a thread of the library. */
     void handleThreadException(String threadName, Throwable exception);
 
+    /** Receives each exception at the start of each handler that it reaches. */
+    void noteCaughtException(Throwable exception);
+
     void endWithFailure(FailureClassifier.Failure failure);
   }
 

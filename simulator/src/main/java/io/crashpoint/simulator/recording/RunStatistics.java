@@ -29,6 +29,8 @@ public final class RunStatistics {
   private final TraceValidator validator;
   private long eventCount;
   private long idleEventCount;
+  private long quietMessageCount;
+  private long quietChunkCount;
   private long crashCount;
   private long savedSnapshotCount;
   private long installCount;
@@ -43,6 +45,8 @@ public final class RunStatistics {
   void countEvent(int node, int incarnation, Event event) {
     eventCount++;
     if (event instanceof Event.MessageSent sent) {
+      quietMessageCount++;
+      quietChunkCount += sent.message().kind() == Message.Kind.SNAPSHOT_CHUNK ? 1 : 0;
       countMessage(sent.message());
       noteSituation(
           Situation.RESTARTED_NODE_SENDS_SNAPSHOT,
@@ -51,13 +55,24 @@ public final class RunStatistics {
       countMessage(received.message());
     } else if (event instanceof Event.TimerFired) {
       idleEventCount++;
-    } else if (!(event instanceof Event.StorageCalled
+    } else if (event instanceof Event.StorageCalled
         || event instanceof Event.EntryAppended
         || event instanceof Event.Applied
         || event instanceof Event.Committed
-        || event instanceof Event.LogDurable)) {
+        || event instanceof Event.LogDurable) {
+      quietMessageCount = 0;
+      quietChunkCount = event instanceof Event.Applied ? 0 : quietChunkCount;
+    } else {
       countRareEvent(node, incarnation, event);
     }
+  }
+
+  /**
+   * Returns the messages sent since any node last changed its disk, log or state machine; or, if
+   * they are more, the snapshot chunks since any node last applied a command.
+   */
+  public long getQuietMessageCount() {
+    return Math.max(quietMessageCount, quietChunkCount);
   }
 
   private void countMessage(Message message) {

@@ -16,13 +16,15 @@ import java.util.function.Consumer;
 /** A library for one voter, with no snapshots and no voter changes. */
 public final class FakeTarget implements Target {
   private final Consumer<NodeEnvironment> startHook;
+  private final Set<Capability> capabilities;
 
   public FakeTarget() {
     this(environment -> {});
   }
 
   /** Calls {@code startHook} at the end of each start of a node. */
-  public FakeTarget(Consumer<NodeEnvironment> startHook) {
+  public FakeTarget(Consumer<NodeEnvironment> startHook, Capability... capabilities) {
+    this.capabilities = Set.of(capabilities);
     this.startHook = startHook;
   }
 
@@ -33,7 +35,7 @@ public final class FakeTarget implements Target {
 
   @Override
   public Set<Capability> getCapabilities() {
-    return Set.of();
+    return capabilities;
   }
 
   @Override

@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -71,6 +72,57 @@ public final class ThreadedLibrary {
             name);
     thread.start();
     return thread;
+  }
+
+  static final class Preconditions {
+    private Preconditions() {}
+
+    static void failCheck(String message) {
+      throw new IllegalStateException(message);
+    }
+  }
+
+  public static void retryForever(Path directory, Consumer<Object> log) {
+    startThread("retry", () -> retryAppend(Integer.MAX_VALUE));
+  }
+
+  public static void retryTwice(Path directory, Consumer<Object> log) {
+    startThread("retry", () -> retryAppend(2));
+  }
+
+  private static void retryAppend(int attemptCount) throws InterruptedException {
+    for (int attempt = 0; attempt < attemptCount; attempt++) {
+      try {
+        Preconditions.failCheck("gap in the log");
+      } catch (IllegalStateException exception) {
+        Thread.sleep(1000);
+      }
+    }
+  }
+
+  public static void upgradeReadLock(Path directory, Consumer<Object> log) {
+    ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
+    startThread(
+        "writer",
+        () -> {
+          lock.readLock().lock();
+          lock.writeLock().lock();
+        });
+  }
+
+  public static void endThread(Path directory, Consumer<Object> log) {
+    startThread("applier", () -> Preconditions.failCheck("missing entry"));
+  }
+
+  /** {@code log} stands for a callback of the adapter. */
+  public static void catchCallbackError(Path directory, Consumer<Object> log) {
+    startThread("applier", new FutureTask<>(() -> log.accept("apply"), true)::run);
+  }
+
+  public static void timeFirstExecution(Path directory, Consumer<Object> log) {
+    long startNanos = System.nanoTime();
+    new AtomicLong().incrementAndGet();
+    log.accept(System.nanoTime() - startNanos > TimeUnit.MILLISECONDS.toNanos(400));
   }
 
   public static void useTimers(Path directory, Consumer<Object> log) throws Exception {

@@ -12,6 +12,7 @@ import io.crashpoint.simulator.fake.FakeRuns;
 import io.crashpoint.simulator.fake.FakeTarget;
 import io.crashpoint.simulator.fake.ThreadedLibrary;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.target.Capability;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeThreadsTest {
@@ -26,6 +28,7 @@ class NodeThreadsTest {
   private static final String WAIT = "steps: [{wait: 20s}]";
 
   private final List<Object> log = new ArrayList<>();
+  private Consumer<Object> logger = log::add;
 
   @Test
   void timersFollowVirtualTime() {
@@ -173,6 +176,49 @@ class NodeThreadsTest {
         .contains("thread 'second' at ThreadedLibrary.lockMonitorLast(ThreadedLibrary.java:");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "retryForever, it still throws java.lang.IllegalStateException: gap in the log, retryAppend",
+    "endThread, a thread ended with java.lang.IllegalStateException: missing entry, endThread",
+    "upgradeReadLock, a lock is never released: thread, upgradeReadLock",
+    "retryTwice, without faults, answered no read"
+  })
+  void stallNamesALockOrAnExceptionThatStillHasAnEffect(
+      String program, String message, String site) {
+    // The fake node refuses every read.
+    RunOutcome outcome =
+        runProgram(SIMULATED, program, "steps: [settle]", Capability.LINEARIZABLE_READS);
+    assertThat(outcome.violation().message()).contains(message);
+    assertThat(outcome.failureSite()).endsWith(site);
+  }
+
+  @Test
+  void linkageErrorOfTheAdapterEndsTheRunAlthoughTheLibraryCatchesIt() {
+    Error error = new NoSuchMethodError("saveDigest");
+    error.setStackTrace(
+        new StackTraceElement[] {
+          new StackTraceElement(FakeTarget.class.getName(), "apply", null, 1)
+        });
+    logger =
+        value -> {
+          throw error;
+        };
+    assertThatThrownBy(() -> runProgram(SIMULATED, "catchCallbackError", WAIT))
+        .hasMessageContaining("do not match")
+        .hasMessageContaining("saveDigest");
+  }
+
+  @Test
+  void firstExecutionOfAMethodSometimesOutlastsTwoElectionTimeouts() {
+    for (int seed = 0; seed < 400 && !log.contains(true); seed++) {
+      runProgram(
+          SIMULATED,
+          "timeFirstExecution",
+          "scenario_seed: " + seed + "\nthreads: {preemption: starve}\n" + WAIT);
+    }
+    assertThat(log).contains(true, false);
+  }
+
   @Test
   void threadOfALibraryThatDeclaresOnlyExecutorsIsAnEscape() {
     assertThatThrownBy(() -> runProgram(loadTarget("threads=executors"), "tickForever", WAIT))
@@ -184,8 +230,8 @@ class NodeThreadsTest {
     return FakeRuns.loadTarget(policy, List.of(ThreadedLibrary.class.getNestMembers()));
   }
 
-  private RunOutcome runProgram(LoadedTarget target, String program, String yaml) {
-    Consumer<Object> logger = log::add;
+  private RunOutcome runProgram(
+      LoadedTarget target, String program, String yaml, Capability... capabilities) {
     FakeTarget adapter =
         new FakeTarget(
             environment -> {
@@ -200,7 +246,8 @@ class NodeThreadsTest {
               } catch (ReflectiveOperationException exception) {
                 log.add(exception.getCause());
               }
-            });
+            },
+            capabilities);
     return Simulation.runScenario(
         target.withTarget(adapter), FakeRuns.createScenario(yaml), RunListener.NONE);
   }

@@ -102,6 +102,9 @@ class SchedulerTest implements Scheduler.TaskRunner {
   public void handleThreadException(String threadName, Throwable exception) {}
 
   @Override
+  public void noteCaughtException(Throwable exception) {}
+
+  @Override
   public void endWithFailure(FailureClassifier.Failure failure) {}
 
   @Override

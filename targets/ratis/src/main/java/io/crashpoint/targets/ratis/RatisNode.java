@@ -1,6 +1,5 @@
 package io.crashpoint.targets.ratis;
 
-import java.util.concurrent.CompletionStage;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.OperationCallback;
 import io.crashpoint.target.TargetNode;
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.protocol.ClientId;

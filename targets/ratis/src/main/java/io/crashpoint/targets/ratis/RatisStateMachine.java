@@ -1,23 +1,22 @@
 package io.crashpoint.targets.ratis;
 
-import org.apache.ratis.io.MD5Hash;
-import java.nio.file.StandardCopyOption;
-import java.io.FileOutputStream;
-import java.nio.file.Path;
-import org.apache.ratis.statemachine.SnapshotInfo;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.SnapshotSink;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import java.io.File;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
@@ -28,12 +27,12 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +42,9 @@ import org.jspecify.annotations.Nullable;
  * storage, and passes Ratis's notifications on as claims.
  */
 final class RatisStateMachine extends BaseStateMachine {
-  /** Whether Ratis is told a new snapshot's digest. If not, it computes one as it sends the file. */
+  /**
+   * Whether Ratis is told a new snapshot's digest. If not, it computes one as it sends the file.
+   */
   static final String DIGEST_SETTING = "report_snapshot_digest";
 
   private static final int BUFFER_BYTES = 1 << 18;
@@ -134,7 +135,8 @@ final class RatisStateMachine extends BaseStateMachine {
     File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
     Path temporaryFile = file.toPath().resolveSibling("snapshot.tmp");
     try (FileOutputStream stream = new FileOutputStream(temporaryFile.toFile())) {
-      for (byte[] chunk : environment.getStateMachine().captureSnapshot().readChunks(BUFFER_BYTES)) {
+      for (byte[] chunk :
+          environment.getStateMachine().captureSnapshot().readChunks(BUFFER_BYTES)) {
         stream.write(chunk);
       }
       stream.getFD().sync();
@@ -145,8 +147,13 @@ final class RatisStateMachine extends BaseStateMachine {
     try (FileChannel directory = FileChannel.open(file.getParentFile().toPath())) {
       directory.force(true);
     }
-    boolean reportsDigest = Boolean.parseBoolean(environment.getSettings().library().get(DIGEST_SETTING));
-    latestSnapshot = new SingleFileSnapshotInfo(new FileInfo(file.toPath(), reportsDigest ? digest : null), last.getTerm(), last.getIndex());
+    boolean reportsDigest =
+        Boolean.parseBoolean(environment.getSettings().library().get(DIGEST_SETTING));
+    latestSnapshot =
+        new SingleFileSnapshotInfo(
+            new FileInfo(file.toPath(), reportsDigest ? digest : null),
+            last.getTerm(),
+            last.getIndex());
     return last.getIndex();
   }
 

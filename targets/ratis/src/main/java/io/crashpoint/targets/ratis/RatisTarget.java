@@ -1,13 +1,11 @@
 package io.crashpoint.targets.ratis;
 
-import org.jspecify.annotations.Nullable;
-import java.util.TreeSet;
-import io.crashpoint.target.SizeLimits;
-import io.crashpoint.target.PayloadCodec;
-import io.crashpoint.target.LogRetention;
 import io.crashpoint.target.Capability;
+import io.crashpoint.target.LogRetention;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.NodeSettings;
+import io.crashpoint.target.PayloadCodec;
+import io.crashpoint.target.SizeLimits;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.ClaimLevel;
@@ -18,7 +16,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.apache.ratis.conf.RaftProperties;
+import org.jspecify.annotations.Nullable;
 
 /** Declares Ratis and starts its servers. */
 public final class RatisTarget implements Target {
@@ -50,14 +50,22 @@ public final class RatisTarget implements Target {
   public SortedMap<String, List<String>> getSettingChoices() {
     return new TreeMap<>(
         Map.of(
-            "log_segment_size_max", List.of("1024", "256", "16384"),
-            "log_purge_gap", List.of("1", "16"),
-            "log_purge_upto_snapshot_index", List.of("true", "true", "true", "false"),
-            "log_async-flush_enabled", List.of("false", "false", "false", "true"),
-            "log_appender_buffer_element-limit", List.of("0", "1", "8"),
-            "snapshot_retention_file_num", List.of("1", "3"),
-            RatisStateMachine.DIGEST_SETTING, List.of("true", "true", "false"),
-            "leaderelection_pre-vote", List.of("true", "true", "false")));
+            "log_segment_size_max",
+            List.of("1024", "256", "16384"),
+            "log_purge_gap",
+            List.of("1", "16"),
+            "log_purge_upto_snapshot_index",
+            List.of("true", "true", "true", "false"),
+            "log_async-flush_enabled",
+            List.of("false", "false", "false", "true"),
+            "log_appender_buffer_element-limit",
+            List.of("0", "1", "8"),
+            "snapshot_retention_file_num",
+            List.of("1", "3"),
+            RatisStateMachine.DIGEST_SETTING,
+            List.of("true", "true", "false"),
+            "leaderelection_pre-vote",
+            List.of("true", "true", "false")));
   }
 
   @Override

@@ -1,9 +1,9 @@
 package io.crashpoint.targets.ratis;
 
-import java.io.Serializable;
 import io.crashpoint.target.NodeEnvironment;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.Serializable;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.HashMap;

@@ -1,0 +1,109 @@
+package io.crashpoint.simulator.node;
+
+import io.crashpoint.simulator.run.RunContext;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest exceptions in the threads of one incarnation. A library with threads usually catches
+ * an exception and retries or shuts down, so only these tell the causes of its stalls apart.
+ */
+final class RecentExceptions {
+  private static final int MAX_EXCEPTION_COUNT = 64;
+
+  /** In election timeouts. A shutdown may wait for other threads before the adapter sees it. */
+  private static final int STOP_WINDOW = 1;
+
+  private static final Pattern PLATFORM_CLASSES =
+      Pattern.compile("(java|jdk|sun|simulated|io\\.crashpoint\\.(disk|sandbox))\\..*");
+
+  private record CaughtException(Throwable exception, long timeMicros) {}
+
+  private final RunContext context;
+
+  /** The newest comes first. */
+  private final ArrayDeque<CaughtException> caught = new ArrayDeque<>();
+
+  private @Nullable Throwable uncaught;
+
+  RecentExceptions(RunContext context) {
+    this.context = context;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // One exception passes through many handlers.
+  void addCaught(Throwable exception) {
+    if (!caught.isEmpty() && caught.getFirst().exception() == exception) {
+      return;
+    }
+    caught.addFirst(new CaughtException(exception, context.queue().getNowMicros()));
+    if (caught.size() > MAX_EXCEPTION_COUNT) {
+      caught.removeLast();
+    }
+  }
+
+  /** A start that succeeds has dealt with its exceptions. */
+  void clearCaught() {
+    caught.clear();
+  }
+
+  void setUncaught(Throwable exception) {
+    uncaught = exception;
+  }
+
+  /** Adds the library's last exception to a {@code failure} that the adapter created. */
+  FailureCause explainFailure(FailureCause failure) {
+    return failure.stack().isEmpty() || isThrownByLibrary(failure)
+        ? failure
+        : findCaught(STOP_WINDOW, RecentExceptions::isUnchecked)
+            .map(cause -> failure.addExplanation("its last exception was", cause))
+            .orElse(failure);
+  }
+
+  Optional<FailureCause> findCaught(int electionTimeoutCount, Predicate<Throwable> filter) {
+    long startMicros =
+        context.queue().getNowMicros() - context.getElectionTimeouts(electionTimeoutCount);
+    return caught.stream()
+        .takeWhile(entry -> entry.timeMicros() >= startMicros)
+        .map(entry -> FailureClassifier.findRootCause(entry.exception()))
+        .filter(filter)
+        .map(exception -> FailureClassifier.describeException(exception, context.target()))
+        .filter(this::isThrownByLibrary)
+        .findFirst();
+  }
+
+  static boolean isUnchecked(Throwable exception) {
+    return exception instanceof Error
+        || (exception instanceof RuntimeException
+            && !exception
+                .getClass()
+                .getSimpleName()
+                .matches("(Cancellation|RejectedExecution)Exception"));
+  }
+
+  /** The end of a file and an interrupt are ordinary control flow. */
+  static boolean isIoError(Throwable exception) {
+    return exception instanceof IOException
+        && !(exception instanceof EOFException || exception instanceof InterruptedIOException);
+  }
+
+  Optional<FailureCause> findUncaught() {
+    return Optional.ofNullable(uncaught)
+        .map(exception -> FailureClassifier.describeException(exception, context.target()));
+  }
+
+  /** The adapter's own exceptions, such as a timeout of its transport, name no cause. */
+  private boolean isThrownByLibrary(FailureCause cause) {
+    return cause.stack().stream()
+        .map(StackTraceElement::getClassName)
+        .filter(name -> !PLATFORM_CLASSES.matcher(name).matches())
+        .findFirst()
+        .filter(context.target()::isLibraryClass)
+        .isPresent();
+  }
+}
