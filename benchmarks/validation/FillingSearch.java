@@ -349,7 +349,7 @@ final class FillingSearch {
         }
       }
     }
-    return pending.isEmpty() && validator.finish().violations().isEmpty();
+    return pending.isEmpty() && validator.finishTrace().violations().isEmpty();
   }
 
   private TraceValidator createValidator() {

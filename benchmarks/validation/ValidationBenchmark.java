@@ -350,7 +350,7 @@ public final class ValidationBenchmark {
           var validator =
               new TraceValidator(manifest.profile(), manifest.initialConfiguration(), true);
           trace.records().forEach(record -> record.sendTo(validator));
-          return validator.finish();
+          return validator.finishTrace();
         });
     var random = new SplittableRandom(1);
     List<TraceRecord> parsed = readBack(trace);

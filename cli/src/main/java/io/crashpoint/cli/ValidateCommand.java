@@ -53,7 +53,7 @@ final class ValidateCommand implements Callable<Integer> {
       boolean ordered = reader.readByStep(validator);
       ValidationResult result =
           ordered
-              ? validator.finish()
+              ? validator.finishTrace()
               : UnorderedValidator.validateTrace(manifest, reader::readByNode);
       output.println(json ? formatJson(result, ordered) : formatText(result, ordered));
       return ExitStatus.convertVerdict(result.verdict());

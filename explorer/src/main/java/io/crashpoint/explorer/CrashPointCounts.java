@@ -20,7 +20,7 @@ public record CrashPointCounts(
     long auditDifferences) {
   public static final CrashPointCounts ZERO = new CrashPointCounts(0, 0, 0, 0, 0, 0);
 
-  public CrashPointCounts add(CrashPointCounts other) {
+  public CrashPointCounts addCounts(CrashPointCounts other) {
     return new CrashPointCounts(
         seen + other.seen,
         probed + other.probed,

@@ -252,7 +252,7 @@ class ClaimLevelTest {
         record ->
             validator.accept(
                 record.node(), record.incarnation(), record.sequence(), record.event()));
-    return validator.finish().violations().stream()
+    return validator.finishTrace().violations().stream()
         .map(violation -> violation.rule() + " " + violation.cause())
         .toList();
   }

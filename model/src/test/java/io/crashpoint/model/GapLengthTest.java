@@ -293,7 +293,7 @@ class GapLengthTest {
         .saveEntries(A, B, C);
     script.storeVote(C, 2, C).requestVote(C, B);
     long requestSequence = script.nodes[B].sequence - 1;
-    assertThat(recoverVote(script, 2, C).validateInOrder().finish().violations()).isEmpty();
+    assertThat(recoverVote(script, 2, C).validateInOrder().finishTrace().violations()).isEmpty();
     assertCause(script, record -> record.node() == B && record.sequence() == requestSequence, null);
   }
 

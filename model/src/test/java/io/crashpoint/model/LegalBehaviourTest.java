@@ -15,7 +15,7 @@ class LegalBehaviourTest {
   void acceptsTheTrace(Script script) {
     for (ValidationResult result :
         List.of(
-            script.validateInOrder().finish(),
+            script.validateInOrder().finishTrace(),
             script.validateByNode(script.records),
             script.validateByNode(script.listWithoutCrashRecords()))) {
       assertThat(result.violations()).isEmpty();

@@ -314,7 +314,7 @@ final class ModelSearch {
     // A leader may lack an entry that an earlier term saves later, which only the final check sees.
     if (bounds.rollback()
         && guards.contains(Rule.SAVED_ENTRY_LOST)
-        && validator.finish().verdict() == Verdict.VIOLATION) {
+        && validator.finishTrace().verdict() == Verdict.VIOLATION) {
       return null;
     }
     State state = createState(parent, step, script);

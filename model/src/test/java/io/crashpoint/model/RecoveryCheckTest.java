@@ -79,7 +79,7 @@ class RecoveryCheckTest {
     script.finishInstall(B, true).updateConfiguration(B).proposeCommand(A).saveEntries(A, B);
     script.records.stream().skip(recordCount).forEach(record -> record.sendTo(validator));
     assertThat(checkRecovery(oldHistory, 0, state -> {})).isEqualTo(expected);
-    assertThat(validator.finish().verdict()).isEqualTo(Verdict.PASS);
+    assertThat(validator.finishTrace().verdict()).isEqualTo(Verdict.PASS);
   }
 
   @Test
@@ -115,7 +115,7 @@ class RecoveryCheckTest {
     assertThat(
             new Script(ProtocolProfile.JOINT_CONSENSUS, ABC, 3)
                 .validateInOrder()
-                .finish()
+                .finishTrace()
                 .verdict())
         .isEqualTo(Verdict.INCONCLUSIVE);
   }

@@ -18,8 +18,8 @@ class RuleTest {
   @ParameterizedTest
   @MethodSource("listCases")
   void rejectsOnlyTheAlteredTrace(RuleCase testCase) {
-    assertThat(testCase.trace().apply(false).validateInOrder().finish().violations()).isEmpty();
-    ValidationResult result = testCase.trace().apply(true).validateInOrder().finish();
+    assertThat(testCase.trace().apply(false).validateInOrder().finishTrace().violations()).isEmpty();
+    ValidationResult result = testCase.trace().apply(true).validateInOrder().finishTrace();
     assertThat(result.verdict()).isEqualTo(Verdict.VIOLATION);
     assertThat(result.violations().get(0))
         .extracting(Violation::rule, Violation::cause)

@@ -138,7 +138,7 @@ class UnorderedValidatorTest {
       script.proposeCommand(A).saveEntries(A, C, B);
     }
     script.electLeader(C, 2, B).saveEntries(C, B);
-    assertThat(script.validateInOrder().finish().verdict()).isEqualTo(expected);
+    assertThat(script.validateInOrder().finishTrace().verdict()).isEqualTo(expected);
     ValidationResult result =
         validateWithout(script, record -> record.event() instanceof Event.Crashed);
     assertThat(result.verdict()).isEqualTo(expectedUnordered);
@@ -202,7 +202,7 @@ class UnorderedValidatorTest {
             .crashNode(B)
             .startNode(B, Event.DiskOrigin.UNKNOWN)
             .recoverNode(B, lastIndex);
-    assertThat(script.validateInOrder().finish().verdict()).isEqualTo(expected);
+    assertThat(script.validateInOrder().finishTrace().verdict()).isEqualTo(expected);
     assertThat(validateWithout(script, record -> record.event() instanceof Event.Crashed).verdict())
         .isEqualTo(expected);
   }
@@ -270,7 +270,7 @@ class UnorderedValidatorTest {
         .startNode(B, Event.DiskOrigin.UNKNOWN);
     script.nodes[B].term = 1;
     script.recoverNode(B, 1).electLeader(C, 2, B).saveEntries(C, B);
-    assertThat(script.validateInOrder().finish().verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(script.validateInOrder().finishTrace().verdict()).isEqualTo(Verdict.INCONCLUSIVE);
     assertThat(script.validateByNode(script.records).verdict()).isEqualTo(Verdict.INCONCLUSIVE);
   }
 }

@@ -41,7 +41,7 @@ class FileInterceptionTest {
 
   @AfterEach
   void closeTarget() {
-    sandbox.exit();
+    sandbox.exitTask();
     sandbox.resetRun();
     target.close();
   }
@@ -49,7 +49,7 @@ class FileInterceptionTest {
   private void startRun() {
     disk = new SimulatedDisk(DiskImage.EMPTY, CallInterceptor.NONE);
     sandbox.resetRun();
-    sandbox.enter(FixtureBundle.createEnvironment(disk.getRoot(), 1));
+    sandbox.enterTask(FixtureBundle.createEnvironment(disk.getRoot(), 1));
   }
 
   @ParameterizedTest

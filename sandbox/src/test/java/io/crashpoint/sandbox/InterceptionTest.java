@@ -42,7 +42,7 @@ class InterceptionTest {
 
   @AfterEach
   void closeTarget() {
-    sandbox.exit();
+    sandbox.exitTask();
     sandbox.resetRun();
     target.close();
   }
@@ -51,7 +51,7 @@ class InterceptionTest {
     Path root = new SimulatedDisk(DiskImage.EMPTY, CallInterceptor.NONE).getRoot();
     dataDirectory = Files.createDirectory(root.resolve("data"));
     sandbox.resetRun();
-    sandbox.enter(FixtureBundle.createEnvironment(dataDirectory, seed));
+    sandbox.enterTask(FixtureBundle.createEnvironment(dataDirectory, seed));
   }
 
   private Object callMethod(String name, Object... arguments) throws Throwable {

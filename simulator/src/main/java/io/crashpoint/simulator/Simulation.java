@@ -117,7 +117,7 @@ public final class Simulation {
         cluster.getSavedVoters() != scenario.settings().getInitialVoters());
     boolean failureViolation =
         validator.getFirstViolation() != null && recorder.getLastEvent() instanceof Event.Failed;
-    ValidationResult result = validator.finish();
+    ValidationResult result = validator.finishTrace();
     Verdict verdict = result.verdict();
     String message = verdict == Verdict.INCONCLUSIVE ? "the model could not decide the trace" : "";
     if (verdict == Verdict.PASS && recorder.isEventLimitReached()) {

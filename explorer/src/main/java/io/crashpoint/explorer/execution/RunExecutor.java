@@ -201,7 +201,7 @@ public final class RunExecutor {
         review.listFindings(maskChooser.getFindings()),
         review.getMessage(),
         outcome.statistics().getSituations(),
-        report.counts().add(driver.getCounts()),
+        report.counts().addCounts(driver.getCounts()),
         review.getFeatures().stream().mapToLong(Feature::toKey).toArray(),
         report.corpusCandidates(),
         report.recovery(),

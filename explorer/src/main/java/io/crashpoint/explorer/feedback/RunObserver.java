@@ -27,7 +27,7 @@ public final class RunObserver implements RunListener, AutoCloseable {
     recorder.restartRecording(
         (siteIndex, outcome) -> {
           CoverageSite site = coverage.getSite(siteIndex);
-          siteFeatures.add(SiteFeatures.createExecuted(site, site.isTaken(outcome)));
+          siteFeatures.addFeature(SiteFeatures.createExecuted(site, site.isTaken(outcome)));
         });
   }
 
@@ -44,7 +44,7 @@ public final class RunObserver implements RunListener, AutoCloseable {
   /** Notes a crash at the storage call with {@code siteIndex}; ignores -1. */
   public void addCrashedSite(int siteIndex) {
     if (siteIndex >= 0) {
-      siteFeatures.add(SiteFeatures.createCrashed(coverage.getSite(siteIndex)));
+      siteFeatures.addFeature(SiteFeatures.createCrashed(coverage.getSite(siteIndex)));
     }
   }
 

@@ -40,7 +40,7 @@ public record FindingGroup(
     return example.violation();
   }
 
-  public FindingGroup merge(FindingGroup later) {
+  public FindingGroup mergeGroup(FindingGroup later) {
     return new FindingGroup(
         later.example.eventCount() < example.eventCount() ? later.example : example,
         firstRunId,

@@ -77,7 +77,7 @@ public final class CampaignTotals {
     recoveredStateCount += newStateCount;
     productiveRunCount += newStateCount > 0 ? 1 : 0;
     runCpuNanos += result.cpuNanos();
-    crashPoints = crashPoints.add(result.crashPoints());
+    crashPoints = crashPoints.addCounts(result.crashPoints());
     for (int index = 0; index < situationCounts.length; index++) {
       situationCounts[index] += result.situations() >>> index & 1;
     }
@@ -93,7 +93,7 @@ public final class CampaignTotals {
     String profile = config.profiles().get(task.schedule().profileIndex()).name();
     for (RunFinding finding : result.findings()) {
       groups.merge(
-          finding.id(), FindingGroup.create(finding, result.runId(), profile), FindingGroup::merge);
+          finding.id(), FindingGroup.create(finding, result.runId(), profile), FindingGroup::mergeGroup);
     }
     if (result.violation() == null
         && result.verdict() != Verdict.PASS

@@ -27,7 +27,7 @@ public record CapturedCrashPoint(
     long peers,
     int storageSiteIndex,
     NodeSetup nextSetup) {
-  public static CapturedCrashPoint capture(CrashPoint point, RunPosition position) {
+  public static CapturedCrashPoint capturePoint(CrashPoint point, RunPosition position) {
     int node = point.address().node();
     return new CapturedCrashPoint(
         point.address(),

@@ -17,12 +17,12 @@ public final class KnownFeatures {
     this.knownBefore = knownBefore;
   }
 
-  public boolean contains(Feature feature) {
+  public boolean containsFeature(Feature feature) {
     return knownBefore.test(feature) || addedFeatures.contains(feature);
   }
 
   /** Adds {@code feature}, and returns whether it is new. */
-  public boolean add(Feature feature) {
+  public boolean addFeature(Feature feature) {
     return !knownBefore.test(feature) && addedFeatures.add(feature);
   }
 

@@ -81,7 +81,7 @@ public final class ProbeEvaluator {
     // A guided run extends the planned schedule, which lacks the faults that were chosen on the
     // way.
     return crashPoint.chosenFaultCount() > 0
-        ? !signatures.contains(signature.toFeature())
+        ? !signatures.containsFeature(signature.toFeature())
         : addCorpusCandidate(
             new CorpusCandidate(
                 signature, new Fault(crashPoint.address(), effect), crashPoint.stepIndex()));
@@ -89,7 +89,7 @@ public final class ProbeEvaluator {
 
   /** Adds {@code candidate} if its signature is new, and returns whether it is. */
   public boolean addCorpusCandidate(CorpusCandidate candidate) {
-    return signatures.add(candidate.signature().toFeature()) && corpusCandidates.add(candidate);
+    return signatures.addFeature(candidate.signature().toFeature()) && corpusCandidates.add(candidate);
   }
 
   /**
@@ -105,7 +105,7 @@ public final class ProbeEvaluator {
         return;
       }
       IsolatedNode.RecoveryPoint point = points.get(index);
-      if (contexts.add(
+      if (contexts.addFeature(
           new Feature(
               Feature.Kind.RECOVERY_CONTEXT,
               Digests.combine(
@@ -130,12 +130,12 @@ public final class ProbeEvaluator {
   }
 
   private boolean addViolation(UnconfirmedViolation found) {
-    if (!signatures.add(found.createContextFeature())) {
+    if (!signatures.addFeature(found.createContextFeature())) {
       return false;
     }
     violations.add(found);
     // A run of its own reports a new symptom even if this run reports another.
-    if (signatures.add(FindingId.createFeature(found.findingId()))
+    if (signatures.addFeature(FindingId.createFeature(found.findingId()))
         && found.crashPoint().chosenFaultCount() == 0) {
       corpusCandidates.add(
           CorpusCandidate.createRequired(found.getFault(), found.crashPoint().stepIndex()));

@@ -72,7 +72,7 @@ final class StepRelativeRun implements RunListener {
       return;
     }
     if (currentSite == movedFault.site() && reads.isLatestCallStable()) {
-      sitePoints.add(CapturedCrashPoint.capture(point, faultPolicy.getPosition(stepIndex)));
+      sitePoints.add(CapturedCrashPoint.capturePoint(point, faultPolicy.getPosition(stepIndex)));
     }
     if (address.call().isMutation()
         && address.phase() != Phase.RECOVERY
@@ -80,7 +80,7 @@ final class StepRelativeRun implements RunListener {
       int callCount = callsSinceFault[address.node()]++;
       if (callCount == 1 || callCount == 4 || callCount == 16) {
         pointsAfterFaults.add(
-            CapturedCrashPoint.capture(point, faultPolicy.getPosition(stepIndex)));
+            CapturedCrashPoint.capturePoint(point, faultPolicy.getPosition(stepIndex)));
       }
     }
   }

@@ -117,7 +117,7 @@ final class ContextFilter {
         && !knownBefore.test(new Feature(Feature.Kind.CRASH_CONTEXT, fine))
         && contexts.add(
             new Context(
-                CapturedCrashPoint.capture(point, position),
+                CapturedCrashPoint.capturePoint(point, position),
                 new ContextHashes(
                     site + history,
                     Digests.combine(

@@ -47,7 +47,7 @@ final class ErrorChooser implements FaultPolicy {
     // differently.
     long readNumber = address.call() == CallKind.READ ? address.occurrence() : 0;
     if (!tracker.isSurvived(site)
-        && !features.add(
+        && !features.addFeature(
             new Feature(
                 Feature.Kind.IO_ERROR_SITE,
                 Digests.combine(site + readNumber, point.previousCallHash())))) {

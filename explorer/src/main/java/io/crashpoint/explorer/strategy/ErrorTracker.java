@@ -53,7 +53,7 @@ final class ErrorTracker {
   @Nullable InjectedError countCall(CallAddress address) {
     InjectedError error = getError(address);
     if (error != null && ++error.laterCallCount == SURVIVAL_CALL_COUNT) {
-      features.add(new Feature(Feature.Kind.SURVIVED_IO_ERROR, error.site));
+      features.addFeature(new Feature(Feature.Kind.SURVIVED_IO_ERROR, error.site));
     }
     return error;
   }
@@ -68,6 +68,6 @@ final class ErrorTracker {
    * Returns whether any run has survived an error at {@code site}, a {@link CrashContext#hashCall}.
    */
   boolean isSurvived(long site) {
-    return features.contains(new Feature(Feature.Kind.SURVIVED_IO_ERROR, site));
+    return features.containsFeature(new Feature(Feature.Kind.SURVIVED_IO_ERROR, site));
   }
 }

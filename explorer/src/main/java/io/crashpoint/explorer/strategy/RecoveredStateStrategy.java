@@ -163,9 +163,9 @@ final class RecoveredStateStrategy implements SearchStrategy {
   private void sampleUniformly(CrashPoint point, RunPosition position) {
     long slot = random.nextLong(++skippedCount);
     if (uniformSample.size() < sampleSize) {
-      uniformSample.add(CapturedCrashPoint.capture(point, position));
+      uniformSample.add(CapturedCrashPoint.capturePoint(point, position));
     } else if (slot < sampleSize) {
-      uniformSample.set((int) slot, CapturedCrashPoint.capture(point, position));
+      uniformSample.set((int) slot, CapturedCrashPoint.capturePoint(point, position));
     }
   }
 
@@ -198,7 +198,7 @@ final class RecoveredStateStrategy implements SearchStrategy {
     return new SearchReport(
         evaluator
             .getCounts()
-            .add(new CrashPointCounts(0, 0, 0, 0, uniformSample.size(), auditDifferenceCount)),
+            .addCounts(new CrashPointCounts(0, 0, 0, 0, uniformSample.size(), auditDifferenceCount)),
         features.listAddedFeatures(),
         evaluator.getCorpusCandidates(),
         evaluator.getViolations(),
@@ -208,7 +208,7 @@ final class RecoveredStateStrategy implements SearchStrategy {
 
   /** Probes {@code context} if it is new at {@code level}. */
   private void probeContext(ContextFilter.Context context, ContextLevel level) {
-    if (features.contains(context.hashes().getFeature(level))) {
+    if (features.containsFeature(context.hashes().getFeature(level))) {
       return;
     }
     List<FaultEffect> effects =
@@ -220,7 +220,7 @@ final class RecoveredStateStrategy implements SearchStrategy {
       evaluator.probeCrash(context.crashPoint(), effects.get((first + index) % effects.size()));
     }
     for (ContextLevel covered : level.listCoveredLevels()) {
-      features.add(context.hashes().getFeature(covered));
+      features.addFeature(context.hashes().getFeature(covered));
     }
   }
 }

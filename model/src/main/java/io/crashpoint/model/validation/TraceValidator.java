@@ -172,12 +172,12 @@ public final class TraceValidator implements EventSink {
    * Runs the checks that need the whole trace. Without a violation, a trace is inconclusive if it
    * shows too little, or if a rule is undecided at one of its events.
    */
-  public ValidationResult finish() {
-    return finish(this);
+  public ValidationResult finishTrace() {
+    return finishTrace(this);
   }
 
   /** Takes the coverage from {@code recordedPass}, which read no restored event. */
-  ValidationResult finish(TraceValidator recordedPass) {
+  ValidationResult finishTrace(TraceValidator recordedPass) {
     Violation violation = ElectionRules.checkAllLeaders(model.history);
     if (violation != null) {
       addViolation(violation);

@@ -43,7 +43,7 @@ public final class UnorderedValidator {
           restorer.recordInterval(node, incarnation, sequence, event);
         });
     if (firstPass.getFirstViolation() != null) {
-      return firstPass.finish();
+      return firstPass.finishTrace();
     }
     TraceSource restored = source;
     if (manifest.orderedMessageIds() && restorer.hasIntervals()) {
@@ -51,7 +51,7 @@ public final class UnorderedValidator {
       restored = sink -> source.readEvents(restorer.createRestoringSink(sink));
     }
     history.propagateFacts();
-    return checkEvents(createModel(manifest, history), restored).finish(firstPass);
+    return checkEvents(createModel(manifest, history), restored).finishTrace(firstPass);
   }
 
   private static TraceValidator checkEvents(Model model, TraceSource source) throws IOException {

@@ -124,7 +124,7 @@ public final class ViolationText {
     result.appendList(
         "preempted",
         evidence.outcome().statistics().getThreadSwitches().stream()
-            .map(ThreadSwitch::format)
+            .map(ThreadSwitch::formatSwitch)
             .toList(),
         MAX_STEP_COUNT);
     result.appendAnswer("data", violation.data(), violation.expectedData(), violation.actualData());

@@ -96,12 +96,12 @@ public final class Sandbox {
   }
 
   /** Begins a task of the node that {@code environment} belongs to, with a new loop budget. */
-  public void enter(NodeEnvironment environment) {
-    enter(environment, null);
+  public void enterTask(NodeEnvironment environment) {
+    enterTask(environment, null);
   }
 
   /** {@code process} holds the node's threads, if its target has any. */
-  public void enter(NodeEnvironment environment, @Nullable NodeProcess process) {
+  public void enterTask(NodeEnvironment environment, @Nullable NodeProcess process) {
     this.process = process;
     this.environment = environment;
     remainingBudget = BASE_BUDGET;
@@ -111,7 +111,7 @@ public final class Sandbox {
   }
 
   /** Ends the task. */
-  public void exit() {
+  public void exitTask() {
     process = null;
     environment = null;
   }

@@ -109,7 +109,7 @@ public final class Cluster {
   public void crashNodes(Nodes selector, FaultEffect effect) {
     selectNodes(selector).stream()
         .filter(node -> !node.isRestartMasked())
-        .forEach(node -> node.crash(effect, null, -1));
+        .forEach(node -> node.crashProcess(effect, null, -1));
   }
 
   /** Sets what is called after each start of a node but its first. */

@@ -159,7 +159,7 @@ public final class ClusterNode implements IncarnationHost {
    * Crashes the node if it is running; {@code address} is the call that it was about to make, or
    * null.
    */
-  void crash(FaultEffect effect, @Nullable CallAddress address, int armingStep) {
+  void crashProcess(FaultEffect effect, @Nullable CallAddress address, int armingStep) {
     if (incarnation == null || !incarnation.isAlive()) {
       return;
     }
@@ -190,7 +190,7 @@ public final class ClusterNode implements IncarnationHost {
 
   /** Kills the node's process if it is running, whatever the masks. */
   public void killProcess() {
-    crash(FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL), null, -1);
+    crashProcess(FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL), null, -1);
   }
 
   /** Returns whether a mask cancels the crashes and clean stops of the current incarnation. */
@@ -208,7 +208,7 @@ public final class ClusterNode implements IncarnationHost {
 
   /** Cuts the power; the node restarts on {@code replacement}. */
   void replaceDisk(DiskImage replacement, Event.DiskOrigin origin) {
-    crash(FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL), null, -1);
+    crashProcess(FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL), null, -1);
     disk.replaceImage(replacement, origin);
   }
 

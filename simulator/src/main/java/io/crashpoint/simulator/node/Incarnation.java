@@ -168,7 +168,7 @@ public final class Incarnation implements NodeEnvironment, NodeObserver {
       try {
         node.releaseResources();
       } finally {
-        context.sandbox().exit();
+        context.sandbox().exitTask();
       }
     }
   }

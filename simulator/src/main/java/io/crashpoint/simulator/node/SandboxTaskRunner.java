@@ -63,7 +63,7 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
         endWithFailure(FailureClassifier.HANG);
       }
       SharedLocks.releaseAll(sandbox);
-      sandbox.exit();
+      sandbox.exitTask();
     }
     if (runError != null) {
       discardThreads();
@@ -75,7 +75,7 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
   }
 
   void enterSandbox() {
-    context.sandbox().enter(incarnation, incarnation.getScheduler().getThreads());
+    context.sandbox().enterTask(incarnation, incarnation.getScheduler().getThreads());
     context.sandbox().extendBudget(extraIterations);
   }
 

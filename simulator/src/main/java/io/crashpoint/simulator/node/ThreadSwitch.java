@@ -13,7 +13,7 @@ import io.crashpoint.trace.NodeSet;
  */
 public record ThreadSwitch(
     int id, int methodId, int node, String threadName, String site, long delayMicros) {
-  public String format() {
+  public String formatSwitch() {
     return "%s, thread '%s' %s at %s"
         .formatted(
             NodeSet.formatNode(node),
