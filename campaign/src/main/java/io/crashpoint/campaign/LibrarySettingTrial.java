@@ -1,5 +1,6 @@
 package io.crashpoint.campaign;
 
+import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.config.CampaignConfig;
@@ -45,6 +46,6 @@ public final class LibrarySettingTrial {
   }
 
   private static @Nullable Violation findViolation(LoadedTarget target, Scenario scenario) {
-    return Simulation.runScenario(target, scenario, RunListener.NONE).violation();
+    return WatchedTask.callWatched("the trial run of the library settings", () -> Simulation.runScenario(target, scenario, RunListener.NONE)).violation();
   }
 }
