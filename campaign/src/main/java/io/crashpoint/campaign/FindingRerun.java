@@ -165,7 +165,8 @@ final class FindingRerun {
     }
     String profile = campaign.config().profiles().get(0).name();
     for (RunFinding finding : result.findings()) {
-      groups.merge(finding.id(), FindingGroup.create(finding, 0, profile), FindingGroup::mergeGroup);
+      groups.merge(
+          finding.id(), FindingGroup.create(finding, 0, profile), FindingGroup::mergeGroup);
     }
     return result;
   }

@@ -46,6 +46,9 @@ public final class LibrarySettingTrial {
   }
 
   private static @Nullable Violation findViolation(LoadedTarget target, Scenario scenario) {
-    return WatchedTask.callWatched("the trial run of the library settings", () -> Simulation.runScenario(target, scenario, RunListener.NONE)).violation();
+    return WatchedTask.callWatched(
+            "the trial run of the library settings",
+            () -> Simulation.runScenario(target, scenario, RunListener.NONE))
+        .violation();
   }
 }

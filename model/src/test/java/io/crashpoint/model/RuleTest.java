@@ -18,7 +18,8 @@ class RuleTest {
   @ParameterizedTest
   @MethodSource("listCases")
   void rejectsOnlyTheAlteredTrace(RuleCase testCase) {
-    assertThat(testCase.trace().apply(false).validateInOrder().finishTrace().violations()).isEmpty();
+    assertThat(testCase.trace().apply(false).validateInOrder().finishTrace().violations())
+        .isEmpty();
     ValidationResult result = testCase.trace().apply(true).validateInOrder().finishTrace();
     assertThat(result.verdict()).isEqualTo(Verdict.VIOLATION);
     assertThat(result.violations().get(0))

@@ -93,7 +93,9 @@ public final class CampaignTotals {
     String profile = config.profiles().get(task.schedule().profileIndex()).name();
     for (RunFinding finding : result.findings()) {
       groups.merge(
-          finding.id(), FindingGroup.create(finding, result.runId(), profile), FindingGroup::mergeGroup);
+          finding.id(),
+          FindingGroup.create(finding, result.runId(), profile),
+          FindingGroup::mergeGroup);
     }
     if (result.violation() == null
         && result.verdict() != Verdict.PASS

@@ -89,7 +89,8 @@ public final class ProbeEvaluator {
 
   /** Adds {@code candidate} if its signature is new, and returns whether it is. */
   public boolean addCorpusCandidate(CorpusCandidate candidate) {
-    return signatures.addFeature(candidate.signature().toFeature()) && corpusCandidates.add(candidate);
+    return signatures.addFeature(candidate.signature().toFeature())
+        && corpusCandidates.add(candidate);
   }
 
   /**

@@ -198,7 +198,8 @@ final class RecoveredStateStrategy implements SearchStrategy {
     return new SearchReport(
         evaluator
             .getCounts()
-            .addCounts(new CrashPointCounts(0, 0, 0, 0, uniformSample.size(), auditDifferenceCount)),
+            .addCounts(
+                new CrashPointCounts(0, 0, 0, 0, uniformSample.size(), auditDifferenceCount)),
         features.listAddedFeatures(),
         evaluator.getCorpusCandidates(),
         evaluator.getViolations(),
