@@ -27,6 +27,18 @@
       <groupId>org.jgroups</groupId>
       <artifactId>jgroups-raft</artifactId>
       <version>${library.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>org.jgroups</groupId>
+          <artifactId>jgroups</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <!-- The transport extends JGroups' classes, so every release runs on the JGroups of 1.1.6. -->
+      <groupId>org.jgroups</groupId>
+      <artifactId>jgroups</artifactId>
+      <version>5.4.11.Final</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

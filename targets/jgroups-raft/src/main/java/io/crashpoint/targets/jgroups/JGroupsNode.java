@@ -1,5 +1,10 @@
 package io.crashpoint.targets.jgroups;
 
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
+import org.jgroups.protocols.raft.NO_DUPES;
+import org.jgroups.Address;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.OperationCallback;
 import io.crashpoint.target.TargetNode;
@@ -24,19 +29,29 @@ import org.jgroups.stack.ProtocolStack;
 final class JGroupsNode implements TargetNode {
   private final SimulatedTransport transport;
   private final ObservedRaft raft;
+  private final JChannel channel = new EmptyChannel();
+
+  /** Joining and leaving block until messages arrive, so neither runs on the protocol executor. */
+  private final Executor operator = Executors.newSingleThreadExecutor();
+
+  private final Executor snapshotExecutor = Executors.newSingleThreadExecutor();
   private CompletableFuture<?> memberChange = CompletableFuture.completedFuture(null);
 
   JGroupsNode(NodeEnvironment environment) {
-    transport = new SimulatedTransport(environment);
     raft = new ObservedRaft(environment);
-    // Joining blocks until messages arrive, so it cannot run on the protocol executor.
-    new Thread(() -> connectChannel(environment), "main").start();
+    transport = new SimulatedTransport(environment, raft);
+    operator.execute(
+        () -> {
+          try {
+            connectChannel(environment);
+          } catch (Exception exception) {
+            environment.getObserver().reportFailure(exception);
+          }
+        });
   }
 
-  private void connectChannel(NodeEnvironment environment) {
+  private void connectChannel(NodeEnvironment environment) throws Exception {
     long timeoutMillis = environment.getSettings().electionTimeoutMillis();
-    try {
-      JChannel channel = new EmptyChannel();
       ProtocolStack stack = channel.getProtocolStack();
       for (Protocol protocol :
           List.<Protocol>of(
@@ -47,29 +62,33 @@ final class JGroupsNode implements TargetNode {
               new NAKACK2().useMcastXmit(false).setXmitInterval(timeoutMillis / 2),
               new UNICAST3().setXmitInterval(timeoutMillis / 2),
               new STABLE().setDesiredAverageGossip(10 * timeoutMillis),
+              new SilentNoDupes(),
               new GMS()
                   .printLocalAddress(false)
                   .setJoinTimeout(timeoutMillis)
                   .setMergeTimeout(3 * timeoutMillis)
                   .setViewAckCollectionTimeout(timeoutMillis),
-              new ELECTION().voteTimeout(timeoutMillis),
+              new ELECTION().setValue("vote_timeout", timeoutMillis),
               raft)) {
         stack.addProtocol(protocol.setProtocolStack(stack));
       }
-      stack.init();
-      transport.getDiagnosticsHandler().setEnabled(false);
+    // ProtocolStack.init also searches all protocols for socket addresses, a quarter of a start's time.
+    stack.setDownProtocol(raft);
+    stack.initProtocolStack(null);
+    transport.getDiagnosticsHandler().setEnabled(false);
+    try {
       channel.name(raft.raftId()).connect("cluster");
-    } catch (Exception exception) {
-      environment.getObserver().reportFailure(exception);
+    } catch (IllegalStateException exception) {
+      if (!raft.isStartRefused()) {
+        throw exception;
+      }
+      environment.getObserver().reportRecovered(raft.readState());
     }
   }
 
   @Override
   public void receiveMessage(int sender, Object payload) {
-    if (raft.recovered) {
-      byte[] datagram = ((byte[]) payload).clone();
-      transport.receive(SimulatedTransport.createAddress(sender), datagram, 0, datagram.length);
-    }
+    transport.receivePayload(sender, (byte[]) payload);
   }
 
   @Override
@@ -95,7 +114,18 @@ final class JGroupsNode implements TargetNode {
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // The request may be ignored.
   public void requestSnapshot() {
-    callLibrary(raft::snapshotAsync);
+    snapshotExecutor.execute(
+        () ->
+            callLibrary(
+                () -> {
+                  raft.snapshot();
+                  return CompletableFuture.completedFuture(null);
+                }));
+  }
+
+  @Override
+  public CompletionStage<?> stopNode() {
+    return CompletableFuture.runAsync(channel::close, operator);
   }
 
   /** A member that does not lead refuses a request by an exception. */
@@ -107,6 +137,15 @@ final class JGroupsNode implements TargetNode {
     } catch (Exception exception) {
       return CompletableFuture.failedFuture(exception);
     }
+  }
+
+  /**
+   * Refuses a restarted member while its old address is in the view. It sends no rejection, so the
+   * joiner repeats its request, as an application repeats a rejected {@code connect}.
+   */
+  private static final class SilentNoDupes extends NO_DUPES {
+    @Override
+    protected void sendJoinRejectedMessageTo(Address joiner, String reason) {}
   }
 
   /** The public constructors resolve the addresses of the machine's sockets. */

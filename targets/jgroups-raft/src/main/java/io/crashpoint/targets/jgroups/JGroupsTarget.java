@@ -1,5 +1,14 @@
 package io.crashpoint.targets.jgroups;
 
+import org.jgroups.protocols.raft.Role;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Set;
+import io.crashpoint.target.NodeSettings;
+import io.crashpoint.target.Capability;
+import io.crashpoint.target.LogRetention;
+import io.crashpoint.target.PayloadCodec;
+import io.crashpoint.target.SizeLimits;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
@@ -21,6 +30,53 @@ public final class JGroupsTarget implements Target {
         /* durableVoteRequests= */ false,
         ProtocolProfile.LeaderElection.BY_COORDINATOR,
         ClaimLevel.MESSAGES);
+  }
+
+  /** A release without learners does not start a removed member again. */
+  @Override
+  public Set<Capability> getCapabilities() {
+    Set<Capability> capabilities =
+        EnumSet.of(Capability.IO_ERROR_HANDLING, Capability.CLEAN_STOP, Capability.WALL_CLOCK_JUMPS);
+    if (supportsLearners()) {
+      capabilities.add(Capability.REJOIN_AFTER_REMOVAL);
+    }
+    return capabilities;
+  }
+
+  static boolean supportsLearners() {
+    return Arrays.stream(Role.values()).anyMatch(role -> role.name().equals("Learner"));
+  }
+
+  /** A snapshot is one array and one message, so it has no chunks. */
+  @Override
+  public SizeLimits getSizeLimits() {
+    return new SizeLimits(1 << 20, 8 << 20, 0, 2100);
+  }
+
+  @Override
+  public Set<String> getChangeableSettings() {
+    return Set.of("snapshot.interval");
+  }
+
+  @Override
+  public PayloadCodec getPayloadCodec() {
+    return new PayloadCodec() {
+      @Override
+      public byte[] encodePayload(Object payload) {
+        return (byte[]) payload;
+      }
+
+      @Override
+      public Object decodePayload(byte[] bytes) {
+        return bytes;
+      }
+    };
+  }
+
+  /** A compaction keeps the snapshot's last entry, and the log grows in steps of 4 KiB. */
+  @Override
+  public LogRetention getLogRetention(NodeSettings settings) {
+    return new LogRetention(1, 4096, false);
   }
 
   /** With immediate commits, each response can cause several requests, and a run may not end. */

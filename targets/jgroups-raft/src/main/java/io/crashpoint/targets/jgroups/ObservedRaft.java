@@ -1,5 +1,6 @@
 package io.crashpoint.targets.jgroups;
 
+import org.jspecify.annotations.Nullable;
 import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.SnapshotSink;
@@ -23,7 +24,6 @@ import org.jgroups.conf.ClassConfigurator;
 import org.jgroups.protocols.raft.FileBasedLog;
 import org.jgroups.protocols.raft.InternalCommand;
 import org.jgroups.protocols.raft.LogEntry;
-import org.jgroups.protocols.raft.PersistentState;
 import org.jgroups.protocols.raft.RAFT;
 import org.jgroups.protocols.raft.Role;
 import org.jgroups.raft.StateMachine;
@@ -41,24 +41,34 @@ final class ObservedRaft extends RAFT implements StateMachine {
 
   boolean recovered;
 
+  /**
+   * A release without learners (before 1.1) starts only if it lists itself, so a spare does. It is
+   * no member until it applies its addition, or a snapshot.
+   */
+  boolean awaitingAddition;
+
   private final NodeEnvironment environment;
   private final KeyValueStateMachine values;
   private long applyingIndex;
+  private @Nullable Configuration snapshotConfiguration;
 
   ObservedRaft(NodeEnvironment environment) {
     this.environment = environment;
     values = environment.getStateMachine();
     setId(ClassConfigurator.getProtocolId(RAFT.class));
     raftId(NodeSet.formatNode(environment.getNodeId()));
+    long voters = environment.getInitialConfiguration().voters();
+    awaitingAddition = !JGroupsTarget.supportsLearners() && !NodeSet.contains(voters, environment.getNodeId());
     members(
-        Arrays.stream(NodeSet.toArray(environment.getInitialConfiguration().voters()))
+        Arrays.stream(NodeSet.toArray(voters | getProvisionalMembers()))
             .mapToObj(NodeSet::formatNode)
             .toList());
     logUseFsync(true);
     resendInterval(environment.getSettings().heartbeatIntervalMillis());
     sendCommitsImmediately(environment.getSettings().isLibraryEnabled("send_commits_immediately"));
     int intervalEntries = environment.getSettings().snapshotIntervalEntries();
-    maxLogSize(intervalEntries == 0 ? Long.MAX_VALUE : intervalEntries * 32L);
+    // The type of this property differs between releases.
+    setValue("max_log_size", intervalEntries == 0 ? Integer.MAX_VALUE : Math.min(intervalEntries, 1 << 25) * 32);
     stateMachine(this);
     addRoleListener(
         role ->
@@ -68,6 +78,21 @@ final class ObservedRaft extends RAFT implements StateMachine {
                     role == Role.Leader
                         ? new Event.BecameLeader(currentTerm())
                         : new Event.SteppedDown()));
+  }
+
+  private long getProvisionalMembers() {
+    return awaitingAddition ? NodeSet.createSingleton(environment.getNodeId()) : 0;
+  }
+
+  /** Returns whether the release refuses to start this node, because it was removed. */
+  boolean isStartRefused() {
+    return !JGroupsTarget.supportsLearners() && state_machine_loaded && !members().contains(raftId());
+  }
+
+  @Override
+  protected void _addServer(String name) {
+    awaitingAddition &= !name.equals(raftId());
+    super._addServer(name);
   }
 
   @Override
@@ -121,24 +146,22 @@ final class ObservedRaft extends RAFT implements StateMachine {
       sink.writeBytes(ByteBuffer.wrap(chunk));
     }
     sink.finishRestore();
+    awaitingAddition = false;
+    snapshotConfiguration = getConfiguration();
   }
 
   Configuration getConfiguration() {
-    return new Configuration(toNodeSet(members()), 0, 0);
+    return new Configuration(toNodeSet(members()) & ~getProvisionalMembers(), 0, 0);
   }
 
   /** A snapshot has no index of its own: the library takes it to end at the log's first entry. */
-  private RecoveredState readState() throws IOException {
+  RecoveredState readState() throws IOException {
     long firstIndex = log().firstAppended();
     long voters = environment.getInitialConfiguration().voters();
     SnapshotMetadata snapshot = null;
-    ByteBuffer snapshotBytes = log().getSnapshot();
-    if (snapshotBytes != null) {
-      PersistentState stored = new PersistentState();
-      stored.readFrom(new ByteArrayDataInputStream(snapshotBytes));
-      voters = toNodeSet(stored.getMembers());
-      snapshot =
-          new SnapshotMetadata(firstIndex, readTerm(firstIndex), new Configuration(voters, 0, 0));
+    if (snapshotConfiguration != null) {
+      voters = snapshotConfiguration.voters();
+      snapshot = new SnapshotMetadata(firstIndex, readTerm(firstIndex), snapshotConfiguration);
     }
     long startIndex = Math.max(1, snapshot == null ? firstIndex : firstIndex + 1);
     List<io.crashpoint.trace.LogEntry> entries = new ArrayList<>();

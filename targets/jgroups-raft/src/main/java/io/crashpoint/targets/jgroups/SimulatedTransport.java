@@ -1,5 +1,7 @@
 package io.crashpoint.targets.jgroups;
 
+import io.crashpoint.trace.NodeSet;
+import org.jgroups.protocols.raft.RaftHeader;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.Message.Kind;
@@ -14,8 +16,6 @@ import org.jgroups.protocols.raft.AppendEntriesResponse;
 import org.jgroups.protocols.raft.AppendResult;
 import org.jgroups.protocols.raft.InstallSnapshotRequest;
 import org.jgroups.protocols.raft.LogEntries;
-import org.jgroups.protocols.raft.election.VoteRequest;
-import org.jgroups.protocols.raft.election.VoteResponse;
 import org.jgroups.stack.IpAddress;
 import org.jgroups.util.Bits;
 import org.jgroups.util.ByteArrayDataInputStream;
@@ -27,16 +27,40 @@ final class SimulatedTransport extends TP {
   /** A datagram starts with a version and flags. */
   private static final int PREFIX_BYTES = Short.BYTES + 1;
 
-  private final NodeEnvironment environment;
+  // The classes of these two headers are in different packages in different releases.
+  private static final short VOTE_REQUEST_ID = 3000;
+  private static final short VOTE_RESPONSE_ID = 3001;
 
-  SimulatedTransport(NodeEnvironment environment) {
+  private final NodeEnvironment environment;
+  private final ObservedRaft raft;
+
+  /**
+   * In a release without learners, an operator starts a member only after it was added. Until then
+   * its transport is disabled, so a payload ends with a flag: the sender lists the receiver.
+   */
+  private boolean listedByPeer;
+
+  SimulatedTransport(NodeEnvironment environment, ObservedRaft raft) {
     this.environment = environment;
+    this.raft = raft;
     setBundlerType("no-bundler");
     useVirtualThreads(false);
   }
 
   static PhysicalAddress createAddress(int node) {
     return new IpAddress(InetAddress.getLoopbackAddress(), node + 1);
+  }
+
+  void receivePayload(int sender, byte[] payload) {
+    int length = payload.length - 1;
+    listedByPeer |= payload[length] != 0;
+    if (isEnabled()) {
+      receive(createAddress(sender), payload.clone(), 0, length);
+    }
+  }
+
+  private boolean isEnabled() {
+    return raft.recovered && (listedByPeer || !raft.awaitingAddition);
   }
 
   @Override
@@ -47,9 +71,12 @@ final class SimulatedTransport extends TP {
   @Override
   public void sendUnicast(PhysicalAddress receiver, byte[] data, int offset, int length)
       throws IOException, ClassNotFoundException {
-    byte[] datagram = Arrays.copyOfRange(data, offset, offset + length);
-    environment.sendMessage(
-        ((IpAddress) receiver).getPort() - 1, datagram, decodeDatagram(datagram));
+    if (isEnabled()) {
+      int node = ((IpAddress) receiver).getPort() - 1;
+      byte[] payload = Arrays.copyOfRange(data, offset, offset + length + 1);
+      payload[length] = (byte) (raft.members().contains(NodeSet.formatNode(node)) ? 1 : 0);
+      environment.sendMessage(node, payload, decodeDatagram(payload));
+    }
   }
 
   @Override
@@ -79,9 +106,9 @@ final class SimulatedTransport extends TP {
         Util.readMessage(
             new ByteArrayDataInputStream(datagram, PREFIX_BYTES, datagram.length - PREFIX_BYTES));
     for (Header header : message.getHeaders().values()) {
-      if (header instanceof VoteRequest request) {
+      if (header instanceof RaftHeader request && header.getMagicId() == VOTE_REQUEST_ID) {
         return new Message(Kind.VOTE_REQUEST, request.currTerm(), 0, 0, false);
-      } else if (header instanceof VoteResponse response) {
+      } else if (header instanceof RaftHeader response && header.getMagicId() == VOTE_RESPONSE_ID) {
         return new Message(Kind.VOTE_RESPONSE, response.currTerm(), 0, 0, true);
       } else if (header instanceof InstallSnapshotRequest request) {
         return new Message(Kind.SNAPSHOT_CHUNK, request.currTerm(), 0, 0, false);

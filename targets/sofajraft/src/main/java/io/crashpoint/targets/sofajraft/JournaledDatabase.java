@@ -1,5 +1,6 @@
 package io.crashpoint.targets.sofajraft;
 
+import org.jspecify.annotations.Nullable;
 import io.crashpoint.target.DeclaredStore;
 import java.io.IOException;
 import org.rocksdb.ColumnFamilyHandle;
@@ -24,6 +25,7 @@ final class JournaledDatabase extends RocksDB {
 
   private final RocksDB database;
   private final DeclaredStore<Call> journal;
+  private @Nullable IOException journalError;
 
   JournaledDatabase(RocksDB database, DeclaredStore<Call> journal) {
     super(database.getNativeHandle());
@@ -64,22 +66,25 @@ final class JournaledDatabase extends RocksDB {
     }
   }
 
-  @Override
-  public void close() {
-    database.close();
-  }
-
   private synchronized void writeBatch(Call call, WriteOptions options, WriteBatch batch)
       throws RocksDBException {
     byte[] payload = batch.data();
     database.write(options, batch);
+    recordCall(call, payload, options.sync());
+  }
+
+  /** After an I/O error in its write-ahead log, RocksDB fails every write. */
+  void recordCall(Call call, byte[] payload, boolean sync) throws RocksDBException {
     try {
-      if (options.sync()) {
+      if (journalError != null) {
+        throw journalError;
+      } else if (sync) {
         journal.recordFlushingCall(call, payload);
       } else {
         journal.recordCall(call, payload);
       }
     } catch (IOException exception) {
+      journalError = exception;
       throw (RocksDBException) new RocksDBException(exception.toString()).initCause(exception);
     }
   }

@@ -16,7 +16,7 @@ record PrivateMembers(Class<?> owner, Object instance) {
     }
   }
 
-  void writeField(String name, Object value) {
+  void writeField(String name, @Nullable Object value) {
     try {
       findField(name).set(instance, value);
     } catch (ReflectiveOperationException exception) {

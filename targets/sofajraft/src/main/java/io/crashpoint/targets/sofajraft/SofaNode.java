@@ -1,5 +1,8 @@
 package io.crashpoint.targets.sofajraft;
 
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.CompletableFuture;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.FSMCaller;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
@@ -32,6 +35,7 @@ final class SofaNode implements TargetNode {
   private final Executor operator = Executors.newSingleThreadExecutor();
 
   private final SofaStateMachine stateMachine;
+  private boolean stopping;
 
   SofaNode(NodeEnvironment environment, NodeOptions options) {
     PeerId peer = SofaConversions.createPeer(environment.getNodeId());
@@ -77,19 +81,27 @@ final class SofaNode implements TargetNode {
     return stateMachine.recoveredLog.isDone();
   }
 
+  /** An application makes no call after {@code shutdown}; the library would throw. */
+  private boolean isServing() {
+    return isRecovered() && !stopping;
+  }
+
   @Override
   public void receiveMessage(int sender, Object payload) {
     Envelope envelope = (Envelope) payload;
     if (envelope.reply()) {
       client.completeCall(envelope.callId(), envelope.body());
     } else if (isRecovered()) {
+      if (envelope.body() instanceof GetFileRequest) {
+        client.countChunkRequest(sender);
+      }
       server.handleRequest(sender, envelope);
     }
   }
 
   @Override
   public void proposeCommand(byte[] command, OperationCallback callback) {
-    if (isRecovered()) {
+    if (isServing()) {
       node.apply(new Task(ByteBuffer.wrap(command), new SofaStateMachine.Write(callback)));
     } else {
       callback.onFailure();
@@ -98,7 +110,7 @@ final class SofaNode implements TargetNode {
 
   @Override
   public void requestRead(OperationCallback callback) {
-    if (!isRecovered()) {
+    if (!isServing()) {
       callback.onFailure();
       return;
     }
@@ -138,9 +150,25 @@ final class SofaNode implements TargetNode {
   }
 
   private void runOperatorCall(Runnable call) {
-    if (isRecovered()) {
+    if (isServing()) {
       operator.execute(call);
     }
+  }
+
+  @Override
+  public CompletionStage<?> stopNode() {
+    stopping = true;
+    return stateMachine.recoveredLog.thenComposeAsync(
+        log -> {
+          node.shutdown();
+          try {
+            node.join();
+            return CompletableFuture.completedFuture(null);
+          } catch (InterruptedException exception) {
+            return CompletableFuture.failedFuture(exception);
+          }
+        },
+        operator);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.crashpoint.targets.sofajraft;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.error.InvokeTimeoutException;
 import com.alipay.sofa.jraft.option.RpcOptions;
@@ -16,12 +17,14 @@ import org.jspecify.annotations.Nullable;
 final class SofaRpcClient implements RpcClient {
   /**
    * The library waits up to five minutes for some replies, and relies on TCP to fail a call whose
-   * peer is gone. Here a call fails after this many election timeouts.
+   * peer is gone. Here a call fails after this many election timeouts, unless it is an install
+   * whose follower has requested a chunk meanwhile.
    */
   private static final int MAX_CALL_ELECTION_TIMEOUTS = 10;
 
   private final NodeEnvironment environment;
   private final Map<Long, InvokeCallback> pendingCalls = new HashMap<>();
+  private final long[] chunkRequestCounts = new long[Long.SIZE];
 
   /** Starts at random, so that a reply to an earlier incarnation matches no call. */
   private long lastCallId;
@@ -40,17 +43,33 @@ final class SofaRpcClient implements RpcClient {
       long timeoutMillis) {
     long callId = ++lastCallId;
     pendingCalls.put(callId, callback);
+    int peer = SofaConversions.getNodeId(endpoint);
     environment.sendMessage(
-        SofaConversions.getNodeId(endpoint),
-        Envelope.create(callId, false, request),
-        SofaMessages.decodeRequest(request));
+        peer, Envelope.create(callId, false, request), SofaMessages.decodeRequest(request));
+    scheduleTimeout(callId, peer, request instanceof InstallSnapshotRequest, timeoutMillis);
+  }
+
+  private void scheduleTimeout(long callId, int peer, boolean install, long timeoutMillis) {
+    long delayMillis =
+        Math.min(
+            timeoutMillis,
+            MAX_CALL_ELECTION_TIMEOUTS * environment.getSettings().electionTimeoutMillis());
+    long previousCount = chunkRequestCounts[peer];
     environment
         .getProtocolExecutor()
         .schedule(
-            () -> completeCall(callId, null),
-            Math.min(
-                timeoutMillis,
-                MAX_CALL_ELECTION_TIMEOUTS * environment.getSettings().electionTimeoutMillis()));
+            () -> {
+              if (install && delayMillis < timeoutMillis && chunkRequestCounts[peer] > previousCount) {
+                scheduleTimeout(callId, peer, true, timeoutMillis - delayMillis);
+              } else {
+                completeCall(callId, null);
+              }
+            },
+            delayMillis);
+  }
+
+  void countChunkRequest(int peer) {
+    chunkRequestCounts[peer]++;
   }
 
   /** Completes the call with {@code reply}, or with a timeout if that is null. */

@@ -75,9 +75,14 @@ final class SofaStateMachine extends StateMachineAdapter {
       long index = entries.getIndex();
       reportConfigurations(index - 1);
       reportedIndex = index;
-      environment
-          .getStateMachine()
-          .applyCommand(index, SofaConversions.copyBytes(entries.getData()));
+      try {
+        environment
+            .getStateMachine()
+            .applyCommand(index, SofaConversions.copyBytes(entries.getData()));
+      } catch (RuntimeException exception) {
+        entries.setErrorAndRollback(1, new Status(RaftError.ESTATEMACHINE, "%s", exception));
+        return;
+      }
       if (entries.done() instanceof Write write) {
         write.callback().onSuccess(index);
       }
@@ -91,12 +96,12 @@ final class SofaStateMachine extends StateMachineAdapter {
   /** The file's content is durable before the library publishes its directory. */
   @Override
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
-    SnapshotSource source = environment.getStateMachine().captureSnapshot();
     try (FileChannel file =
         FileChannel.open(
             Path.of(writer.getPath(), FILE_NAME),
             StandardOpenOption.CREATE_NEW,
             StandardOpenOption.WRITE)) {
+      SnapshotSource source = environment.getStateMachine().captureSnapshot();
       ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
       while (source.readBytes(buffer.clear()) >= 0) {
         buffer.flip();
@@ -105,7 +110,7 @@ final class SofaStateMachine extends StateMachineAdapter {
         }
       }
       file.force(true);
-    } catch (IOException exception) {
+    } catch (IOException | RuntimeException exception) {
       done.run(new Status(RaftError.EIO, "%s", exception));
       return;
     }
@@ -121,11 +126,11 @@ final class SofaStateMachine extends StateMachineAdapter {
       while (file.read(buffer.clear()) >= 0) {
         sink.writeBytes(buffer.flip());
       }
-    } catch (IOException exception) {
-      environment.getObserver().reportFailure(exception);
+      sink.finishRestore();
+    } catch (IOException | RuntimeException exception) {
+      environment.writeLog("cannot load the snapshot: " + exception);
       return false;
     }
-    sink.finishRestore();
     loadedSnapshot = SofaConversions.convertSnapshot(reader.load());
     reportedIndex = loadedSnapshot.index();
     return true;

@@ -1,5 +1,8 @@
 package io.crashpoint.targets.sofajraft;
 
+import io.crashpoint.target.LogRetention;
+import io.crashpoint.target.PayloadCodec;
+import io.crashpoint.target.SizeLimits;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import io.crashpoint.target.Capability;
@@ -26,6 +29,9 @@ public final class SofaTarget implements Target {
   private static final String META_DIRECTORY = "meta";
   private static final String SNAPSHOT_DIRECTORY = "snapshots";
 
+  /** The default, 16,384, allocates megabytes for each start of a node. */
+  private static final int QUEUE_CAPACITY = 1024;
+
   @Override
   public ProtocolProfile getProtocolProfile() {
     return ProtocolProfile.JOINT_CONSENSUS.withClaimLevel(ClaimLevel.MESSAGES);
@@ -33,7 +39,29 @@ public final class SofaTarget implements Target {
 
   @Override
   public Set<Capability> getCapabilities() {
-    return Set.of(Capability.LINEARIZABLE_READS, Capability.LEADERSHIP_TRANSFER);
+    return Set.of(Capability.LINEARIZABLE_READS, Capability.LEADERSHIP_TRANSFER, Capability.REJOIN_AFTER_REMOVAL, Capability.IO_ERROR_HANDLING, Capability.STATE_MACHINE_ERROR_HANDLING, Capability.CLEAN_STOP, Capability.WALL_CLOCK_JUMPS);
+  }
+
+  @Override
+  public SizeLimits getSizeLimits() {
+    return new SizeLimits(4 << 20, 64 << 20, 4 << 20, QUEUE_CAPACITY / 2);
+  }
+
+  @Override
+  public Set<String> getChangeableSettings() {
+    return Set.of(
+        "max_entries_size", "filter_before_copy_remote", "snapshot.chunk_bytes", "snapshot.interval");
+  }
+
+  @Override
+  public PayloadCodec getPayloadCodec() {
+    return new Envelope.Codec();
+  }
+
+  /** RocksDB keeps its write-ahead log until a memtable of 64 MiB is full. */
+  @Override
+  public LogRetention getLogRetention(NodeSettings settings) {
+    return new LogRetention(0, 64 << 20, false);
   }
 
   /** The library's default for {@code sync_meta} is false, which promises no durable vote. */
@@ -84,9 +112,7 @@ public final class SofaTarget implements Target {
     raftOptions.setReplicatorPipeline(settings.isLibraryEnabled("replicator_pipeline"));
     raftOptions.setMaxEntriesSize(settings.getLibraryInteger("max_entries_size", 1));
     raftOptions.setSyncMeta(settings.isLibraryEnabled("sync_meta"));
-    // The defaults allocate megabytes for each start of a node.
-    raftOptions.setDisruptorBufferSize(1024);
-    raftOptions.setOpenStatistics(false);
+    raftOptions.setDisruptorBufferSize(QUEUE_CAPACITY);
     return new SofaNode(environment, options);
   }
 }
