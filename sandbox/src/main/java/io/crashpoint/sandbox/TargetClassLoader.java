@@ -10,6 +10,7 @@ import io.crashpoint.sandbox.rewriting.Relocation;
 import io.crashpoint.sandbox.runtime.TargetLoader;
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.target.LibraryConstants;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -44,6 +45,7 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader, Li
   private final InterceptionPolicy policy;
   private final ClassRewriter rewriter;
   private final Map<String, Optional<byte[]>> classFilesByEntry = new ConcurrentHashMap<>();
+  private final Map<String, Optional<byte[]>> resourcesByName = new ConcurrentHashMap<>();
   private @Nullable List<Long> constants;
   private final LibraryCoverage coverage;
 
@@ -136,6 +138,23 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader, Li
       bytes = rewriter.guardClass(new ClassReader(bytes));
     }
     return bytes;
+  }
+
+  /** An isolated class may read a resource at each start of a node, even one byte at a time. */
+  @Override
+  public @Nullable InputStream getResourceAsStream(String name) {
+    return resourcesByName
+        .computeIfAbsent(name, this::readResource)
+        .map(ByteArrayInputStream::new)
+        .orElse(null);
+  }
+
+  private Optional<byte[]> readResource(String name) {
+    try (InputStream resource = super.getResourceAsStream(name)) {
+      return resource == null ? Optional.empty() : Optional.of(resource.readAllBytes());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   @Override

@@ -7,6 +7,22 @@ import org.jspecify.annotations.Nullable;
 public final class PreemptionCalls {
   private PreemptionCalls() {}
 
+  /** Turns off the points of the running thread until the matching {@link #enablePreemption}. */
+  public static void disablePreemption() {
+    changeNonPreemptibleDepth(1);
+  }
+
+  public static void enablePreemption() {
+    changeNonPreemptibleDepth(-1);
+  }
+
+  private static void changeNonPreemptibleDepth(int difference) {
+    ThreadScheduler scheduler = ThreadScheduler.findCurrent();
+    if (scheduler != null) {
+      scheduler.changeNonPreemptibleDepth(difference);
+    }
+  }
+
   /** Precedes an operation on a lock, a queue, an atomic variable or a file. */
   public static void offerSwitch(String site, int methodHash) {
     offerSwitch(null, site, methodHash);

@@ -68,7 +68,7 @@ public final class ClassRewriter {
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
     ClassVisitor visitor =
         new ClassRemapper(writer, new SimpleRemapper(Opcodes.ASM9, Replacements.RENAMED_CLASSES));
-    visitor = new StaticInitializerRewriter(new ConsoleRewriter(visitor), name);
+    visitor = new StaticInitializerRewriter(new ConsoleRewriter(visitor, hierarchy), name);
     visitor = HashCodeRewriter.wrapIfNeeded(visitor, reader, hierarchy);
     CallInstrumenter realFiles = new RealFileRewriter(visitor, hierarchy, policy, false);
     CallInstrumenter mappedBuffers = new MappedBufferRewriter(realFiles);
@@ -100,11 +100,18 @@ public final class ClassRewriter {
     return FILE_ACCESS_NAMES.stream().anyMatch(text::contains);
   }
 
-  /** Rewrites an exempted class only so that it cannot write a real file or bypass a mapping. */
+  /**
+   * Rewrites an exempted class only so that it cannot write a real file, bypass a mapping, or be
+   * preempted with a monitor.
+   */
   public byte[] guardClass(ClassReader reader) {
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
     CallInstrumenter realFiles =
-        new RealFileRewriter(new ConsoleRewriter(writer), hierarchy, policy, true);
+        new RealFileRewriter(
+            new ConsoleRewriter(new RealMonitorRewriter(writer), hierarchy),
+            hierarchy,
+            policy,
+            true);
     CallInstrumenter mappedBuffers = new MappedBufferRewriter(realFiles);
     reader.accept(
         new MethodReferenceRewriter(

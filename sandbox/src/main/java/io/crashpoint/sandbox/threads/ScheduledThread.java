@@ -34,7 +34,7 @@ public final class ScheduledThread {
   final ArrayDeque<Long> timerMicros = new ArrayDeque<>(4);
 
   long earliestMicros;
-  int initializerDepth;
+  int nonPreemptibleDepth;
   int loopCost;
   long spinMicros;
   boolean stackRequested;

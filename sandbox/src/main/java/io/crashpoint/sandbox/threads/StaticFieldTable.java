@@ -38,13 +38,13 @@ final class StaticFieldTable {
     Initialization started =
         new Initialization(StaticFields.createInstance(type), thread, new ArrayList<>());
     initializations.put(type, started);
-    thread.initializerDepth++;
+    thread.nonPreemptibleDepth++;
     try {
       started.fields.initialize();
     } catch (RuntimeException exception) {
       throw new ExceptionInInitializerError(exception);
     } finally {
-      thread.initializerDepth--;
+      thread.nonPreemptibleDepth--;
       initializations.remove(type);
       started.waiters.forEach(scheduler::wakeThread);
     }

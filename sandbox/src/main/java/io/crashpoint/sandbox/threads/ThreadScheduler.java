@@ -148,7 +148,7 @@ public final class ThreadScheduler implements NodeProcess {
   public void offerSwitch(@Nullable Object object, String site, int methodHash) {
     PreemptionPolicy policy = preemptionPolicy;
     ScheduledThread thread = current;
-    if (policy == null || thread == null || thread.initializerDepth > 0) {
+    if (policy == null || thread == null || thread.nonPreemptibleDepth > 0) {
       return;
     }
     if ((object == null || policy.noteAccess(thread, object, site)) && thread.stack != null) {
@@ -157,6 +157,13 @@ public final class ThreadScheduler implements NodeProcess {
       if (delayMicros != PreemptionPolicy.NO_SWITCH) {
         delayThread(delayMicros);
       }
+    }
+  }
+
+  /** The running thread is not preempted while the sum of its {@code difference}s is positive. */
+  public void changeNonPreemptibleDepth(int difference) {
+    if (current != null) {
+      current.nonPreemptibleDepth += difference;
     }
   }
 

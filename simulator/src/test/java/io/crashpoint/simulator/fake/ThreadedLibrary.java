@@ -19,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
@@ -296,6 +297,38 @@ public final class ThreadedLibrary {
               log.accept(CHECKSUM.getValue());
               Thread.sleep(1);
             }
+          });
+    }
+  }
+
+  /** Stands for a logging framework in {@code unmodifiedClasses}. */
+  public static final class ExemptedLogger {
+    private ExemptedLogger() {}
+
+    static void printMessage(Object message) {
+      synchronized (ExemptedLogger.class) {
+        System.err.println(message);
+      }
+    }
+  }
+
+  public static void logUnderRealMonitor(Path directory, Consumer<Object> log) {
+    AtomicInteger callCount = new AtomicInteger();
+    Exception message =
+        new Exception() {
+          @Override
+          public String getMessage() {
+            return "call " + callCount.incrementAndGet();
+          }
+        };
+    for (String name : List.of("first", "second")) {
+      startThread(
+          name,
+          () -> {
+            for (int round = 0; round < 200; round++) {
+              ExemptedLogger.printMessage(message);
+            }
+            new Exception(name).printStackTrace();
           });
     }
   }

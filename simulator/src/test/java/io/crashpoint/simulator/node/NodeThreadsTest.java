@@ -29,6 +29,7 @@ class NodeThreadsTest {
 
   private final List<Object> log = new ArrayList<>();
   private Consumer<Object> logger = log::add;
+  private final StringBuilder consoleText = new StringBuilder();
 
   @Test
   void timersFollowVirtualTime() {
@@ -160,6 +161,21 @@ class NodeThreadsTest {
   }
 
   @Test
+  void loggingIsNotPreemptedUnderARealMonitorAndGoesToTheRunsLog() {
+    RunOutcome outcome =
+        runProgram(
+            loadTarget(
+                "threads=simulated\nunmodifiedClasses="
+                    + ThreadedLibrary.ExemptedLogger.class.getName()),
+            "logUnderRealMonitor",
+            "threads: {preemption: starve}\n" + WAIT);
+
+    assertThat(outcome.statistics().getThreadSwitches())
+        .noneMatch(threadSwitch -> threadSwitch.site().contains("getMessage"));
+    assertThat(consoleText).contains("call 400", "java.lang.Exception: second");
+  }
+
+  @Test
   void concurrentMapOrdersIdentityKeysAlikeInEveryRun() {
     runProgram(SIMULATED, "orderIdentityKeys", WAIT);
     runProgram(SIMULATED, "orderIdentityKeys", WAIT);
@@ -249,6 +265,13 @@ class NodeThreadsTest {
             },
             capabilities);
     return Simulation.runScenario(
-        target.withTarget(adapter), FakeRuns.createScenario(yaml), RunListener.NONE);
+        target.withTarget(adapter),
+        FakeRuns.createScenario(yaml),
+        new RunListener() {
+          @Override
+          public void onLog(long timeMicros, int node, String text) {
+            consoleText.append(text);
+          }
+        });
   }
 }

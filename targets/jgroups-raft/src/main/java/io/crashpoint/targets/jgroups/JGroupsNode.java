@@ -1,10 +1,5 @@
 package io.crashpoint.targets.jgroups;
 
-import java.util.concurrent.CompletionStage;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Executor;
-import org.jgroups.protocols.raft.NO_DUPES;
-import org.jgroups.Address;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.OperationCallback;
 import io.crashpoint.target.TargetNode;
@@ -13,6 +8,10 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.jgroups.Address;
 import org.jgroups.JChannel;
 import org.jgroups.protocols.FD_ALL3;
 import org.jgroups.protocols.MERGE3;
@@ -22,6 +21,7 @@ import org.jgroups.protocols.pbcast.GMS;
 import org.jgroups.protocols.pbcast.NAKACK2;
 import org.jgroups.protocols.pbcast.STABLE;
 import org.jgroups.protocols.raft.ELECTION;
+import org.jgroups.protocols.raft.NO_DUPES;
 import org.jgroups.stack.Protocol;
 import org.jgroups.stack.ProtocolStack;
 
@@ -52,27 +52,31 @@ final class JGroupsNode implements TargetNode {
 
   private void connectChannel(NodeEnvironment environment) throws Exception {
     long timeoutMillis = environment.getSettings().electionTimeoutMillis();
-      ProtocolStack stack = channel.getProtocolStack();
-      for (Protocol protocol :
-          List.<Protocol>of(
-              transport,
-              new PING(),
-              new MERGE3().setMinInterval(timeoutMillis).setMaxInterval(3 * timeoutMillis),
-              new FD_ALL3().setTimeout(2 * timeoutMillis).setInterval(timeoutMillis / 2),
-              new NAKACK2().useMcastXmit(false).setXmitInterval(timeoutMillis / 2),
-              new UNICAST3().setXmitInterval(timeoutMillis / 2),
-              new STABLE().setDesiredAverageGossip(10 * timeoutMillis),
-              new SilentNoDupes(),
-              new GMS()
-                  .printLocalAddress(false)
-                  .setJoinTimeout(timeoutMillis)
-                  .setMergeTimeout(3 * timeoutMillis)
-                  .setViewAckCollectionTimeout(timeoutMillis),
-              new ELECTION().setValue("vote_timeout", timeoutMillis),
-              raft)) {
-        stack.addProtocol(protocol.setProtocolStack(stack));
-      }
-    // ProtocolStack.init also searches all protocols for socket addresses, a quarter of a start's time.
+    ProtocolStack stack = channel.getProtocolStack();
+    for (Protocol protocol :
+        List.<Protocol>of(
+            transport,
+            new PING(),
+            new MERGE3().setMinInterval(timeoutMillis).setMaxInterval(3 * timeoutMillis),
+            new FD_ALL3().setTimeout(2 * timeoutMillis).setInterval(timeoutMillis / 2),
+            new NAKACK2().useMcastXmit(false).setXmitInterval(timeoutMillis / 2),
+            new UNICAST3()
+                .setXmitInterval(timeoutMillis / 2)
+                .setMaxRetransmitTime(20 * timeoutMillis)
+                .setConnCloseTimeout(20 * timeoutMillis),
+            new STABLE().setDesiredAverageGossip(10 * timeoutMillis),
+            new SilentNoDupes(),
+            new GMS()
+                .printLocalAddress(false)
+                .setJoinTimeout(timeoutMillis)
+                .setMergeTimeout(3 * timeoutMillis)
+                .setViewAckCollectionTimeout(timeoutMillis),
+            new ELECTION().setValue("vote_timeout", timeoutMillis),
+            raft)) {
+      stack.addProtocol(protocol.setProtocolStack(stack));
+    }
+    // ProtocolStack.init also searches all protocols for socket addresses, a quarter of a start's
+    // time.
     stack.setDownProtocol(raft);
     stack.initProtocolStack(null);
     transport.getDiagnosticsHandler().setEnabled(false);

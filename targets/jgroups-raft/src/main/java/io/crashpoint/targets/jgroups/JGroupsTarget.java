@@ -1,23 +1,23 @@
 package io.crashpoint.targets.jgroups;
 
-import org.jgroups.protocols.raft.Role;
-import java.util.Arrays;
-import java.util.EnumSet;
-import java.util.Set;
-import io.crashpoint.target.NodeSettings;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.LogRetention;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.NodeSettings;
 import io.crashpoint.target.PayloadCodec;
 import io.crashpoint.target.SizeLimits;
-import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.ProtocolProfile;
+import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jgroups.protocols.raft.Role;
 
 /** Declares jgroups-raft and starts its members. */
 public final class JGroupsTarget implements Target {
@@ -36,7 +36,8 @@ public final class JGroupsTarget implements Target {
   @Override
   public Set<Capability> getCapabilities() {
     Set<Capability> capabilities =
-        EnumSet.of(Capability.IO_ERROR_HANDLING, Capability.CLEAN_STOP, Capability.WALL_CLOCK_JUMPS);
+        EnumSet.of(
+            Capability.IO_ERROR_HANDLING, Capability.CLEAN_STOP, Capability.WALL_CLOCK_JUMPS);
     if (supportsLearners()) {
       capabilities.add(Capability.REJOIN_AFTER_REMOVAL);
     }

@@ -1,6 +1,5 @@
 package io.crashpoint.targets.jgroups;
 
-import org.jspecify.annotations.Nullable;
 import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.SnapshotSink;
@@ -20,6 +19,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import org.jgroups.Address;
+import org.jgroups.View;
 import org.jgroups.conf.ClassConfigurator;
 import org.jgroups.protocols.raft.FileBasedLog;
 import org.jgroups.protocols.raft.InternalCommand;
@@ -31,6 +31,7 @@ import org.jgroups.util.Bits;
 import org.jgroups.util.ByteArrayDataInputStream;
 import org.jgroups.util.ExtendedUUID;
 import org.jgroups.util.Util;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The library's protocol, with overrides that only observe. Its state machine interface carries no
@@ -58,7 +59,8 @@ final class ObservedRaft extends RAFT implements StateMachine {
     setId(ClassConfigurator.getProtocolId(RAFT.class));
     raftId(NodeSet.formatNode(environment.getNodeId()));
     long voters = environment.getInitialConfiguration().voters();
-    awaitingAddition = !JGroupsTarget.supportsLearners() && !NodeSet.contains(voters, environment.getNodeId());
+    awaitingAddition =
+        !JGroupsTarget.supportsLearners() && !NodeSet.contains(voters, environment.getNodeId());
     members(
         Arrays.stream(NodeSet.toArray(voters | getProvisionalMembers()))
             .mapToObj(NodeSet::formatNode)
@@ -68,7 +70,9 @@ final class ObservedRaft extends RAFT implements StateMachine {
     sendCommitsImmediately(environment.getSettings().isLibraryEnabled("send_commits_immediately"));
     int intervalEntries = environment.getSettings().snapshotIntervalEntries();
     // The type of this property differs between releases.
-    setValue("max_log_size", intervalEntries == 0 ? Integer.MAX_VALUE : Math.min(intervalEntries, 1 << 25) * 32);
+    setValue(
+        "max_log_size",
+        intervalEntries == 0 ? Integer.MAX_VALUE : Math.min(intervalEntries, 1 << 25) * 32);
     stateMachine(this);
     addRoleListener(
         role ->
@@ -86,7 +90,9 @@ final class ObservedRaft extends RAFT implements StateMachine {
 
   /** Returns whether the release refuses to start this node, because it was removed. */
   boolean isStartRefused() {
-    return !JGroupsTarget.supportsLearners() && state_machine_loaded && !members().contains(raftId());
+    return !JGroupsTarget.supportsLearners()
+        && state_machine_loaded
+        && !members().contains(raftId());
   }
 
   @Override
@@ -109,6 +115,14 @@ final class ObservedRaft extends RAFT implements StateMachine {
     super.start();
     environment.getObserver().reportRecovered(readState());
     recovered = true;
+  }
+
+  /** Elections follow views, so the run's log shows them. */
+  @Override
+  public void handleView(View newView) {
+    environment.writeLog(
+        "view " + newView + ", leader " + leader() + ", majority " + majority() + "\n");
+    super.handleView(newView);
   }
 
   @Override

@@ -1,10 +1,9 @@
 package io.crashpoint.targets.jgroups;
 
-import io.crashpoint.trace.NodeSet;
-import org.jgroups.protocols.raft.RaftHeader;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.Message.Kind;
+import io.crashpoint.trace.NodeSet;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.Arrays;
@@ -16,6 +15,7 @@ import org.jgroups.protocols.raft.AppendEntriesResponse;
 import org.jgroups.protocols.raft.AppendResult;
 import org.jgroups.protocols.raft.InstallSnapshotRequest;
 import org.jgroups.protocols.raft.LogEntries;
+import org.jgroups.protocols.raft.RaftHeader;
 import org.jgroups.stack.IpAddress;
 import org.jgroups.util.Bits;
 import org.jgroups.util.ByteArrayDataInputStream;

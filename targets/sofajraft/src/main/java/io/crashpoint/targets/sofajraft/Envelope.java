@@ -1,12 +1,12 @@
 package io.crashpoint.targets.sofajraft;
 
-import java.nio.charset.StandardCharsets;
-import java.nio.ByteBuffer;
-import io.crashpoint.target.PayloadCodec;
 import com.alipay.sofa.jraft.rpc.ProtobufMsgFactory;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import io.crashpoint.target.PayloadCodec;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 
 /** A request or a reply on the simulated network. */
 record Envelope(long callId, boolean reply, Message body) {

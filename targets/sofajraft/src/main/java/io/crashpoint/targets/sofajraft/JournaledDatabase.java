@@ -1,8 +1,8 @@
 package io.crashpoint.targets.sofajraft;
 
-import org.jspecify.annotations.Nullable;
 import io.crashpoint.target.DeclaredStore;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;

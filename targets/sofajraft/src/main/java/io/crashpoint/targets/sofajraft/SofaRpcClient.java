@@ -1,16 +1,18 @@
 package io.crashpoint.targets.sofajraft;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.error.InvokeTimeoutException;
 import com.alipay.sofa.jraft.option.RpcOptions;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.InvokeContext;
 import com.alipay.sofa.jraft.rpc.RpcClient;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.util.Endpoint;
 import io.crashpoint.target.NodeEnvironment;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests over the simulated network, on which every peer counts as connected. */
@@ -59,7 +61,9 @@ final class SofaRpcClient implements RpcClient {
         .getProtocolExecutor()
         .schedule(
             () -> {
-              if (install && delayMillis < timeoutMillis && chunkRequestCounts[peer] > previousCount) {
+              if (install
+                  && delayMillis < timeoutMillis
+                  && chunkRequestCounts[peer] > previousCount) {
                 scheduleTimeout(callId, peer, true, timeoutMillis - delayMillis);
               } else {
                 completeCall(callId, null);
@@ -75,14 +79,15 @@ final class SofaRpcClient implements RpcClient {
   /** Completes the call with {@code reply}, or with a timeout if that is null. */
   void completeCall(long callId, @Nullable Object reply) {
     InvokeCallback callback = pendingCalls.remove(callId);
-    if (callback != null) {
-      callback
-          .executor()
-          .execute(
-              () ->
-                  callback.complete(
-                      reply,
-                      reply == null ? new InvokeTimeoutException("the call timed out") : null));
+    if (callback == null) {
+      return;
+    }
+    Exception error = reply == null ? new InvokeTimeoutException("the call timed out") : null;
+    try {
+      callback.executor().execute(() -> callback.complete(reply, error));
+    } catch (RejectedExecutionException exception) {
+      // Bolt also logs and drops such a reply.
+      environment.writeLog("the executor of a call rejected its reply\n");
     }
   }
 
@@ -113,6 +118,9 @@ final class SofaRpcClient implements RpcClient {
     return true;
   }
 
+  /** Fails every pending call, as the closing of its connection does. */
   @Override
-  public void shutdown() {}
+  public void shutdown() {
+    List.copyOf(pendingCalls.keySet()).forEach(callId -> completeCall(callId, null));
+  }
 }

@@ -128,7 +128,7 @@ final class SofaStateMachine extends StateMachineAdapter {
       }
       sink.finishRestore();
     } catch (IOException | RuntimeException exception) {
-      environment.writeLog("cannot load the snapshot: " + exception);
+      environment.writeLog("cannot load the snapshot: " + exception + "\n");
       return false;
     }
     loadedSnapshot = SofaConversions.convertSnapshot(reader.load());

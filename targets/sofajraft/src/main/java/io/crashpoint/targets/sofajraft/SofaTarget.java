@@ -1,15 +1,15 @@
 package io.crashpoint.targets.sofajraft;
 
-import io.crashpoint.target.LogRetention;
-import io.crashpoint.target.PayloadCodec;
-import io.crashpoint.target.SizeLimits;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.DeclaredStore;
+import io.crashpoint.target.LogRetention;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.NodeSettings;
+import io.crashpoint.target.PayloadCodec;
 import io.crashpoint.target.SettingType;
+import io.crashpoint.target.SizeLimits;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.ClaimLevel;
@@ -39,7 +39,14 @@ public final class SofaTarget implements Target {
 
   @Override
   public Set<Capability> getCapabilities() {
-    return Set.of(Capability.LINEARIZABLE_READS, Capability.LEADERSHIP_TRANSFER, Capability.REJOIN_AFTER_REMOVAL, Capability.IO_ERROR_HANDLING, Capability.STATE_MACHINE_ERROR_HANDLING, Capability.CLEAN_STOP, Capability.WALL_CLOCK_JUMPS);
+    return Set.of(
+        Capability.LINEARIZABLE_READS,
+        Capability.LEADERSHIP_TRANSFER,
+        Capability.REJOIN_AFTER_REMOVAL,
+        Capability.IO_ERROR_HANDLING,
+        Capability.STATE_MACHINE_ERROR_HANDLING,
+        Capability.CLEAN_STOP,
+        Capability.WALL_CLOCK_JUMPS);
   }
 
   @Override
@@ -50,7 +57,10 @@ public final class SofaTarget implements Target {
   @Override
   public Set<String> getChangeableSettings() {
     return Set.of(
-        "max_entries_size", "filter_before_copy_remote", "snapshot.chunk_bytes", "snapshot.interval");
+        "max_entries_size",
+        "filter_before_copy_remote",
+        "snapshot.chunk_bytes",
+        "snapshot.interval");
   }
 
   @Override
