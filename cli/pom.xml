@@ -78,6 +78,10 @@
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <!-- Each test class starts processes of its own, so one fork needs several cores. -->
+          <forkCount>0.16C</forkCount>
+        </configuration>
         <executions>
           <execution>
             <goals>
