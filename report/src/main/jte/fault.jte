@@ -1,6 +1,6 @@
 @import io.crashpoint.model.NodeView
 @import io.crashpoint.report.evidence.*
-@import io.crashpoint.report.html.LogComparison
+@import io.crashpoint.report.html.*
 @import io.crashpoint.trace.*
 @import java.util.List
 @import static io.crashpoint.report.Formats.*
@@ -52,12 +52,12 @@
       <h3>State before and recovered</h3>
       <table class="rows">
         <tr><th></th><th>before</th><th>recovered</th></tr>
-        <tr><th>term, vote</th>
-          <td>${view.term()}, ${view.votedFor() == NodeSet.NO_NODE ? "none" : NodeSet.formatNode(view.votedFor())}</td>
-          <td>${state.term()}, ${state.votedFor() == NodeSet.NO_NODE ? "none" : NodeSet.formatNode(state.votedFor())}</td></tr>
+        <tr><th>vote</th>
+          <td>${VoteComparison.formatVote(view.term(), view.votedFor())}</td>
+          <td>${VoteComparison.formatVote(state.term(), state.votedFor())}</td></tr>
         <tr><th>snapshot</th><td>${view.snapshotIndex() == 0 ? "none" : "index " + view.snapshotIndex()}${view.installing() ? "; installing another" : ""}</td>
-          <td>${state.snapshot() == null ? "none" : "index " + state.snapshot().index() + ", voters " + state.snapshot().configuration()}</td></tr>
-        <tr><th>last index</th><td>${view.lastIndex()}, durable ${view.durableIndex()}, acknowledged ${view.acknowledgedIndex()}</td><td>${state.lastIndex()}</td></tr>
+          <td>${state.snapshot() == null ? "none" : "index " + state.snapshot().index() + " (term " + state.snapshot().term() + "), voters " + state.snapshot().configuration()}</td></tr>
+        <tr><th>last index</th><td>${view.lastIndex()} (term ${view.lastTerm()}), durable ${view.durableIndex()}, acknowledged ${view.acknowledgedIndex()}</td><td>${state.lastIndex()} (term ${state.lastTerm()})</td></tr>
         <tr><th>voters</th><td>${view.configuration().toString()}</td><td>${state.configuration().toString()}</td></tr>
       </table>
       !{LogComparison logs = LogComparison.compareLogs(view, state);}

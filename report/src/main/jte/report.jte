@@ -2,6 +2,7 @@
 @import io.crashpoint.explorer.RunResult
 @import io.crashpoint.model.Verdict
 @import io.crashpoint.report.*
+@import io.crashpoint.scenario.config.Option
 @import static io.crashpoint.report.Formats.*
 @import static io.crashpoint.scenario.step.ValueType.formatName
 @param CampaignReport report
@@ -18,10 +19,17 @@
 </head>
 <body>
 <header class="verdict-${verdict}">
-  <p class="context">Crashpoint · target <b>${report.campaign().target()}</b> · build <code>${report.campaign().buildId()}</code>
-    · ${report.time().toString().substring(0, 16).replace('T', ' ')} UTC</p>
+  <p class="context">Crashpoint · ${report.time().toString().substring(0, 16).replace('T', ' ')} UTC</p>
   <h1><span id="verdict">${verdict}</span>
     <span class="headline">${report.formatHeadline()}</span></h1>
+  <dl class="facts" id="inputs">
+    <dt>library</dt><dd><b>${report.campaign().target()}</b>: ${String.join(", ", report.provenance().libraryJarNames())}
+      <span class="note">build <code>${report.campaign().buildId()}</code></span></dd>
+    <dt>configuration</dt><dd>${java.util.Objects.toString(report.commands().configFile(), "the default campaign")},
+      seed ${report.campaign().config().getLong(Option.SEED)}</dd>
+    <dt>baseline</dt><dd>${java.util.Objects.toString(report.provenance().baselineDirectory(), "none")}</dd>
+    <dt>not covered</dt><dd><a href="#situations">${String.join("; ", report.describeUncovered())}</a></dd>
+  </dl>
   <dl class="counts">
     @template.count("planned", report.getPlannedCount(), false)
     @template.count("run", totals.getCompletedCount(), false)
@@ -43,11 +51,11 @@
   <h2>Findings</h2>
   @if(report.findings().size() > 1 || !report.listAbsentFindings().isEmpty())
     <section class="card"><table class="rows" id="index">
-      <tr><th></th><th>finding</th><th>what happened</th><th class="number">runs</th></tr>
+      <tr><th></th><th>finding</th><th>cause</th><th class="number">runs</th></tr>
       @for(ReportedFinding finding : report.findings())
         <tr><td class="badges">@template.badges(report, finding)</td>
           <td class="id"><a href="#${finding.getId()}"><code>${finding.getId()}</code></a></td>
-          <td>${finding.finding().violation().message()}</td>
+          <td>${finding.finding().cause().summary()}</td>
           <td class="number">${formatNumber(finding.finding().group().runCount())}</td></tr>
       @endfor
       @for(EarlierFinding earlier : report.listAbsentFindings())

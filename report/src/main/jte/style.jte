@@ -13,7 +13,18 @@
     --red-tint: #47232a; --amber-tint: #41351b; --green-tint: #1b3a2b; --blue-tint: #22385e; --purple-tint: #3a2c58;
   }
 }
-@media (max-width: 900px) { .finding .columns { grid-template-columns: minmax(0, 1fr); } .card { overflow-x: auto; } }
+@media (max-width: 900px) { .finding .columns { grid-template-columns: minmax(0, 1fr); } }
+@media (max-width: 600px) {
+  body header, body .card { padding: 12px; }
+  #index tr, #checks tr, .answers tr { display: flex; flex-wrap: wrap; }
+  #index tr:first-child { display: none; }
+  #index .id { white-space: normal; }
+  .finding .facts { display: block; }
+  .finding .facts dt { margin-top: 6px; }
+  h1 .headline { display: block; }
+  header .counts { column-gap: 20px; }
+  .finding .answers tr > :nth-child(n) { box-sizing: border-box; width: 50%; }
+}
 @endraw
 body { max-width: 1120px; margin: 0 auto; padding: 20px 16px; background: var(--page); color: var(--text);
   font: 14px/1.45 system-ui, sans-serif; overflow-wrap: anywhere; }
@@ -45,7 +56,7 @@ th { overflow-wrap: normal; }
 .number, .sweep tr > :nth-child(2), .sweep tr > :last-child { text-align: right; white-space: nowrap; }
 .id, .badges, .sweep { white-space: nowrap; }
 .changed { background: var(--red-tint); }
-.scroll, .diagram { overflow-x: auto; }
+.scroll, .timeline { overflow-x: auto; }
 .badge, .profile { padding: 1px 8px; border-radius: 10px; background: var(--rule); font-size: 12px; }
 .badge { font-weight: 600; white-space: nowrap; }
 .badge:is(.ok, .fixed, .correct) { background: var(--green-tint); color: var(--green); }
@@ -56,8 +67,10 @@ th { overflow-wrap: normal; }
 .answers td:nth-child(n + 3) { width: 38%; }
 .incorrect-value { color: var(--red); font-weight: 600; }
 summary { cursor: pointer; }
-.message { display: block; margin: 6px 0; font-size: 17px; font-weight: 600; }
-.facts { display: grid; grid-template-columns: max-content 1fr; gap: 2px 16px; margin: 6px 0 12px; }
+.stack { margin-top: 8px; }
+.cause::first-letter { text-transform: uppercase; }
+.cause { display: block; margin: 6px 0; font-size: 17px; font-weight: 600; }
+.facts { display: grid; grid-template-columns: max-content minmax(0, 1fr); gap: 2px 16px; margin: 6px 0 12px; }
 .facts dd { margin: 0; }
 .columns { display: grid; grid-template-columns: minmax(0, 6fr) minmax(0, 5fr); gap: 0 32px; }
 .steps { max-height: 260px; margin: 0; padding-left: 32px; overflow-y: auto; }
@@ -85,8 +98,10 @@ summary { cursor: pointer; }
 .legend .line { height: 2px; background: currentColor; vertical-align: middle; }
 .legend .tick { width: 3px; background: currentColor; }
 .legend .diamond { width: 6px; height: 6px; border-radius: 0; background: currentColor; transform: rotate(45deg); }
-.diagram { border: 1px solid var(--rule); border-radius: 6px; }
-.diagram svg { display: block; }
+.diagram { display: flex; border: 1px solid var(--rule); border-radius: 6px; }
+.diagram svg { display: block; flex: none; direction: ltr; }
+/* A right-to-left container opens at its right edge, where the violation is. */
+.timeline { direction: rtl; }
 svg text { font-size: 11px; }
 .axis { fill: var(--dim); }
 .node { fill: var(--text); font-size: 15px; font-weight: 700; }

@@ -21,7 +21,7 @@ async function openReport(name, expectedStatus, args) {
   const directory = path.join(outputRoot, name);
   const result = spawnSync("./crashpoint", ["check", ...args, "--output", directory], { cwd: root, encoding: "utf8" });
   assert.equal(result.status, expectedStatus, result.stdout + result.stderr);
-  const page = await browser.newPage({ viewport: { width: 1200, height: 900 } });
+  const page = await browser.newPage({ viewport: { width: 1366, height: 900 } });
   const requests = [];
   const messages = [];
   page.on("request", (request) => requests.push(request.url()));
@@ -35,7 +35,7 @@ async function openReport(name, expectedStatus, args) {
 
 test("a finding shows its crash, source lines, disk and voters", async () => {
   const library = readOutput("mutants/build", "mutants/snapshot-and-voters-saved-separately.patch");
-  const { page } = await openReport("finding", 1, ["examples/retained-voter.yaml", "--library", library, "--fail-fast"]);
+  const { page, directory } = await openReport("finding", 1, ["examples/retained-voter.yaml", "--library", library, "--fail-fast"]);
   const finding = page.locator(".finding");
 
   assert.equal(await page.textContent("#verdict"), "violation");
@@ -43,7 +43,18 @@ test("a finding shows its crash, source lines, disk and voters", async () => {
   assert.match(await finding.locator(".calls").innerText(), /rename [^]*\.java:\d+[^]*Files\.move[^]*on B, phase install[^]*never ran/);
   assert.match(await finding.locator(".files").innerText(), /\.snapshot/);
   assert.match(await finding.locator(".answers").innerText(), /data\s+correct[^]*voters\s+incorrect\s+.*A,B,D\s+A,B,C/);
-  assert.match(await finding.locator(".command").innerText(), /crashpoint replay .*\.yaml --library /);
+  assert.match(await finding.locator(".answers").innerText(), /vote\s+correct\s+term \d+, /);
+  assert.match(await finding.locator(".suspects").innerText(), /\.java:\d+/);
+  assert.match(await finding.locator(".undrawn").innerText(), /isolate/);
+  assert.match(await page.innerText("#inputs"), /saved-separately.*\.jar[^]*retained-voter\.yaml, seed \d+[^]*none[^]*situations never reached/);
+  const copy = `${directory}-copy`;
+  fs.cpSync(directory, copy, { recursive: true });
+  const [, ...replayArguments] = (await finding.locator(".command").innerText()).split(" ");
+  assert.deepEqual(replayArguments.filter((argument) => path.isAbsolute(argument)), []);
+  assert.equal(spawnSync(path.join(root, "crashpoint"), replayArguments, { cwd: copy }).status, 1);
+  const [download] = await Promise.all([page.waitForEvent("download"), page.click(".scenario-file")]);
+  assert.deepEqual(fs.readFileSync(await download.path()), fs.readFileSync(path.join(copy, replayArguments[1])));
+  await page.evaluate(() => scrollTo(0, 0));
   const boxes = await finding.locator("svg .label").evaluateAll((labels) => labels.map((label) => label.getBoundingClientRect().toJSON()));
   const isOverlapping = (first, second) => first.left < second.right && second.left < first.right && Math.abs(first.top - second.top) < 10;
   assert.deepEqual(boxes.filter((box, index) => boxes.slice(0, index).some((other) => isOverlapping(box, other))), []);
@@ -54,9 +65,13 @@ test("a finding shows its crash, source lines, disk and voters", async () => {
   await page.screenshot({ path: path.join(outputRoot, "finding-excerpt.png"), fullPage: true, clip });
 
   await page.emulateMedia({ colorScheme: "dark" });
-  await page.setViewportSize({ width: 420, height: 900 });
-  await page.screenshot({ path: path.join(outputRoot, "finding-narrow-dark.png"), fullPage: true });
+  await page.setViewportSize({ width: 390, height: 900 });
+  await page.screenshot({ path: path.join(outputRoot, "finding-narrow-dark.png"), fullPage: true, clip: { x: 0, y: 0, width: 390, height: 2400 } });
   assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), "the page is wider than a phone");
+  for (const element of [finding.locator(".marker-violation circle"), finding.locator(".node").first()]) {
+    const { x, width } = await element.boundingBox();
+    assert.ok(x >= 0 && x + width <= 390, `${element} is at x=${x}`);
+  }
 });
 
 test("markup in an exception and a profile name stays text", async () => {

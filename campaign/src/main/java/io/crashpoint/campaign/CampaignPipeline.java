@@ -7,6 +7,7 @@ import io.crashpoint.explorer.execution.HeapEstimate;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.report.CampaignReport;
+import io.crashpoint.report.Provenance;
 import io.crashpoint.report.Usage;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.generation.ScenarioFactory;
@@ -23,6 +24,7 @@ public final class CampaignPipeline {
   private final RunExecutor executor;
   private final FindingConfirmer confirmer;
   private final CampaignReview review;
+  private final Provenance provenance;
 
   /**
    * Reads every file that {@code request} refers to, and writes none.
@@ -38,6 +40,13 @@ public final class CampaignPipeline {
           new RunExecutor(build.createCampaign(config), build.target()).getScenarioFactory();
       config = CorpusFile.addCorpus(config, baselineDirectory, factory);
     }
+    provenance =
+        new Provenance(
+            build.bundle().libraryJars().stream()
+                .map(jar -> String.valueOf(jar.getFileName()))
+                .toList(),
+            baselineDirectory,
+            new BuildCopy(build, request.home()).createCommands());
     campaign = build.createCampaign(config);
     executor = new RunExecutor(campaign, build.target());
     confirmer = new FindingConfirmer(build, request.commands(), request.findingsDirectory());
@@ -99,6 +108,6 @@ public final class CampaignPipeline {
                 + runner.getRemoteCpuSeconds(),
             searchCpuSeconds + runner.getRemoteCpuSeconds(),
             runner.getRetriedRunCount());
-    return review.createReport(totals, request.commands(), usage);
+    return review.createReport(totals, request.commands(), provenance, usage);
   }
 }

@@ -12,6 +12,7 @@ import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.Check;
 import io.crashpoint.report.EarlierFinding;
 import io.crashpoint.report.FindingStatus;
+import io.crashpoint.report.Provenance;
 import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.report.TotalsChecks;
 import io.crashpoint.report.Usage;
@@ -96,7 +97,8 @@ final class CampaignReview {
     }
   }
 
-  CampaignReport createReport(CampaignTotals totals, ReplayCommands commands, Usage usage) {
+  CampaignReport createReport(
+      CampaignTotals totals, ReplayCommands commands, Provenance provenance, Usage usage) {
     List<EarlierFinding> earlier =
         earlierById.values().stream()
             .map(
@@ -114,6 +116,7 @@ final class CampaignReview {
         inputs.earlierFindings() == null ? null : earlier,
         Stream.concat(checks.stream(), confirmer.getFailures().stream()).toList(),
         commands,
+        provenance,
         usage,
         time,
         isStopped()

@@ -1,6 +1,7 @@
 package io.crashpoint.cli;
 
 import io.crashpoint.campaign.Build;
+import io.crashpoint.campaign.BuildCopy;
 import io.crashpoint.campaign.CampaignPipeline;
 import io.crashpoint.campaign.CampaignRequest;
 import io.crashpoint.campaign.OutputDirectory;
@@ -111,6 +112,9 @@ final class CheckCommand implements Callable<Integer> {
                     output.appendRuns(results);
                     progress.showTotals(totals);
                   });
+        }
+        if (!report.findings().isEmpty()) {
+          new BuildCopy(build, request.home()).copyJars(outputDirectory);
         }
         output.writeReports(report);
         if (runner instanceof RemoteRunner remote) {

@@ -35,22 +35,10 @@ public record CampaignReport(
     @Nullable List<EarlierFinding> earlierFindings,
     List<Check> checks,
     ReplayCommands commands,
+    Provenance provenance,
     Usage usage,
     Instant time,
     @Nullable CoverageGaps coverageGaps) {
-  /** Creates a report without the library's coverage. */
-  public CampaignReport(
-      Campaign campaign,
-      CampaignTotals totals,
-      List<ReportedFinding> findings,
-      @Nullable List<EarlierFinding> earlierFindings,
-      List<Check> checks,
-      ReplayCommands commands,
-      Usage usage,
-      Instant time) {
-    this(campaign, totals, findings, earlierFindings, checks, commands, usage, time, null);
-  }
-
   /** Returns the verdict. A violation that does not replay is a failed check, not an alarm. */
   public Verdict getVerdict() {
     if (findings.stream().anyMatch(finding -> !isMuted(finding))) {
@@ -147,6 +135,29 @@ public record CampaignReport(
   /** Returns the number of planned runs that have no result. */
   public long getSkippedCount() {
     return getPlannedCount() - totals.getCompletedCount();
+  }
+
+  /** Returns a phrase for each kind of thing that the campaign did not cover. */
+  public List<String> describeUncovered() {
+    List<String> phrases = new ArrayList<>();
+    phrases.add(
+        listUnreachedSituations().size()
+            + " of "
+            + Situation.values().length
+            + " situations never reached");
+    if (coverageGaps != null) {
+      coverageGaps
+          .listGroups()
+          .forEach(
+              (label, group) ->
+                  phrases.add(
+                      Formats.formatNumber(group.gaps().size())
+                          + " of "
+                          + Formats.formatNumber(group.siteCount())
+                          + " "
+                          + label));
+    }
+    return phrases;
   }
 
   /** Returns the names of the situations that no run reached. */

@@ -4,6 +4,8 @@ import gg.jte.ContentType;
 import gg.jte.TemplateEngine;
 import gg.jte.output.StringOutput;
 import io.crashpoint.report.CampaignReport;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
 import java.util.Map;
 
 /**
@@ -15,6 +17,11 @@ public final class HtmlReport {
 
   public static String renderReport(CampaignReport report) {
     return renderTemplate("report.jte", Map.of("report", report));
+  }
+
+  /** Encodes {@code text} for a data URL, so that a page needs no other file. */
+  public static String encodeBase64(String text) {
+    return Base64.getEncoder().encodeToString(text.getBytes(StandardCharsets.UTF_8));
   }
 
   /** Returns the report's style element, for pages that should look like it. */

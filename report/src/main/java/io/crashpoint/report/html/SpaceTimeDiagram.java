@@ -19,10 +19,10 @@ import java.util.TreeMap;
  * because a bug's storage calls take microseconds and the waits between them take seconds.
  */
 public final class SpaceTimeDiagram {
-  public static final int LEFT = 36;
+  public static final int LEFT = 12;
   public static final int TOP = 34;
   private static final int LANE_HEIGHT = 68;
-  private static final int FITTING_WIDTH = 1_060;
+  private static final int FITTING_WIDTH = 1_036;
   private static final int CHARACTER_WIDTH = 7;
   private static final int MAX_SPACING = 28;
   private static final int MIN_SPACING = 2;
@@ -58,10 +58,12 @@ public final class SpaceTimeDiagram {
   private final Map<Integer, Band> openBands = new TreeMap<>();
   private final Map<Long, Marker> departures = new HashMap<>();
   private final Map<Integer, int[]> labelEnds = new HashMap<>();
+  private final long startMicros;
   private int endX = LEFT + 12;
 
   private SpaceTimeDiagram(List<Item> items, double spacing) {
     nodes = items.stream().map(item -> item.timed().node()).distinct().sorted().toList();
+    startMicros = items.get(0).timed().timeMicros();
     double remainder = 0;
     for (Item item : items) {
       remainder += spacing * item.weight();
@@ -214,6 +216,11 @@ public final class SpaceTimeDiagram {
 
   private int getLaneY(int node) {
     return TOP + 42 + nodes.indexOf(node) * LANE_HEIGHT;
+  }
+
+  /** Returns the time of the first event that is drawn. */
+  public long getStartMicros() {
+    return startMicros;
   }
 
   public int getWidth() {

@@ -1,0 +1,24 @@
+package io.crashpoint.report;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a campaign checked, for a reader who did not start it.
+ *
+ * @param libraryJarNames the file names of the library's jars, which usually hold its version
+ * @param baselineDirectory the output directory of the campaign that it was compared with, or null
+ * @param portableCommands replay commands for a copy of the output directory on any machine
+ */
+public record Provenance(
+    List<String> libraryJarNames,
+    @Nullable Path baselineDirectory,
+    ReplayCommands portableCommands) {
+  /** Returns the command that replays {@code finding} from within the output directory. */
+  public String formatPortableCommand(ReportedFinding finding) {
+    Path file = finding.file().toAbsolutePath();
+    return portableCommands.formatFileCommand(
+        file.subpath(file.getNameCount() - 2, file.getNameCount()));
+  }
+}
