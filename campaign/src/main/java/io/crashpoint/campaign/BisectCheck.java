@@ -1,5 +1,11 @@
 package io.crashpoint.campaign;
 
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.function.Predicate;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.simulator.recording.RunStatistics;
+import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.model.Verdict;
@@ -18,12 +24,17 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * Decides whether a build has the bug of a finding. A refactoring renames call sites and moves
- * storage calls, so this compares rules, not ids, and also tries the neighbouring faults.
+ * Decides whether a build has the bug of a finding. A refactoring renames files and call sites, and
+ * moves storage calls, so this compares rules, not ids, and also runs {@link ScenarioVariants}.
  */
 public final class BisectCheck {
-  /** Calls that change the disk, on each side of the finding's last fault. */
-  private static final int NEIGHBOUR_DISTANCE = 32;
+  private static final int MIN_VARIANT_COUNT = 16;
+  private static final int MAX_VARIANT_COUNT = 1_000;
+
+  /** Events, plus one for every 500 snapshot bytes, that the variants may execute. */
+  private static final long WORK_BUDGET = 10_000_000;
+
+  private static final Pattern EXCEPTION_NAME = Pattern.compile("\\w+(Exception|Error)\\b");
 
   /** What a build shows. */
   public enum Answer {
@@ -43,59 +54,52 @@ public final class BisectCheck {
     if (rule == null) {
       throw new ConfigException("--bisect: expected a finding file, with finding.rule");
     }
-    RunOutcome own =
-        callWatched(
-            () ->
-                Simulation.runScenario(
-                    build.target(), build.createScenario(finding), RunListener.NONE));
-    if (isViolationOf(rule, own)) {
+    String exceptionName = findExceptionName(finding.finding().getOrDefault("message", ""));
+    Predicate<RunOutcome> showsBug =
+        outcome -> {
+          Violation violation = outcome.violation();
+          return violation != null
+              && violation.rule().getId().equals(rule)
+              && findExceptionName(violation.message()).equals(exceptionName);
+        };
+    RecordedScenario recorded = new RecordedScenario(build, finding, "bisect");
+    RunOutcome own = callWatched(recorded::runUnchanged);
+    if (showsBug.test(own)) {
       return new Result(Answer.BAD, "its scenario breaks " + rule);
     }
-    Profile profile = finding.profiles().get(0);
-    RunExecutor executor =
-        new RunExecutor(
-            build.createCampaign(finding.withProfile(profile.withoutFaults("bisect"))),
-            build.target());
-    Schedule recorded =
-        Schedule.createFresh(0, finding.getLong(Option.SEED)).withFaults(profile.faults());
-    List<RunOutcome> neighbours = new ArrayList<>();
-    for (Schedule schedule :
-        callWatched(
-            () -> NeighbouringFaults.listSchedules(executor, recorded, NEIGHBOUR_DISTANCE))) {
-      RunOutcome outcome =
-          callWatched(
-              () ->
-                  Simulation.runScenario(
-                      build.target(),
-                      executor.getScenarioFactory().createScenario(schedule),
-                      RunListener.NONE));
-      if (isViolationOf(rule, outcome)) {
-        return new Result(Answer.BAD, "a neighbouring fault breaks " + rule);
+    ScenarioVariants variants = new ScenarioVariants(recorded);
+    int variantCount = 0;
+    int passedCount = 0;
+    long work = 0;
+    while (variantCount < (work < WORK_BUDGET ? MAX_VARIANT_COUNT : MIN_VARIANT_COUNT)) {
+      Scenario variant = callWatched(variants::drawVariant);
+      RunOutcome outcome = callWatched(() -> recorded.runScenario(variant));
+      variantCount++;
+      if (showsBug.test(outcome)) {
+        return new Result(Answer.BAD, "variant " + variantCount + " of its scenario breaks " + rule);
       }
-      neighbours.add(outcome);
+      passedCount += outcome.verdict() == Verdict.PASS ? 1 : 0;
+      work += (variant.faults().size() + 1) * measureWork(variant, outcome.statistics());
     }
-    return judgeOutcomes(own, neighbours);
-  }
-
-  private static Result judgeOutcomes(RunOutcome own, List<RunOutcome> neighbours) {
     Violation other = own.violation();
     if (other != null) {
-      return new Result(Answer.SKIP, "its scenario ends at a violation of " + other.rule().getId());
+      return new Result(Answer.SKIP, "its scenario ends at another violation: " + other.message());
     }
-    String count = Formats.formatCount(neighbours.size(), "neighbouring fault");
-    if (own.verdict() == Verdict.PASS) {
-      return new Result(Answer.GOOD, "its scenario passes, and none of " + count + " shows it");
-    }
-    // This build does not make the call of the last fault, so the neighbours replace the scenario.
-    return !neighbours.isEmpty()
-            && neighbours.stream().allMatch(outcome -> outcome.verdict() == Verdict.PASS)
-        ? new Result(Answer.GOOD, "its crash point is gone, and all of " + count + " pass")
-        : new Result(Answer.SKIP, own.message());
+    // Another seed may elect another leader, so that many variants cannot complete their steps.
+    return new Result(
+        4 * passedCount >= variantCount ? Answer.GOOD : Answer.SKIP,
+        "%d of %d variants of its scenario pass, and none breaks %s".formatted(passedCount, variantCount, rule));
   }
 
-  private static boolean isViolationOf(String rule, RunOutcome outcome) {
-    Violation violation = outcome.violation();
-    return violation != null && violation.rule().getId().equals(rule);
+  private static long measureWork(Scenario scenario, RunStatistics statistics) {
+    return statistics.getEventCount()
+        + (statistics.getSavedSnapshotCount() + statistics.getRestoreCount())
+            * scenario.settings().getLong(Setting.SNAPSHOT_BYTES) / 500;
+  }
+
+  /** Unrelated exceptions break the same rules; returns an empty string if there is none. */
+  private static String findExceptionName(String message) {
+    return EXCEPTION_NAME.matcher(message).results().map(MatchResult::group).findFirst().orElse("");
   }
 
   private static <T> T callWatched(Supplier<T> run) {

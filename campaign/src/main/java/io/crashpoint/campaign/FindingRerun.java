@@ -44,24 +44,13 @@ final class FindingRerun {
       List<String> errors) {}
 
   private final FindingFile file;
-  private final Campaign campaign;
-  private final RunExecutor executor;
-  private final Schedule recorded;
+  private final RecordedScenario recorded;
   private final Map<String, FindingGroup> groups = new LinkedHashMap<>();
   private final List<String> errors = new ArrayList<>();
 
   private FindingRerun(Build build, FindingFile file) {
     this.file = file;
-    // The faults move from the profile to the schedule, where they can be replaced and shrunk.
-    Profile profile = file.config().profiles().get(0);
-    campaign =
-        build.createCampaign(
-            file.config()
-                .withProfile(profile.withoutFaults("rerun of " + file.id()))
-                .withOption(Option.STRATEGY, Strategy.RANDOM));
-    executor = new RunExecutor(campaign, build.target());
-    recorded =
-        Schedule.createFresh(0, file.config().getLong(Option.SEED)).withFaults(profile.faults());
+    recorded = new RecordedScenario(build, file.config(), "rerun of " + file.id());
   }
 
   static Result rerunFinding(Build build, FindingFile file) {
@@ -89,13 +78,13 @@ final class FindingRerun {
     return new Result(
         file,
         rerun.judgeFinding(earlier),
-        rerun.campaign,
+        rerun.recorded.getCampaign(),
         List.copyOf(rerun.groups.values()),
         List.copyOf(rerun.errors));
   }
 
   private EarlierFinding judgeFinding(EarlierFinding earlier) {
-    RunResult own = runSchedule(recorded);
+    RunResult own = runSchedule(recorded.getSchedule());
     List<String> causeIds = listIdsWithSymptom();
     if (!causeIds.isEmpty()) {
       return earlier
@@ -111,7 +100,7 @@ final class FindingRerun {
       return earlier.withStatus(FindingStatus.NOT_REPRODUCED, own.message());
     }
     List<Schedule> neighbours =
-        NeighbouringFaults.listSchedules(executor, recorded, NEIGHBOUR_DISTANCE);
+        NeighbouringFaults.listSchedules(recorded, NEIGHBOUR_DISTANCE);
     neighbours.forEach(this::runSchedule);
     if (groups.containsKey(file.id())) {
       return earlier.withStatus(FindingStatus.ONGOING, "a neighbouring crash point shows it");
@@ -132,18 +121,13 @@ final class FindingRerun {
       return earlier.withStatus(
           FindingStatus.NOT_REPRODUCED, "a neighbouring crash point ended in an error");
     }
-    // Steps are optional in a schedule with faults, but not in the file's own scenario.
-    RunOutcome scripted =
-        Simulation.runScenario(
-            executor.getTarget(),
-            Build.createScenario(file.config(), executor.getTarget()),
-            RunListener.NONE);
+    RunOutcome scripted = recorded.runUnchanged();
     if (scripted.verdict() != Verdict.PASS) {
       return earlier.withStatus(FindingStatus.NOT_REPRODUCED, scripted.message());
     }
     return earlier.withStatus(
         FindingStatus.FIXED,
-        recorded.faults().isEmpty()
+        recorded.getSchedule().faults().isEmpty()
             ? "its scenario passes"
             : "its crash point was reached and passes; none of "
                 + Formats.formatCount(neighbours.size(), "neighbouring fault")
@@ -159,11 +143,11 @@ final class FindingRerun {
   }
 
   private RunResult runSchedule(Schedule schedule) {
-    RunResult result = executor.executeRun(new RunTask(0, 0, schedule, 0), new CoverageMap());
+    RunResult result = recorded.getExecutor().executeRun(new RunTask(0, 0, schedule, 0), new CoverageMap());
     if (result.verdict() == Verdict.ERROR) {
       errors.add(result.message());
     }
-    String profile = campaign.config().profiles().get(0).name();
+    String profile = recorded.getCampaign().config().profiles().get(0).name();
     for (RunFinding finding : result.findings()) {
       groups.merge(
           finding.id(), FindingGroup.create(finding, 0, profile), FindingGroup::mergeGroup);

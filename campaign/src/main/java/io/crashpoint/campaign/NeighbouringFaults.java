@@ -21,37 +21,21 @@ import java.util.stream.Stream;
 
 /** Lists the faults near a finding's last one, which an edit of the library may have moved. */
 final class NeighbouringFaults {
-  private static final int MAX_LOSS_COUNT = 6;
-
-  private record Point(CallAddress address, DiskState disk) {}
-
   private NeighbouringFaults() {}
 
   /**
-   * Returns {@code recorded} with its last fault moved by up to {@code distance} calls that change
+   * Returns the schedule of {@code scenario} with its last fault moved by up to {@code distance} calls that change
    * the disk.
    */
-  static List<Schedule> listSchedules(RunExecutor executor, Schedule recorded, int distance) {
+  static List<Schedule> listSchedules(RecordedScenario scenario, int distance) {
+ Schedule recorded = scenario.getSchedule();
     if (recorded.faults().isEmpty()) {
       return List.of();
     }
     Fault last = recorded.faults().get(recorded.faults().size() - 1);
     Schedule base = recorded.withFaults(recorded.faults().subList(0, recorded.faults().size() - 1));
-    Scenario scenario = executor.getScenarioFactory().createScenario(base);
-    List<Point> points = new ArrayList<>();
-    Simulation.runScenario(
-        executor.getTarget(),
-        scenario,
-        new RunListener() {
-          @Override
-          public void onCrashPoint(CrashPoint point) {
-            CallAddress address = point.address();
-            if (address.node() == last.address().node()
-                && (address.call().isMutation() || address.isSameSite(last.address()))) {
-              points.add(new Point(address, point.disk().captureState()));
-            }
-          }
-        });
+    List<RecordedScenario.Point> points = scenario.listPoints(scenario.createScenario(base), last.address()).stream()
+ .filter(point -> point.address().call().isMutation() || point.address().isSameSite(last.address())).toList();
     int nearest =
         IntStream.range(0, points.size())
             .boxed()
@@ -59,31 +43,8 @@ final class NeighbouringFaults {
                 Comparator.comparingLong(
                     index -> measureDistance(points.get(index).address(), last.address())))
             .orElse(0);
-    List<Schedule> neighbours = new ArrayList<>();
-    for (Point point :
-        points.subList(
-            Math.max(0, nearest - distance), Math.min(points.size(), nearest + distance + 1))) {
-      for (FaultEffect effect :
-          listEffects(point, last.effect(), scenario.settings().getDiskModel())) {
-        neighbours.add(base.withFault(new Fault(point.address(), effect), null));
-      }
-    }
-    return neighbours;
-  }
-
-  /**
-   * A loss names files and writes by position, so a power loss is also tried with the disk's own
-   * classes.
-   */
-  private static List<FaultEffect> listEffects(Point point, FaultEffect effect, DiskModel model) {
-    Stream<Loss> losses =
-        effect.kind() == FaultKind.POWER_LOSS
-            ? point.disk().listLosses(model).stream().limit(MAX_LOSS_COUNT)
-            : Stream.of();
-    return Stream.concat(Stream.of(effect.loss()), losses)
-        .distinct()
-        .map(loss -> new FaultEffect(effect.kind(), loss, effect.downtime(), effect.peers()))
-        .toList();
+    return points.subList(Math.max(0, nearest - distance), Math.min(points.size(), nearest + distance + 1)).stream()
+.flatMap(point -> point.listFaults(last.effect()).stream()).map(fault -> base.withFault(fault, null)).toList();
   }
 
   /** Compares incarnation, phase, role, call kind and occurrence, in that order of importance. */

@@ -103,7 +103,7 @@ final class ReplayCommand implements Callable<Integer> {
   @Option(
       names = "--bisect",
       description =
-          "For git bisect run: also tries the neighbouring faults, and exits with 0 (good), 1 (bad) or 125 (skip).")
+          "For git bisect run: also tries variants of the scenario, and exits with 0 (good), 1 (bad) or 125 (skip).")
   private boolean bisect;
 
   @Override

@@ -20,6 +20,10 @@ public record CallAddress(
         : (int) (Digests.combine(0, role.hashCode()) & 0xffff);
   }
 
+  public CallAddress withOccurrence(int otherOccurrence) {
+    return new CallAddress(node, incarnation, phase, role, call, otherOccurrence);
+  }
+
   /** Returns whether {@code other} has the same node, phase, role and call kind. */
   public boolean isSameSite(CallAddress other) {
     return node == other.node

@@ -38,6 +38,10 @@ public record Scenario(
     this(seed, settings, library, steps, script, faults, List.of());
   }
 
+  public Scenario withSeedAndFaults(long otherSeed, List<Fault> otherFaults) {
+    return new Scenario(otherSeed, settings, library, steps, script, List.copyOf(otherFaults), masks);
+  }
+
   public Scenario withMasks(List<Mask> otherMasks) {
     return new Scenario(seed, settings, library, steps, script, faults, otherMasks);
   }
