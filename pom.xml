@@ -158,11 +158,6 @@
         <artifactId>slf4j-simple</artifactId>
         <version>2.0.20</version>
       </dependency>
-      <dependency>
-        <groupId>org.slf4j</groupId>
-        <artifactId>slf4j-nop</artifactId>
-        <version>2.0.20</version>
-      </dependency>
     </dependencies>
   </dependencyManagement>
 

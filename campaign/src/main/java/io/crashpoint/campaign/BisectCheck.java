@@ -1,27 +1,18 @@
 package io.crashpoint.campaign;
 
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
-import java.util.function.Predicate;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.simulator.recording.RunStatistics;
-import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.explorer.WatchedTask;
-import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
-import io.crashpoint.report.Formats;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
-import io.crashpoint.scenario.config.Option;
-import io.crashpoint.scenario.config.Profile;
-import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.RunOutcome;
-import io.crashpoint.simulator.Simulation;
-import io.crashpoint.simulator.recording.RunListener;
-import java.util.ArrayList;
-import java.util.List;
+import io.crashpoint.simulator.recording.RunStatistics;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 
 /**
  * Decides whether a build has the bug of a finding. A refactoring renames files and call sites, and
@@ -76,7 +67,8 @@ public final class BisectCheck {
       RunOutcome outcome = callWatched(() -> recorded.runScenario(variant));
       variantCount++;
       if (showsBug.test(outcome)) {
-        return new Result(Answer.BAD, "variant " + variantCount + " of its scenario breaks " + rule);
+        return new Result(
+            Answer.BAD, "variant " + variantCount + " of its scenario breaks " + rule);
       }
       passedCount += outcome.verdict() == Verdict.PASS ? 1 : 0;
       work += (variant.faults().size() + 1) * measureWork(variant, outcome.statistics());
@@ -88,13 +80,15 @@ public final class BisectCheck {
     // Another seed may elect another leader, so that many variants cannot complete their steps.
     return new Result(
         4 * passedCount >= variantCount ? Answer.GOOD : Answer.SKIP,
-        "%d of %d variants of its scenario pass, and none breaks %s".formatted(passedCount, variantCount, rule));
+        "%d of %d variants of its scenario pass, and none breaks %s"
+            .formatted(passedCount, variantCount, rule));
   }
 
   private static long measureWork(Scenario scenario, RunStatistics statistics) {
     return statistics.getEventCount()
         + (statistics.getSavedSnapshotCount() + statistics.getRestoreCount())
-            * scenario.settings().getLong(Setting.SNAPSHOT_BYTES) / 500;
+            * scenario.settings().getLong(Setting.SNAPSHOT_BYTES)
+            / 500;
   }
 
   /** Unrelated exceptions break the same rules; returns an empty string if there is none. */

@@ -5,19 +5,13 @@ import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.RunFinding;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
-import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.finding.FindingGroup;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.EarlierFinding;
 import io.crashpoint.report.FindingStatus;
 import io.crashpoint.report.Formats;
-import io.crashpoint.scenario.config.Option;
-import io.crashpoint.scenario.config.Profile;
-import io.crashpoint.scenario.config.Strategy;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.simulator.RunOutcome;
-import io.crashpoint.simulator.Simulation;
-import io.crashpoint.simulator.recording.RunListener;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -99,8 +93,7 @@ final class FindingRerun {
     if (own.verdict() == Verdict.ERROR) {
       return earlier.withStatus(FindingStatus.NOT_REPRODUCED, own.message());
     }
-    List<Schedule> neighbours =
-        NeighbouringFaults.listSchedules(recorded, NEIGHBOUR_DISTANCE);
+    List<Schedule> neighbours = NeighbouringFaults.listSchedules(recorded, NEIGHBOUR_DISTANCE);
     neighbours.forEach(this::runSchedule);
     if (groups.containsKey(file.id())) {
       return earlier.withStatus(FindingStatus.ONGOING, "a neighbouring crash point shows it");
@@ -143,7 +136,8 @@ final class FindingRerun {
   }
 
   private RunResult runSchedule(Schedule schedule) {
-    RunResult result = recorded.getExecutor().executeRun(new RunTask(0, 0, schedule, 0), new CoverageMap());
+    RunResult result =
+        recorded.getExecutor().executeRun(new RunTask(0, 0, schedule, 0), new CoverageMap());
     if (result.verdict() == Verdict.ERROR) {
       errors.add(result.message());
     }

@@ -1,41 +1,34 @@
 package io.crashpoint.campaign;
 
-import io.crashpoint.disk.DiskModel;
-import io.crashpoint.disk.Loss;
-import io.crashpoint.disk.device.DiskState;
-import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
-import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.FaultKind;
-import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.simulator.Simulation;
-import io.crashpoint.simulator.fault.CrashPoint;
-import io.crashpoint.simulator.recording.RunListener;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Lists the faults near a finding's last one, which an edit of the library may have moved. */
 final class NeighbouringFaults {
   private NeighbouringFaults() {}
 
   /**
-   * Returns the schedule of {@code scenario} with its last fault moved by up to {@code distance} calls that change
-   * the disk.
+   * Returns the schedule of {@code scenario} with its last fault moved by up to {@code distance}
+   * calls that change the disk.
    */
   static List<Schedule> listSchedules(RecordedScenario scenario, int distance) {
- Schedule recorded = scenario.getSchedule();
+    Schedule recorded = scenario.getSchedule();
     if (recorded.faults().isEmpty()) {
       return List.of();
     }
     Fault last = recorded.faults().get(recorded.faults().size() - 1);
     Schedule base = recorded.withFaults(recorded.faults().subList(0, recorded.faults().size() - 1));
-    List<RecordedScenario.Point> points = scenario.listPoints(scenario.createScenario(base), last.address()).stream()
- .filter(point -> point.address().call().isMutation() || point.address().isSameSite(last.address())).toList();
+    List<RecordedScenario.Point> points =
+        scenario.listPoints(scenario.createScenario(base), last.address()).stream()
+            .filter(
+                point ->
+                    point.address().call().isMutation()
+                        || point.address().isSameSite(last.address()))
+            .toList();
     int nearest =
         IntStream.range(0, points.size())
             .boxed()
@@ -43,8 +36,12 @@ final class NeighbouringFaults {
                 Comparator.comparingLong(
                     index -> measureDistance(points.get(index).address(), last.address())))
             .orElse(0);
-    return points.subList(Math.max(0, nearest - distance), Math.min(points.size(), nearest + distance + 1)).stream()
-.flatMap(point -> point.listFaults(last.effect()).stream()).map(fault -> base.withFault(fault, null)).toList();
+    return points
+        .subList(Math.max(0, nearest - distance), Math.min(points.size(), nearest + distance + 1))
+        .stream()
+        .flatMap(point -> point.listFaults(last.effect()).stream())
+        .map(fault -> base.withFault(fault, null))
+        .toList();
   }
 
   /** Compares incarnation, phase, role, call kind and occurrence, in that order of importance. */

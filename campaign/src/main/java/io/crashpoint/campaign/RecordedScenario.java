@@ -1,24 +1,24 @@
 package io.crashpoint.campaign;
 
-import io.crashpoint.simulator.fault.CrashPoint;
-import io.crashpoint.simulator.recording.RunListener;
-import io.crashpoint.simulator.Simulation;
-import io.crashpoint.simulator.RunOutcome;
-import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.config.Strategy;
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.device.DiskState;
+import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Profile;
+import io.crashpoint.scenario.config.Strategy;
 import io.crashpoint.scenario.seed.Schedule;
-import io.crashpoint.explorer.execution.RunExecutor;
-import io.crashpoint.explorer.Campaign;
-import io.crashpoint.scenario.config.CampaignConfig;
-import io.crashpoint.disk.Loss;
-import io.crashpoint.scenario.step.FaultKind;
-import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.Fault;
-import io.crashpoint.disk.DiskModel;
 import io.crashpoint.scenario.step.CallAddress;
-import io.crashpoint.disk.device.DiskState;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.recording.RunListener;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -85,7 +85,9 @@ final class RecordedScenario {
     return executor.getScenarioFactory().createScenario(changed);
   }
 
-  /** Runs the file as it is. Its steps are required; in a schedule with faults they are optional. */
+  /**
+   * Runs the file as it is. Its steps are required; in a schedule with faults they are optional.
+   */
   RunOutcome runUnchanged() {
     return runScenario(build.createScenario(finding));
   }

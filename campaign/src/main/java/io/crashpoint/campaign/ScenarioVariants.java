@@ -1,16 +1,13 @@
 package io.crashpoint.campaign;
 
+import io.crashpoint.disk.CallKind;
+import io.crashpoint.disk.IoFault;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.disk.IoFault;
-import io.crashpoint.scenario.step.Fault;
-import io.crashpoint.disk.CallKind;
-import io.crashpoint.scenario.step.CallAddress;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 
 /**

@@ -30,9 +30,8 @@ class HandoverIT {
   }
 
   @Test
-  void bisectTellsABadBuildFromAGoodOne() {
+  void bisectRejectsTheBuildOfTheFinding() {
     launcher.runCommand("replay", finding, "--bisect", "--library", mutant).assertStatus(1);
-    launcher.runCommand("replay", finding, "--bisect").assertStatus(0);
   }
 
   @Test
@@ -43,6 +42,21 @@ class HandoverIT {
 
     launcher.runCommand("replay", moved, "--library", mutant).assertStatus(3);
     launcher.runCommand("replay", moved, "--bisect", "--library", mutant).assertStatus(1);
+  }
+
+  @Test
+  void bisectAcceptsAGoodBuildThatLacksTheCallOfAnEarlierFault() throws IOException {
+    Path moved =
+        launcher.writeFile(
+            "earlier.yaml",
+            Files.readString(finding)
+                .replace(
+                    "addressed_faults:\n",
+                    """
+                    addressed_faults:
+                      - {node: C, incarnation: 1, phase: follower, role: renamed, call: sync, occurrence: 1, kind: process-kill}
+                    """));
+
     launcher.runCommand("replay", moved, "--bisect").assertStatus(0);
   }
 

@@ -64,7 +64,8 @@ class KafkaIT {
     "k18-failed-listing-hides-log, but it had acknowledged",
     "k19-truncated-epoch-returns, and reports its end as",
     "k20-snapshot-error-cannot-be-sent, unalignedRecords",
-    "k21-applies-beyond-high-watermark, expected a prefix of the saved history"
+    "k21-applies-beyond-high-watermark, expected a prefix of the saved history",
+    "k22-failed-sync-is-forgotten, but it had acknowledged"
   })
   void showsEachBug(String name, String text) {
     ScenarioFactory factory =
@@ -120,6 +121,18 @@ class KafkaIT {
         .map(JsonNode::asText)
         .anyMatch(
             text -> text.contains(": E ") && text.endsWith("(data incorrect, voters incorrect)"));
+  }
+
+  @Test
+  void logsWithTheConfigurationOfTheTarget() {
+    Evidence evidence =
+        build.collectEvidence(
+            build.createScenario(
+                ConfigReader.read(FINDINGS.resolve("kafka-k3-io-error-empties-log.yaml"))),
+            (node, incarnation, sequence, event) -> {});
+
+    // The checker's own configuration would put the real time and the thread after the node.
+    assertThat(evidence.log().formatLines()).anyMatch(line -> line.contains(" B WARN LogLoader"));
   }
 
   @Test

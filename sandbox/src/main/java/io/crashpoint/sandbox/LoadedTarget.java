@@ -137,6 +137,10 @@ public final class LoadedTarget implements Closeable {
         || (workload != null && className.startsWith(workload.getClass().getPackageName() + "."));
   }
 
+  public ClassLoader getClassLoader() {
+    return loader;
+  }
+
   public ThreadMode getThreadMode() {
     return loader.getThreadMode();
   }

@@ -87,7 +87,11 @@ public final class Simulation {
     StepRunner runner = new StepRunner(context, cluster, clients, recorder);
     ReplayCheck replay =
         context.target().getWorkload() == null ? null : new ReplayCheck(context, cluster);
+    Thread thread = Thread.currentThread();
+    ClassLoader checkerLoader = thread.getContextClassLoader();
     try {
+      // A library finds its resources there, such as the configuration of its logger.
+      thread.setContextClassLoader(context.target().getClassLoader());
       context.startedSteps().setCount(0);
       cluster.startNewNodes(scenario.settings().getInitialVoters());
       for (int index = 0; index < scenario.steps().size() && !context.queue().isHalted(); index++) {
@@ -96,6 +100,7 @@ public final class Simulation {
         runner.runStep(scenario.steps().get(index), index);
       }
     } finally {
+      thread.setContextClassLoader(checkerLoader);
       cluster.getNodes().forEach(ClusterNode::releaseResources);
       if (replay != null) {
         replay.releaseResources();

@@ -39,7 +39,8 @@ public record Scenario(
   }
 
   public Scenario withSeedAndFaults(long otherSeed, List<Fault> otherFaults) {
-    return new Scenario(otherSeed, settings, library, steps, script, List.copyOf(otherFaults), masks);
+    return new Scenario(
+        otherSeed, settings, library, steps, script, List.copyOf(otherFaults), masks);
   }
 
   public Scenario withMasks(List<Mask> otherMasks) {

@@ -82,11 +82,8 @@ final class KafkaSettings {
   }
 
   static MetadataLogConfig createLogConfig(NodeSettings settings) {
-    Map<String, Object> properties = new HashMap<>(settings.library());
-    // Each cleaning keeps only the latest snapshot and the log after it.
-    properties.put(MetadataLogConfig.METADATA_MAX_RETENTION_BYTES_CONFIG, 0);
     return new MetadataLogConfig(
-        new AbstractConfig(MetadataLogConfig.CONFIG_DEF, properties, false));
+        new AbstractConfig(MetadataLogConfig.CONFIG_DEF, settings.library(), false));
   }
 
   static Object readPrivateField(Class<?> owner, String name, @Nullable Object instance) {

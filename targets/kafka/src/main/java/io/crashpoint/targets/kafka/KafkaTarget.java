@@ -31,6 +31,8 @@ import org.apache.kafka.snapshot.Snapshots;
 /** Apache Kafka's KRaft, from version 4.4.0. */
 public final class KafkaTarget implements Target {
   private static final int MAX_BATCH_OVERHEAD_BYTES = 128;
+  private static final String DEFAULT_RETENTION_BYTES =
+      Long.toString(MetadataLogConfig.METADATA_MAX_RETENTION_BYTES_DEFAULT);
 
   @Override
   public ProtocolProfile getProtocolProfile() {
@@ -46,6 +48,7 @@ public final class KafkaTarget implements Target {
     return EnumSet.of(
         Capability.REJOIN_AFTER_REMOVAL,
         Capability.LEADERSHIP_TRANSFER,
+        Capability.PROGRESS_UNDER_LOAD,
         Capability.IO_ERROR_HANDLING,
         Capability.CLEAN_STOP);
   }
@@ -67,6 +70,9 @@ public final class KafkaTarget implements Target {
   public SortedMap<String, List<String>> getSettingChoices() {
     return new TreeMap<>(
         Map.of(
+            // With 0, each cleaning keeps only the latest snapshot and the log after it.
+            MetadataLogConfig.METADATA_MAX_RETENTION_BYTES_CONFIG,
+                List.of("0", "0", "0", DEFAULT_RETENTION_BYTES),
             MetadataLogConfig.METADATA_LOG_SEGMENT_MILLIS_CONFIG,
                 List.of("604800000", "2000", "200"),
             QuorumConfig.QUORUM_LINGER_MS_CONFIG, List.of("25", "0", "2"),
@@ -76,12 +82,20 @@ public final class KafkaTarget implements Target {
   @Override
   public Map<String, SettingType> getSettingTypes() {
     return Map.of(
+        MetadataLogConfig.METADATA_MAX_RETENTION_BYTES_CONFIG,
+        new SettingType.SizeRange(0, Long.MAX_VALUE),
         MetadataLogConfig.METADATA_LOG_SEGMENT_MILLIS_CONFIG,
         new SettingType.IntegerRange(1, Long.MAX_VALUE),
         QuorumConfig.QUORUM_LINGER_MS_CONFIG,
         new SettingType.IntegerRange(0, 600_000),
         QuorumConfig.QUORUM_FETCH_MAX_BYTES_CONFIG,
         new SettingType.SizeRange(1, Integer.MAX_VALUE));
+  }
+
+  /** Only Kafka's default retention keeps a snapshot for the length of a slow download. */
+  @Override
+  public Map<String, String> getLoadSettings() {
+    return Map.of(MetadataLogConfig.METADATA_MAX_RETENTION_BYTES_CONFIG, DEFAULT_RETENTION_BYTES);
   }
 
   @Override

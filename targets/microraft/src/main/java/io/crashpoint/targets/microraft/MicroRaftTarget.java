@@ -35,7 +35,10 @@ public final class MicroRaftTarget implements Target {
   @Override
   public Set<Capability> getCapabilities() {
     return EnumSet.of(
-        Capability.LINEARIZABLE_READS, Capability.LEADERSHIP_TRANSFER, Capability.CLEAN_STOP);
+        Capability.LINEARIZABLE_READS,
+        Capability.LEADERSHIP_TRANSFER,
+        Capability.PROGRESS_UNDER_LOAD,
+        Capability.CLEAN_STOP);
   }
 
   /** MicroRaft states no limit, but holds its log and its snapshots in memory. */
