@@ -43,7 +43,7 @@ therefore a capability that a target declares.
 
 MicroRaft logs most exceptions and carries on; M5, M6 and M9 begin that way. Reporting each as a failure
 would split the `no-progress` groups by cause, but an exception with no effect would be an alarm. Only
-effects are judged. To see the exceptions, copy the bundle and replace `slf4j-nop` with `slf4j-simple`.
+effects are judged. `replay --log` shows the exceptions.
 
 ## Size
 

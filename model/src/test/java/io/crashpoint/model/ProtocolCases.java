@@ -395,6 +395,12 @@ final class ProtocolCases {
             script -> script.sendMessage(B, A, OTHER)),
         omitStep(
             Rule.WRONG_VOTERS,
+            "no-configuration",
+            () -> createCluster().setConfiguration(B, Configuration.EMPTY),
+            script -> script.updateConfiguration(B),
+            script -> script.sendMessage(B, A, OTHER)),
+        omitStep(
+            Rule.WRONG_VOTERS,
             "configuration-not-in-history",
             () -> createDivergedLogs(JOINT).copyEntries(B, A, 2),
             script -> script.updateConfiguration(A),

@@ -140,7 +140,9 @@ public final class MembershipRules {
       return;
     }
     String cause = "configuration-entry-ignored";
-    if (!expected.matchesSince(0, actual, node.joining)) {
+    if (actual.equals(Configuration.EMPTY)) {
+      cause = "no-configuration";
+    } else if (!expected.matchesSince(0, actual, node.joining)) {
       cause = "configuration-not-in-history";
     } else if (expected.entry().index <= node.log.adoptedSnapshot.index) {
       cause = "snapshot-configuration-ignored";
