@@ -1,5 +1,6 @@
 package io.crashpoint.campaign;
 
+import io.crashpoint.campaign.reference.ReferenceBuilds;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.execution.CampaignRunner;
@@ -23,6 +24,7 @@ public final class CampaignPipeline {
   private final Campaign campaign;
   private final RunExecutor executor;
   private final FindingConfirmer confirmer;
+  private final Baseline baseline;
   private final CampaignReview review;
   private final Provenance provenance;
 
@@ -31,7 +33,8 @@ public final class CampaignPipeline {
    *
    * @throws IllegalArgumentException if one of them is missing or invalid
    */
-  public CampaignPipeline(Build build, CampaignRequest request) throws IOException {
+  public CampaignPipeline(Build build, CampaignRequest request)
+      throws IOException, InterruptedException {
     this.request = request;
     CampaignConfig config = request.config();
     Path baselineDirectory = request.baselineDirectory();
@@ -46,7 +49,15 @@ public final class CampaignPipeline {
                 .map(jar -> String.valueOf(jar.getFileName()))
                 .toList(),
             baselineDirectory,
-            new BuildCopy(build, request.home()).createCommands());
+            ReferenceBuilds.createReplayCommands(build.bundle(), request.home()));
+
+    CampaignInputs inputs = CampaignInputs.readInputs(build, request);
+    baseline = new Baseline(build, baselineDirectory);
+    if (inputs.earlierFindings() != null) {
+      config =
+          config.withInheritedIds(
+              baseline.listInheritedIds(inputs.earlierFindings(), request.threadCount()));
+    }
     campaign = build.createCampaign(config);
     executor = new RunExecutor(campaign, build.target());
     confirmer = new FindingConfirmer(build, request.commands(), request.findingsDirectory());
@@ -54,8 +65,9 @@ public final class CampaignPipeline {
         new CampaignReview(
             build,
             campaign,
-            CampaignInputs.readInputs(build, request),
+            inputs,
             confirmer,
+            baseline,
             request.threadCount(),
             request.failFast());
   }
@@ -73,6 +85,12 @@ public final class CampaignPipeline {
 
   public RunExecutor getExecutor() {
     return executor;
+  }
+
+  /** Writes {@code report} and all that makes {@code output} the baseline of a later campaign. */
+  public void writeReports(OutputDirectory output, CampaignReport report) throws IOException {
+    baseline.saveReferences(output, report);
+    output.writeReports(report);
   }
 
   /** Runs the campaign in this process, and stores no result. */
@@ -99,7 +117,11 @@ public final class CampaignPipeline {
               return review.shouldContinue(current);
             });
     double searchCpuSeconds = ProcessClock.getCpuSeconds() - startCpuSeconds;
-    review.reviewTotals(totals, executor);
+    try {
+      review.reviewTotals(totals, executor);
+    } finally {
+      baseline.closeTargets();
+    }
     Usage usage =
         new Usage(
             (System.nanoTime() - startNanos) / 1e9,

@@ -5,6 +5,7 @@ import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.feedback.CoverageGaps;
+import io.crashpoint.explorer.finding.ViolatingRuns;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.RuleCoverage;
 import io.crashpoint.model.Verdict;
@@ -39,6 +40,8 @@ final class CampaignReview {
   private final Campaign campaign;
   private final CampaignInputs inputs;
   private final FindingConfirmer confirmer;
+  private final Baseline baseline;
+  private final ViolatingRuns violatingRuns;
   private final int threadCount;
   private final boolean failFast;
   private final Instant time = Instant.now();
@@ -52,12 +55,15 @@ final class CampaignReview {
       Campaign campaign,
       CampaignInputs inputs,
       FindingConfirmer confirmer,
+      Baseline baseline,
       int threadCount,
       boolean failFast) {
     this.build = build;
     this.campaign = campaign;
     this.inputs = inputs;
     this.confirmer = confirmer;
+    this.baseline = baseline;
+    violatingRuns = new ViolatingRuns(campaign.config());
     this.threadCount = threadCount;
     this.failFast = failFast;
     sample = new DeterminismSample(campaign.config().policy().repeatedRunCount());
@@ -65,6 +71,7 @@ final class CampaignReview {
 
   void addResults(List<RunResult> results) {
     sample.addResults(results);
+    violatingRuns.addResults(results);
   }
 
   /** Returns whether a campaign goes on after the rounds in {@code totals}. */
@@ -79,14 +86,21 @@ final class CampaignReview {
         .forEach(reason -> checks.add(new Check("rules off", Verdict.PASS, reason)));
     confirmGroups(
         totals.getFindingGroups().stream()
-            .map(group -> new FindingConfirmer.PendingGroup(group, campaign, true))
+            .map(
+                group ->
+                    new FindingConfirmer.PendingGroup(
+                        group,
+                        campaign,
+                        true,
+                        violatingRuns.listRuns(group.id()),
+                        scenario -> true))
             .toList());
     if (inputs.earlierFindings() != null) {
       rerunFindings(inputs.earlierFindings());
     }
     for (Map.Entry<String, CampaignConfig> include : inputs.includes().entrySet()) {
       if (!isStopped()) {
-        runInclude(include.getKey(), include.getValue());
+        runInclude(include.getKey(), include.getValue().withInheritedIds(getInheritedIds()));
       }
     }
     if (!isStopped()) {
@@ -114,7 +128,9 @@ final class CampaignReview {
         totals,
         confirmer.getFindings(),
         inputs.earlierFindings() == null ? null : earlier,
-        Stream.concat(checks.stream(), confirmer.getFailures().stream()).toList(),
+        Stream.of(checks, baseline.getChecks(), confirmer.getFailures())
+            .flatMap(List::stream)
+            .toList(),
         commands,
         provenance,
         usage,
@@ -134,7 +150,8 @@ final class CampaignReview {
         totals.getFindingGroups().stream()
             .map(
                 group ->
-                    new FindingConfirmer.PendingGroup(group, build.createCampaign(config), false))
+                    FindingConfirmer.PendingGroup.createSecondary(
+                        group, build.createCampaign(config)))
             .toList());
   }
 
@@ -146,7 +163,10 @@ final class CampaignReview {
             threadCount,
             file ->
                 WatchedTask.callWatched(
-                    "the rerun of " + file.id(), () -> FindingRerun.rerunFinding(build, file)))) {
+                    "the rerun of " + file.id(),
+                    () ->
+                        FindingRerun.rerunFinding(
+                            build, file.withInheritedIds(getInheritedIds()))))) {
       try {
         FindingRerun.Result result = future.get();
         if (!result.errors().isEmpty()) {
@@ -154,7 +174,8 @@ final class CampaignReview {
               new Check(
                   "rerun of " + result.earlier().id(), Verdict.ERROR, result.errors().get(0)));
         } else if (result.earlier().status() == FindingStatus.NOT_REPRODUCED
-            && inputs.savedFindings().contains(result.file())) {
+            && inputs.savedFindings().stream()
+                .anyMatch(saved -> saved.path().equals(result.file().path()))) {
           checks.add(
               new Check(
                   "rerun of " + result.earlier().id(),
@@ -174,7 +195,7 @@ final class CampaignReview {
             .forEach(
                 group ->
                     pendingGroups.add(
-                        new FindingConfirmer.PendingGroup(group, result.campaign(), false)));
+                        FindingConfirmer.PendingGroup.createSecondary(group, result.campaign())));
       } catch (ExecutionException exception) {
         checks.add(
             new Check(
@@ -186,8 +207,12 @@ final class CampaignReview {
 
   private void confirmGroups(List<FindingConfirmer.PendingGroup> pendingGroups)
       throws InterruptedException {
-    List<FindingConfirmer.PendingGroup> unseen =
-        pendingGroups.stream().filter(pending -> seenIds.add(pending.group().id())).toList();
+    List<FindingConfirmer.PendingGroup> unseen = new ArrayList<>();
+    for (FindingConfirmer.PendingGroup pending : pendingGroups) {
+      splitGroup(pending).stream()
+          .filter(part -> seenIds.add(part.group().id()))
+          .forEach(unseen::add);
+    }
     if (!failFast) {
       confirmer.confirmGroups(unseen, threadCount);
       return;
@@ -197,6 +222,24 @@ final class CampaignReview {
         confirmer.confirmGroups(List.of(pending), 1);
       }
     }
+  }
+
+  private List<FindingConfirmer.PendingGroup> splitGroup(FindingConfirmer.PendingGroup pending)
+      throws InterruptedException {
+    try {
+      return baseline.splitGroup(pending, threadCount);
+    } catch (IllegalStateException | IllegalArgumentException exception) {
+      checks.add(
+          new Check(
+              "baseline of " + pending.group().id(),
+              Verdict.ERROR,
+              String.valueOf(exception.getMessage())));
+      return List.of(pending);
+    }
+  }
+
+  private List<String> getInheritedIds() {
+    return campaign.config().policy().inheritedIds();
   }
 
   private boolean isStopped() {

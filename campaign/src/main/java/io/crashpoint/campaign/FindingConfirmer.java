@@ -1,13 +1,16 @@
 package io.crashpoint.campaign;
 
 import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.RunFinding;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.WatchedTask;
-import io.crashpoint.explorer.attribution.SuspectRanker;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.finding.CodeLocation;
 import io.crashpoint.explorer.finding.Finding;
 import io.crashpoint.explorer.finding.FindingGroup;
+import io.crashpoint.explorer.finding.ViolatingRuns;
+import io.crashpoint.explorer.location.PreemptionTrial;
+import io.crashpoint.explorer.location.SuspectRanker;
 import io.crashpoint.explorer.shrink.Shrinker;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.Check;
@@ -19,6 +22,7 @@ import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.step.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +34,7 @@ import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.DoubleAdder;
+import java.util.function.Predicate;
 
 /** Shrinks groups of violations, and confirms each by replaying its finding file in a fresh JVM. */
 final class FindingConfirmer {
@@ -39,8 +44,29 @@ final class FindingConfirmer {
    * @param campaign the one whose seeds it holds
    * @param isMain whether that is the campaign that the user asked for, and not an included or
    *     rerun file
+   * @param condition what the shrunk scenario must satisfy, so that it shows no older bug
    */
-  record PendingGroup(FindingGroup group, Campaign campaign, boolean isMain) {}
+  record PendingGroup(
+      FindingGroup group,
+      Campaign campaign,
+      boolean isMain,
+      List<ViolatingRuns.Run> runs,
+      Predicate<Scenario> condition) {
+    /** Returns a group of an included or rerun file, of which only the example is known. */
+    static PendingGroup createSecondary(FindingGroup group, Campaign campaign) {
+      ViolatingRuns.Run run =
+          new ViolatingRuns.Run(group.firstRunId(), group.profiles().first(), group.example());
+      return new PendingGroup(group, campaign, false, List.of(run), scenario -> true);
+    }
+
+    PendingGroup withRuns(
+        FindingGroup part, List<ViolatingRuns.Run> partRuns, Predicate<Scenario> partCondition) {
+      return new PendingGroup(part, campaign, isMain, partRuns, partCondition);
+    }
+  }
+
+  /** The unshrunk runs whose code is compared with that of passing runs. */
+  private static final int MAX_COMPARED_RUN_COUNT = 8;
 
   private final Build build;
   private final ReplayCommands commands;
@@ -83,10 +109,21 @@ final class FindingConfirmer {
   private ShrunkFinding shrinkGroup(PendingGroup pending) {
     long startNanos = SimulationThreads.getCpuNanos();
     RunExecutor executor = new RunExecutor(pending.campaign(), build.target());
-    Finding finding = Shrinker.shrinkGroup(executor, pending.group());
+    ScenarioFactory factory = executor.getScenarioFactory();
+    List<RunFinding> runs = pending.runs().stream().map(ViolatingRuns.Run::finding).toList();
+    Finding finding =
+        PreemptionTrial.addPreemptions(
+            build.target(),
+            Shrinker.shrinkGroup(executor, pending.group(), runs, pending.condition()));
+    List<Scenario> otherRuns =
+        runs.stream()
+            .sorted(Comparator.comparingLong(RunFinding::eventCount))
+            .limit(MAX_COMPARED_RUN_COUNT)
+            .map(run -> run.createScenario(factory))
+            .toList();
     return new ShrunkFinding(
         finding,
-        SuspectRanker.rankLocations(build.target(), executor.getScenarioFactory(), finding),
+        SuspectRanker.rankLocations(build.target(), factory, finding, otherRuns),
         (SimulationThreads.getCpuNanos() - startNanos) / 1e9);
   }
 

@@ -11,12 +11,22 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
 /** A finding file of an earlier campaign, already read, so that its directory may be reused. */
 record FindingFile(Path path, String id, CampaignConfig config) {
+  /** If {@code ids} has this finding's own id, that comes before others with its signature. */
+  FindingFile withInheritedIds(List<String> ids) {
+    return new FindingFile(
+        path,
+        id,
+        config.withInheritedIds(
+            ids.stream().sorted(Comparator.comparing(other -> !other.equals(id))).toList()));
+  }
+
   /** Reads the findings that the summary in the output directory {@code baseline} lists. */
   static List<FindingFile> readBaseline(Path baseline, String target) {
     Path summaryFile = baseline.resolve(OutputDirectory.SUMMARY);

@@ -1,11 +1,15 @@
 package io.crashpoint.campaign;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crashpoint.campaign.reference.ReferenceBuilds;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.SummaryWriter;
 import io.crashpoint.report.html.HtmlReport;
 import io.crashpoint.report.xml.JUnitWriter;
+import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.ConfigException;
+import java.io.BufferedReader;
 import java.io.BufferedWriter;
 import java.io.Closeable;
 import java.io.IOException;
@@ -18,6 +22,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -106,7 +111,40 @@ public final class OutputDirectory implements Closeable {
     }
   }
 
-  public void writeReports(CampaignReport report) throws IOException {
+  /** {@code newIdsByRun} has, for some runs, new finding ids by those that were appended. */
+  void replaceFindingIds(Map<Long, Map<String, String>> newIdsByRun) throws IOException {
+    if (newIdsByRun.isEmpty()) {
+      return;
+    }
+    Path partial = path.resolve(RUNS + ".partial");
+    ObjectMapper mapper = new ObjectMapper();
+    try (BufferedReader reader = Files.newBufferedReader(path.resolve(RUNS));
+        BufferedWriter writer = Files.newBufferedWriter(partial)) {
+      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+        long runId = mapper.readTree(line).get("run_id").asLong();
+        for (Map.Entry<String, String> ids : newIdsByRun.getOrDefault(runId, Map.of()).entrySet()) {
+          line = line.replace(ids.getKey(), ids.getValue());
+        }
+        writer.write(line + "\n");
+      }
+    }
+    Files.move(partial, path.resolve(RUNS), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  void saveBuilds(
+      TargetBundle bundle, List<String> findingIds, List<ReferenceBuilds.Reference> retained)
+      throws IOException {
+    writeFile(
+        ReferenceBuilds.INDEX,
+        ReferenceBuilds.saveBuilds(
+            path,
+            bundle,
+            findingIds,
+            retained,
+            ReferenceBuilds.readReferences(path.resolve(PREVIOUS), path)));
+  }
+
+  void writeReports(CampaignReport report) throws IOException {
     writeFile(HTML, HtmlReport.renderReport(report));
     writeFile(JUNIT, JUnitWriter.formatReport(report));
     writeFile(CorpusFile.NAME, CorpusFile.formatSeeds(report.totals().getCorpus().listSeeds()));
@@ -122,7 +160,7 @@ public final class OutputDirectory implements Closeable {
   private List<Path> listEarlierReports(@Nullable Path inputFile) throws IOException {
     List<Path> reports =
         new ArrayList<>(
-            Stream.of(SUMMARY, RUNS, CorpusFile.NAME, HTML, JUNIT)
+            Stream.of(SUMMARY, RUNS, CorpusFile.NAME, ReferenceBuilds.INDEX, HTML, JUNIT)
                 .map(path::resolve)
                 .filter(Files::exists)
                 .toList());

@@ -1,7 +1,6 @@
 package io.crashpoint.cli;
 
 import io.crashpoint.campaign.Build;
-import io.crashpoint.campaign.BuildCopy;
 import io.crashpoint.campaign.CampaignPipeline;
 import io.crashpoint.campaign.CampaignRequest;
 import io.crashpoint.campaign.OutputDirectory;
@@ -113,10 +112,7 @@ final class CheckCommand implements Callable<Integer> {
                     progress.showTotals(totals);
                   });
         }
-        if (!report.findings().isEmpty()) {
-          new BuildCopy(build, request.home()).copyJars(outputDirectory);
-        }
-        output.writeReports(report);
+        pipeline.writeReports(output, report);
         if (runner instanceof RemoteRunner remote) {
           remote.uploadReport(report);
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crashpoint.explorer.finding.FindingId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -143,22 +144,51 @@ class AttributionIT {
   }
 
   @Test
-  void bugsWithOneSymptomAndOneStackHaveDifferentIds() throws IOException {
+  void aBugWithAMutedIdIsNewIfItsScenarioPassesOnTheBaselinesBuild() throws IOException {
+    String oldBug = "reported/full-segment-not-synced-at-rollover";
+    List<JsonNode> known = runCampaign(CAMPAIGN, Launcher.buildMutant(oldBug), "out", 1);
+    String muted = CAMPAIGN + formatMutes(known);
+    Path bothBugs = Launcher.buildMutant(oldBug, "../cli/src/test/resources/log-never-synced");
+    String signature = FindingId.getSignature(known.get(0).get("id").asText());
+
+    for (String expectedStatus : List.of("new", "ongoing")) {
+      List<JsonNode> findings =
+          runCampaign(muted, bothBugs, "out", 1, "--baseline", "out").stream()
+              .filter(
+                  finding ->
+                      finding.get("id").asText().startsWith(signature)
+                          && !finding.get("muted").asBoolean())
+              .toList();
+
+      assertThat(findings)
+          .extracting(finding -> finding.get("status").asText())
+          .containsExactly(expectedStatus);
+      assertThat(directory.resolve("out/runs.ndjson"))
+          .content()
+          .contains(findings.get(0).get("id").asText());
+    }
+  }
+
+  @Test
+  void aBaselineKeepsTheIdOfABugWhoseClassWasEdited() throws IOException {
     List<JsonNode> known =
-        runCampaign(
-            CAMPAIGN, Launcher.buildMutant("unseen/held-messages-sent-in-later-term"), "first", 1);
+        runCampaign(CAMPAIGN, Launcher.buildMutant("self-vote-not-durable"), "first", 1);
+    Path edited = Launcher.buildMutant("self-vote-not-durable", "legal/commit-index-not-persisted");
+    String id = known.get(0).get("id").asText();
 
     List<JsonNode> findings =
-        runCampaign(
-            CAMPAIGN + formatMutes(known),
-            Launcher.buildMutant("unseen/earlier-hard-state-write-releases-vote"),
-            "second",
-            1);
+        runCampaign(CAMPAIGN + formatMutes(known), edited, "second", 0, "--baseline", "first");
 
-    assertThat(findings)
-        .noneMatch(finding -> finding.get("muted").asBoolean())
-        .flatMap(finding -> listTexts(finding.get("symptoms")))
-        .containsAnyElementsOf(listTexts(known.get(0).get("symptoms")));
+    assertThat(findings).allMatch(finding -> finding.get("status").asText().equals("ongoing"));
+    assertThat(
+            launcher
+                .runCommand(
+                    "replay", "second/findings/" + id + ".yaml", "--library", edited, "--json")
+                .parseOutput()
+                .get("id")
+                .asText())
+        .startsWith(FindingId.getSignature(id))
+        .isNotEqualTo(id);
   }
 
   @Test

@@ -35,6 +35,10 @@ class PreemptionIT {
     String file = OUTPUT + "/findings/" + finding.get("id").asText() + ".yaml";
 
     assertThat(output).contains("preempted", "us at Encoding.computeChecksum(Encoding.java:");
+    assertThat(finding.get("repair").asText())
+        .startsWith("no preemption at Encoding.computeChecksum");
+    assertThat(finding.at("/suspected_locations").valueStream().limit(3))
+        .anyMatch(location -> location.get("method").asText().equals("computeChecksum"));
     assertThat(directory.resolve(file)).content().containsPattern("kept_switches: \"?s[0-9a-f]+");
     for (String source : List.of(finding.get("seed").asText(), file)) {
       Launcher.Result result =

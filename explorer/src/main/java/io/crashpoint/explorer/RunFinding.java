@@ -1,6 +1,9 @@
 package io.crashpoint.explorer;
 
 import io.crashpoint.model.Violation;
+import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.seed.SeedToken;
+import io.crashpoint.scenario.step.Scenario;
 
 /**
  * One cause that a run showed.
@@ -15,4 +18,12 @@ public record RunFinding(
     Violation violation,
     String seed,
     long traceDigest,
-    long eventCount) {}
+    long eventCount) {
+  public RunFinding withId(String otherId) {
+    return new RunFinding(otherId, symptomId, violation, seed, traceDigest, eventCount);
+  }
+
+  public Scenario createScenario(ScenarioFactory factory) {
+    return factory.createScenario(factory.getSchedule(SeedToken.parse(seed)));
+  }
+}

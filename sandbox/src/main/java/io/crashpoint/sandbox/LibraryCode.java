@@ -48,7 +48,7 @@ public final class LibraryCode {
   public record Method(long hash, int instructionCount, Set<String> references) {
     private static final Method ABSENT = new Method(0, 0, Set.of());
 
-    private Method merge(Method other) {
+    private Method addMethod(Method other) {
       return new Method(
           hash + other.hash,
           instructionCount + other.instructionCount,
@@ -116,6 +116,10 @@ public final class LibraryCode {
     return methods.values().stream().mapToLong(Method::hash).sum();
   }
 
+  public static String getClassName(String method) {
+    return method.substring(0, method.indexOf('.'));
+  }
+
   private static String getMemberName(String reference) {
     return reference.substring(reference.indexOf('.') + 1);
   }
@@ -144,7 +148,7 @@ public final class LibraryCode {
           String className = getTopLevelName(type.name);
           for (MethodNode method : type.methods) {
             String name = method.name.replaceFirst("^lambda\\$(.*)\\$[0-9]+$", "$1");
-            methods.merge(className + "." + name, readMethod(method), Method::merge);
+            methods.merge(className + "." + name, readMethod(method), Method::addMethod);
           }
         }
       } catch (IOException exception) {

@@ -8,7 +8,7 @@ import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.finding.Cause;
 import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.LoadedTarget;
-import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.config.Policy;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Mask;
@@ -62,7 +62,7 @@ public final class Attributor {
             && actual.incarnation() == violation.incarnation();
     symptom = new Symptom(violation, endsRun ? outcome.failureSite() : history.getFailureSite());
     checkpoints = history.listCheckpoints();
-    trials = new CrashTrials(target, scenario, history);
+    trials = new CrashTrials(target, scenario, history, symptom);
   }
 
   /**
@@ -89,6 +89,31 @@ public final class Attributor {
     }
     Set<String> ids = new HashSet<>();
     return attributor.explainViolation().stream().filter(cause -> ids.add(cause.id())).toList();
+  }
+
+  /** Returns the causes with the ids that they have in the campaign of {@code policy}. */
+  public static List<Cause> findCauses(
+      LoadedTarget target, Scenario scenario, RunOutcome outcome, Policy policy) {
+    return findCauses(target, scenario, outcome).stream()
+        .map(cause -> cause.inheritId(policy.inheritedIds()))
+        .toList();
+  }
+
+  /** Returns the cause of {@code outcome} that has the signature of {@code findingId}. */
+  public static Optional<Cause> findCause(
+      LoadedTarget target, Scenario scenario, RunOutcome outcome, String findingId) {
+    return outcome.violation() == null
+        ? Optional.empty()
+        : findCauses(target, scenario, outcome).stream()
+            .filter(cause -> cause.hasSignatureOf(findingId))
+            .findFirst();
+  }
+
+  /** Runs {@code scenario}, and returns whether {@link #findCause} finds a cause. */
+  public static boolean showsCause(LoadedTarget target, Scenario scenario, String findingId) {
+    return findCause(
+            target, scenario, Simulation.runScenario(target, scenario, RunListener.NONE), findingId)
+        .isPresent();
   }
 
   private List<Cause> explainViolation() {
@@ -210,15 +235,16 @@ public final class Attributor {
   /** Tests whether the window that {@code action} opens needs its crash, and an earlier error. */
   private List<Cause> explainWindowStart(
       Checkpoint first, NodeAction action, Symptom firstSymptom) {
-    CallAddress crashAddress = history.findCrashAddress(first.incarnation());
-    if (crashAddress != null && firstSymptom.isWrongContent()) {
+    int node = symptom.violation().node();
+    Mask noCrash = Mask.createSkippedRestarts(node, first.incarnation());
+    if (!scenario.masks().contains(noCrash) && firstSymptom.isWrongContent()) {
       // The node may have been about to report the wrong snapshot that its recovery found.
-      Scenario uncrashed = skipFaults(List.of(crashAddress));
+      Scenario uncrashed = addMasks(Stream.of(noCrash));
       RunOutcome result = Simulation.runScenario(target, uncrashed, RunListener.NONE);
       Violation violation = result.violation();
       if (violation != null
           && new Symptom(violation, "").isWrongSnapshot()
-          && violation.node() == crashAddress.node()
+          && violation.node() == node
           && violation.incarnation() == first.incarnation()
           && result.statistics().getEventCount() <= action.getEventIndex() + MAX_EVENT_DISTANCE
           && result.traceDigest() != outcome.traceDigest()) {
@@ -242,7 +268,10 @@ public final class Attributor {
   private boolean opensWindowWithoutErrors(int incarnation, NodeAction action, Symptom expected) {
     Attributor control =
         new Attributor(
-            target, skipFaults(history.listErrorAddresses(incarnation)), symptom.violation());
+            target,
+            addMasks(
+                history.listErrorAddresses(incarnation).stream().map(Mask::createSkippedFault)),
+            symptom.violation());
     return IntStream.range(1, control.checkpoints.size())
         .filter(
             index -> {
@@ -265,10 +294,8 @@ public final class Attributor {
         && ioError == null;
   }
 
-  private Scenario skipFaults(List<CallAddress> addresses) {
-    return scenario.withMasks(
-        Stream.concat(scenario.masks().stream(), addresses.stream().map(Mask::createSkippedFault))
-            .toList());
+  private Scenario addMasks(Stream<Mask> masks) {
+    return scenario.withMasks(Stream.concat(scenario.masks().stream(), masks).toList());
   }
 
   /**

@@ -32,8 +32,6 @@ final class CauseBuilder {
   private final Set<String> methodNames = new TreeSet<>();
   private final List<Cause.Stack> stacks = new ArrayList<>();
 
-  private double exceptionWeight = 0.8;
-
   CauseBuilder(LibraryCode code, NodeHistory history) {
     this.code = code;
     this.history = history;
@@ -61,17 +59,16 @@ final class CauseBuilder {
     if (!afterRestart) {
       classNames.clear();
     }
-    // An exception in the recovery only detects the loss.
-    exceptionWeight = 0.1;
+
     NodeAction lastWrite = reliance == null ? null : history.findLastWrite(role, reliance);
     if (callKind == CallKind.WRITE
         && lastWrite != null
         && origin != null
         && !lastWrite.formatSite().equals(origin.formatSite())) {
-      stacks.add(lastWrite.createStack("last before that", 1));
+      stacks.add(lastWrite.createStack("last before that", Cause.StackKind.ACTION));
     }
     if (reliance != null) {
-      stacks.add(reliance.createStack("relies on it", 0.5));
+      stacks.add(reliance.createStack("relies on it", Cause.StackKind.ACTION));
     }
     String sync =
         callKind == CallKind.WRITE || callKind == CallKind.TRUNCATE
@@ -105,7 +102,7 @@ final class CauseBuilder {
       boolean anyError =
           ioError.isInRecovery() && action.isCall(CallKind.DELETE, CallKind.TRUNCATE);
       keyParts.add(anyError ? "error in recovery" : "error on " + ioError.getRole());
-      stacks.add(ioError.createStack("failed", 1));
+      stacks.add(ioError.createStack("failed", Cause.StackKind.FAULT));
       addAction("then", action);
       return createCause(
           Cause.MISHANDLED_ERROR,
@@ -118,7 +115,7 @@ final class CauseBuilder {
     if (action.isCall(CallKind.DELETE, CallKind.TRUNCATE)) {
       // What recovery makes of the missing data varies; who asked for its removal does not.
       if (request != null) {
-        stacks.add(request.createStack("requested by", 1));
+        stacks.add(request.createStack("requested by", Cause.StackKind.ACTION));
       }
       if (request != null && request.getName().startsWith("install")) {
         keyParts.add("during an install");
@@ -147,7 +144,7 @@ final class CauseBuilder {
     CodeLocation caller = write.listSite().get(0);
     keyParts.add("short write in " + caller.formatMethod());
     classNames.add(caller.getTopLevelName());
-    stacks.add(write.createStack("failed", 1));
+    stacks.add(write.createStack("failed", Cause.StackKind.FAULT));
     return createCause(
         Cause.MISHANDLED_ERROR,
         "The rest of a short %s is never written, so a later recovery breaks %s."
@@ -169,7 +166,14 @@ final class CauseBuilder {
   /** No change of a crash removes {@code symptom}. */
   Cause createProtocolCause(Symptom symptom) {
     NodeAction offender = history.getOffendingAction();
-    addSymptom(symptom);
+    NodeAction change =
+        symptom.violation().rule() == Rule.WRONG_VOTERS ? history.getLastHistoryChange() : null;
+    if (change == null) {
+      addSymptom(symptom);
+    } else {
+      // The change tells the bugs apart; the sub-case depends on which voters it happened to leave.
+      addReporters(Event.ConfigurationChanged.class);
+    }
     String summary = "The node breaks %s; no crash or loss of data explains it.";
     if (!history.getFailureFrames().isEmpty()) {
       summary =
@@ -182,14 +186,13 @@ final class CauseBuilder {
         keyParts.add(offender.formatSite());
         addCode(offender);
       }
-      stacks.add(offender.createStack("offending", 0.4));
+      stacks.add(offender.createStack("offending", Cause.StackKind.ACTION));
       summary = "The " + offender.getName() + " breaks %s; no loss of data explains it.";
     }
-    NodeAction change = history.getLastHistoryChange();
-    if (change != null && symptom.violation().rule() == Rule.WRONG_VOTERS) {
+    if (change != null) {
       keyParts.add("after " + change.getName());
       addCode(change);
-      stacks.add(change.createStack("last change of its history", 0.8));
+      stacks.add(change.createStack("last change of its history", Cause.StackKind.ACTION));
     }
 
     return createCause(getRuleId(symptom), summary.replace("%s", getRuleId(symptom)), "");
@@ -203,7 +206,7 @@ final class CauseBuilder {
 
   private void addReporters(Class<?> claimType) {
     code.listReporters(claimType)
-        .forEach(method -> classNames.add(method.substring(0, method.indexOf('.'))));
+        .forEach(method -> classNames.add(LibraryCode.getClassName(method)));
   }
 
   private void addAction(String label, NodeAction action) {
@@ -218,13 +221,13 @@ final class CauseBuilder {
     NodeAction creation = history.findCreation(action);
     keyParts.add(action.formatSite());
     addCode(action);
-    stacks.add(action.createStack(label, 1));
+    stacks.add(action.createStack(label, Cause.StackKind.ACTION));
     if (creation != null) {
       if (action.hasShortStack()) {
         keyParts.add(creation.formatSite());
         addCode(creation);
       }
-      stacks.add(creation.createStack("its file", 1));
+      stacks.add(creation.createStack("its file", Cause.StackKind.ACTION));
     }
   }
 
@@ -257,7 +260,7 @@ final class CauseBuilder {
       stacks.add(
           new Cause.Stack(
               "exception",
-              exceptionWeight,
+              repair.isEmpty() ? Cause.StackKind.ACTION : Cause.StackKind.DETECTION,
               history.getEventCount() - 1,
               history.getFailureFrames()));
     }

@@ -32,11 +32,13 @@ final class CrashTrials {
   private final LoadedTarget target;
   private final Scenario scenario;
   private final NodeHistory history;
+  private final Symptom original;
   private final FileRoles roles;
   private long lastFingerprint;
   private IsolatedNode.@Nullable Recovery lastRecovery;
 
-  CrashTrials(LoadedTarget target, Scenario scenario, NodeHistory history) {
+  CrashTrials(LoadedTarget target, Scenario scenario, NodeHistory history, Symptom original) {
+    this.original = original;
     this.target = target;
     // The model `corrupt` excuses every failed recovery, which is right only on a damaged disk.
     this.scenario =
@@ -56,8 +58,17 @@ final class CrashTrials {
     return checkpoint.disk().listLostEffects(getModel(crash), crash.loss());
   }
 
-  /** Returns the violation of the recovery after {@code crash}, or null if it passes. */
+  /**
+   * Returns the violation of the recovery after {@code crash}, or null if it passes. A wrong state
+   * of another subject than the original one is another bug, and counts as a pass.
+   */
   @Nullable Symptom findSymptom(
+      Checkpoint checkpoint, FaultEffect crash, List<LostEffect> keptEffects) {
+    Symptom symptom = runRecovery(checkpoint, crash, keptEffects);
+    return symptom != null && symptom.canExplain(original) ? symptom : null;
+  }
+
+  private @Nullable Symptom runRecovery(
       Checkpoint checkpoint, FaultEffect crash, List<LostEffect> keptEffects) {
     DiskImage image = checkpoint.disk().createImage(getModel(crash), crash.loss(), keptEffects);
     RecoveryObligation obligation = checkpoint.obligation();

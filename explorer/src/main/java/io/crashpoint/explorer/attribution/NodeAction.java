@@ -138,7 +138,7 @@ final class NodeAction {
         .collect(Collectors.joining(" < ", "[", "]"));
   }
 
-  Cause.Stack createStack(String label, double weight) {
-    return new Cause.Stack(label + ": " + name, weight, eventIndex, listFrames());
+  Cause.Stack createStack(String label, Cause.StackKind kind) {
+    return new Cause.Stack(label + ": " + name, kind, eventIndex, listFrames());
   }
 }

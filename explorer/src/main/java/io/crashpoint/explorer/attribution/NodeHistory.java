@@ -66,7 +66,6 @@ final class NodeHistory implements RunListener {
   private Loss lossAtStop = Loss.NONE;
   private @Nullable NodeAction offendingAction;
 
-  private final Map<Integer, CallAddress> crashAddresses = new HashMap<>();
   private final RestartFailures restartFailures = new RestartFailures();
   private final List<CallAddress> errorAddresses = new ArrayList<>();
   private final Set<NodeAction> shortWrites = new HashSet<>();
@@ -102,7 +101,7 @@ final class NodeHistory implements RunListener {
       finishCall();
       addCheckpoint(null, fault.disk(), effect);
       crashInjected = true;
-      crashAddresses.compute(incarnation, (unused, previous) -> fault.address());
+
       powerLostAfterSave |=
           effect.kind() == FaultKind.POWER_LOSS
               && lastPoint != null
@@ -369,11 +368,6 @@ final class NodeHistory implements RunListener {
 
   long getEventCount() {
     return eventCount;
-  }
-
-  /** Returns the call at which incarnation {@code number} crashed, or null. */
-  @Nullable CallAddress findCrashAddress(int number) {
-    return crashAddresses.get(number);
   }
 
   List<CallAddress> listErrorAddresses(int number) {

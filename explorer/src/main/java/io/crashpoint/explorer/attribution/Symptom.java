@@ -20,6 +20,11 @@ record Symptom(Violation violation, String failureSite) {
     };
   }
 
+  /** Returns whether both concern the vote, both the voters, or both the history. */
+  boolean canExplain(Symptom other) {
+    return findClaimType().equals(other.findClaimType());
+  }
+
   /** Returns whether a recovery finished with a wrong state, other than by losing entries. */
   boolean isWrongContent() {
     return isWrongSnapshot()

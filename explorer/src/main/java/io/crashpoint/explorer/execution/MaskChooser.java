@@ -71,7 +71,8 @@ final class MaskChooser {
     if (outcome.violation() == null || masks.size() == MAX_MASK_COUNT) {
       return null;
     }
-    List<Cause> causes = Attributor.findCauses(target, factory.createScenario(schedule), outcome);
+    List<Cause> causes =
+        Attributor.findCauses(target, factory.createScenario(schedule), outcome, policy);
     long recurrenceCount =
         findings.stream().filter(finding -> finding.id().equals(causes.get(0).id())).count();
     Optional<Mask> mask =

@@ -98,7 +98,8 @@ final class ViolationReview {
 
   private void attributeOutcome() {
     if (outcome.violation() != null) {
-      for (Cause cause : Attributor.findCauses(target, factory.createScenario(schedule), outcome)) {
+      for (Cause cause :
+          Attributor.findCauses(target, factory.createScenario(schedule), outcome, policy)) {
         findingsById.put(cause.id(), cause.createFinding(factory.formatSeed(schedule), outcome));
       }
     }

@@ -1,8 +1,10 @@
 package io.crashpoint.explorer.finding;
 
 import io.crashpoint.explorer.RunFinding;
+import io.crashpoint.model.Rule;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.trace.Digests;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
@@ -21,14 +23,25 @@ public record Cause(
   /** The kind of a cause that starts with a failed call. */
   public static final String MISHANDLED_ERROR = "mishandled-error";
 
+  /** What a stack contributes to its cause. */
+  public enum StackKind {
+    /** A call, claim, message or exception that is part of it. */
+    ACTION,
+    /** The call that an injected error failed. */
+    FAULT,
+    /** A site at which the run needs a thread to be preempted. */
+    PREEMPTION,
+    /** An exception that only reports earlier damage. */
+    DETECTION
+  }
+
   /**
    * The library code that made a call or an event.
    *
-   * @param weight how suspect its innermost frame is, at most 1
    * @param eventIndex the number of events of the run before it
    * @param frames innermost first
    */
-  public record Stack(String label, double weight, long eventIndex, List<CodeLocation> frames) {}
+  public record Stack(String label, StackKind kind, long eventIndex, List<CodeLocation> frames) {}
 
   /** Returns this cause as the violating run of {@code seed} shows it. */
   public RunFinding createFinding(String seed, RunOutcome outcome) {
@@ -43,6 +56,21 @@ public record Cause(
 
   public Cause withUnsyncedRole(String role) {
     return new Cause(id, key, summary, repair, role, stacks);
+  }
+
+  /** Returns this cause with the first of {@code inheritedIds} that has its signature, if any. */
+  public Cause inheritId(List<String> inheritedIds) {
+    String inherited = inheritedIds.stream().filter(this::hasSignatureOf).findFirst().orElse(id);
+    return new Cause(inherited, key, summary, repair, unsyncedRole, stacks);
+  }
+
+  public boolean hasSignatureOf(String findingId) {
+    return FindingId.getSignature(id).equals(FindingId.getSignature(findingId));
+  }
+
+  /** Returns whether a change of a crash or of an I/O error repairs it. */
+  public boolean isStorageCause() {
+    return Arrays.stream(Rule.values()).noneMatch(rule -> id.startsWith(rule.getId()));
   }
 
   public boolean needsIoError() {

@@ -27,6 +27,11 @@ public record Finding(
     long traceDigest,
     DiskModel mildestModel,
     int faultCount) {
+  public Finding withCause(Cause otherCause) {
+    return new Finding(
+        group, otherCause, seed, scenario, violation, traceDigest, mildestModel, faultCount);
+  }
+
   /** Returns the content of the finding's self-contained file. */
   public String formatFile(Campaign campaign) {
     SortedMap<String, String> fields = new TreeMap<>();

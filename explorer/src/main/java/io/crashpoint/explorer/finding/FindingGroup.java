@@ -40,6 +40,14 @@ public record FindingGroup(
     return example.violation();
   }
 
+  public FindingGroup withExample(RunFinding otherExample) {
+    return new FindingGroup(otherExample, firstRunId, runCount, profiles, symptomIds);
+  }
+
+  public FindingGroup withRunCount(long otherRunCount) {
+    return new FindingGroup(example, firstRunId, otherRunCount, profiles, symptomIds);
+  }
+
   public FindingGroup mergeGroup(FindingGroup later) {
     return new FindingGroup(
         later.example.eventCount() < example.eventCount() ? later.example : example,

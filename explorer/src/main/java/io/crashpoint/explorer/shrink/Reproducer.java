@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,12 +64,14 @@ final class Reproducer {
   private final String findingId;
   private final String symptomId;
   private final Violation original;
+  private final Predicate<Scenario> condition;
   private long work;
 
   /** Whether a probe has shown the finding; points that no probe confirms then get no run. */
   private boolean shownByProbe;
 
-  Reproducer(RunExecutor executor, FindingGroup group) {
+  Reproducer(RunExecutor executor, FindingGroup group, Predicate<Scenario> condition) {
+    this.condition = condition;
     this.executor = executor;
     findingId = group.id();
     symptomId = group.example().symptomId();
@@ -91,14 +94,13 @@ final class Reproducer {
         && violation.data() == original.data()
         && violation.voters() == original.voters()
         && (violation.node() == original.node() || !executor.isSweep())
-        && findCause(trial).isPresent();
+        && findCause(trial).isPresent()
+        && condition.test(trial.scenario());
   }
 
   /** Returns the finding's cause, if the violating {@code trial} has it. */
   Optional<Cause> findCause(Trial trial) {
-    return Attributor.findCauses(executor.getTarget(), trial.scenario(), trial.outcome()).stream()
-        .filter(cause -> cause.id().equals(findingId))
-        .findFirst();
+    return Attributor.findCause(executor.getTarget(), trial.scenario(), trial.outcome(), findingId);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.crashpoint.explorer.shrink;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
+import io.crashpoint.explorer.RunFinding;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.finding.Finding;
@@ -16,16 +17,19 @@ import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.node.ThreadSwitch;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -62,9 +66,38 @@ public final class Shrinker {
    * @throws IllegalStateException if the example does not replay to its trace digest
    */
   public static Finding shrinkGroup(RunExecutor executor, FindingGroup group) {
+    return shrinkExample(executor, group, scenario -> true);
+  }
+
+  /**
+   * Like {@link #shrinkGroup(RunExecutor, FindingGroup)}, but only to scenarios that satisfy {@code
+   * condition}. A result that stays large is a local minimum, so the shortest other one of {@code
+   * runs} is shrunk too.
+   */
+  public static Finding shrinkGroup(
+      RunExecutor executor,
+      FindingGroup group,
+      List<RunFinding> runs,
+      Predicate<Scenario> condition) {
+    Finding first = shrinkExample(executor, group, condition);
+    return runs.stream()
+        .filter(run -> measureExcess(first) > 0 && !run.seed().equals(group.example().seed()))
+        .min(Comparator.comparingLong(RunFinding::eventCount))
+        .map(run -> shrinkExample(executor, group.withExample(run), condition))
+        .filter(second -> measureExcess(second) < measureExcess(first))
+        .orElse(first);
+  }
+
+  private static int measureExcess(Finding finding) {
+    return Math.max(0, finding.scenario().steps().size() - SMALL_STEP_COUNT)
+        + Math.max(0, finding.faultCount() - SMALL_FAULT_COUNT);
+  }
+
+  private static Finding shrinkExample(
+      RunExecutor executor, FindingGroup group, Predicate<Scenario> condition) {
     ScenarioFactory factory = executor.getScenarioFactory();
     Schedule schedule = factory.getSchedule(SeedToken.parse(group.example().seed()));
-    Reproducer reproducer = new Reproducer(executor, group);
+    Reproducer reproducer = new Reproducer(executor, group, condition);
     Reduction reduction =
         Objects.requireNonNullElseGet(
             schedule.reduction(), () -> Reduction.createIdentity(factory.createScenario(schedule)));

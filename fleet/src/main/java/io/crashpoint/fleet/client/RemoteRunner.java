@@ -149,7 +149,8 @@ public final class RemoteRunner implements CampaignRunner {
             uploadJars(bundle.libraryJars(), timeout),
             uploadJars(bundle.dependencyJars(), timeout),
             uploadJars(bundle.earlierJars(), timeout),
-            config.corpus());
+            config.corpus(),
+            config.policy().inheritedIds());
     boolean mergeCheck =
         (config.isOpenEnded() && timeLimit != null)
             ? timeLimit.compareTo(MERGE_CHECK_TIME_LIMIT) <= 0

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  * @param profileSeeds one seed of each profile, from which a seed is formatted without the target
  * @param earlierHashes the jars to upgrade from; absent in a campaign that a release stored
  * @param corpus see {@link CampaignConfig#corpus}; likewise absent
+ * @param inheritedIds those of the configuration's policy; likewise absent
  */
 public record CampaignSpecification(
     String target,
@@ -29,11 +30,16 @@ public record CampaignSpecification(
     List<String> libraryHashes,
     List<String> dependencyHashes,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> earlierHashes,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> corpus) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> corpus,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> inheritedIds) {
   public Campaign createCampaign() {
     CampaignConfig config = ConfigReader.parseStored("submitted configuration", configText);
     return new Campaign(
-        target, buildId, OptionCodec.applyOptions(config, options).withCorpus(corpus));
+        target,
+        buildId,
+        OptionCodec.applyOptions(config, options)
+            .withCorpus(corpus)
+            .withInheritedIds(inheritedIds));
   }
 
   public List<String> listHashes() {

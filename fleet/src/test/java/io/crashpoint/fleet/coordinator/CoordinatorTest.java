@@ -345,6 +345,7 @@ final class CoordinatorTest {
             List.of(),
             List.of(),
             List.of(),
+            List.of(),
             List.of());
     assertThatThrownBy(
             () ->
@@ -452,6 +453,7 @@ final class CoordinatorTest {
             "full_size: true",
             new TreeMap<>(Map.of("RUNS", runCount)),
             List.of(SEED),
+            List.of(),
             List.of(),
             List.of(),
             List.of(),

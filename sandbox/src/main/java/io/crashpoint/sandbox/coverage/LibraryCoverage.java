@@ -105,7 +105,8 @@ public final class LibraryCoverage {
     }
     probe.add(new LdcInsnNode(siteIndex));
     probe.add(call);
-    code.insertBefore(instruction, probe);
+    // A frame may name the label before the first instruction as that of a NEW.
+    code.insertBefore(kind == CoverageSite.Kind.ENTRY ? code.getFirst() : instruction, probe);
   }
 
   private static MethodInsnNode createCall(String name, String descriptor) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param repeatedRunCount the largest number of runs that are repeated to check determinism
  * @param includes further campaign files, as the file spells them
  * @param savedFindings finding files, or directories of them, as the file spells them
+ * @param inheritedIds findings of the baseline, whose ids the causes with their signatures get
  */
 public record Policy(
     @Nullable String canary,
@@ -23,7 +24,8 @@ public record Policy(
     int repeatedRunCount,
     List<Mute> mutes,
     List<String> includes,
-    List<String> savedFindings) {
+    List<String> savedFindings,
+    List<String> inheritedIds) {
   /**
    * A number of runs: {@code runCount}, plus {@code partsPerMillion} of the campaign rounded down.
    */
@@ -38,6 +40,11 @@ public record Policy(
     public boolean isActive(LocalDate today) {
       return !today.isAfter(until);
     }
+  }
+
+  Policy withInheritedIds(List<String> ids) {
+    return new Policy(
+        canary, situations, fullSizeRuns, repeatedRunCount, mutes, includes, savedFindings, ids);
   }
 
   public Optional<Mute> findMute(String findingId) {

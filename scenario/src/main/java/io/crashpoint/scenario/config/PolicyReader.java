@@ -67,7 +67,8 @@ final class PolicyReader {
         repeatedRunCount,
         List.copyOf(mutes.values()),
         includes,
-        savedFindings);
+        savedFindings,
+        List.of());
   }
 
   private void readSituations(YamlValue entry) {

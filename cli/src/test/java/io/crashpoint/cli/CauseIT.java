@@ -1,0 +1,72 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.campaign.Build;
+import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.execution.LocalRunner;
+import io.crashpoint.explorer.execution.ResultStore;
+import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.finding.FindingGroup;
+import io.crashpoint.explorer.finding.FindingId;
+import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.config.Option;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CauseIT {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "self-vote-not-durable | faults: {clean_stops: 4, crashes: 1} | false-claim",
+        "self-vote-not-durable | faults: {io_errors: 8} | false-claim",
+        "reported/segment-created-before-its-header | faults: {crashes: 12} | crash-window",
+        "unseen/compaction-continues-after-failed-deletion | {disk: {model: corrupt}, faults: {io_errors: 30, crashes: 0}} | mishandled-error"
+      })
+  void aBugHasOneCauseWhateverFaultsPrecedeIt(String mutant, String settings, String expectedKind)
+      throws InterruptedException {
+    assertThat(listFindings(mutant, settings))
+        .map(FindingGroup::id)
+        .singleElement()
+        .asString()
+        .startsWith(expectedKind);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "unseen/held-messages-sent-in-later-term, unseen/earlier-hard-state-write-releases-vote",
+    "ack-before-log-sync, reported/full-segment-not-synced-at-rollover"
+  })
+  void bugsWithOneSignatureHaveDifferentIds(String first, String second)
+      throws InterruptedException {
+    List<String> firstIds =
+        listFindings(first, "disk: {model: portable}").stream().map(FindingGroup::id).toList();
+
+    assertThat(listFindings(second, "disk: {model: portable}"))
+        .map(FindingGroup::id)
+        .doesNotContainAnyElementsOf(firstIds)
+        .map(FindingId::getSignature)
+        .containsAnyElementsOf(firstIds.stream().map(FindingId::getSignature).toList());
+  }
+
+  private static List<FindingGroup> listFindings(String mutant, String settings)
+      throws InterruptedException {
+    TargetBundle bundle =
+        TargetBundle.locate(
+            Path.of(System.getProperty("crashpoint.home")),
+            "raft",
+            List.of(Launcher.buildMutant(mutant)));
+    try (Build build = Build.loadBuild(bundle)) {
+      Campaign campaign =
+          build.createCampaign(ConfigReader.parse("test", settings).withOption(Option.RUNS, 30L));
+
+      return new LocalRunner(campaign, new RunExecutor(campaign, build.target()), ResultStore.NONE)
+          .runCampaign(2, null, (current, round, results) -> true)
+          .getFindingGroups();
+    }
+  }
+}

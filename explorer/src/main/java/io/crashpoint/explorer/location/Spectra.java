@@ -1,0 +1,171 @@
+package io.crashpoint.explorer.location;
+
+import io.crashpoint.explorer.attribution.Attributor;
+import io.crashpoint.explorer.finding.Cause;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Compares the code that precedes a cause in failing runs with the code that precedes events of
+ * passing runs. A cause has three anchors: its violation, its first stack and its latest stack.
+ */
+final class Spectra {
+  private static final int ANCHOR_COUNT = 3;
+  private static final int MAX_FAILING_RUN_COUNT = 20;
+
+  /** The events that each list of scenarios may execute. */
+  private static final long EVENT_BUDGET = 120_000;
+
+  /** A prime, so that the samples do not follow the period of the heartbeats. */
+  private static final int SAMPLE_INTERVAL = 199;
+
+  /** So many events before any violation do not count as ordinary. */
+  private static final int FAILURE_EVENT_COUNT = 300;
+
+  private static final class Ages {
+    final AgeDistribution node = new AgeDistribution();
+    final AgeDistribution cluster = new AgeDistribution();
+
+    void addSample(RunSpectrum.Sample sample) {
+      node.addAges(sample.nodeAges());
+      cluster.addAges(sample.clusterAges());
+    }
+
+    double computeSurprise(int outcomeIndex, Ages reference) {
+      return (node.computeSurprise(outcomeIndex, reference.node)
+              + cluster.computeSurprise(outcomeIndex, reference.cluster))
+          / 2;
+    }
+  }
+
+  /** {@code similar} holds the events of passing runs that have one of {@code eventKinds}. */
+  private record Anchor(Ages failing, Ages similar, Set<String> eventKinds) {}
+
+  private final LoadedTarget target;
+  private final String findingId;
+  private final List<Anchor> anchors =
+      Stream.generate(() -> new Anchor(new Ages(), new Ages(), new HashSet<>()))
+          .limit(ANCHOR_COUNT)
+          .toList();
+  private final Ages anyEvents = new Ages();
+  private final Ages ordinaryRunEnds = new Ages();
+  private int failingRunCount;
+
+  Spectra(LoadedTarget target, String findingId) {
+    this.target = target;
+    this.findingId = findingId;
+  }
+
+  /** Failing runs must come first, because they select the events that passing runs sample. */
+  void addRuns(List<Scenario> scenarios, boolean areOrdinary) {
+    long eventCount = 0;
+    for (int index = 0; index < scenarios.size() && eventCount < EVENT_BUDGET; index++) {
+      try {
+        eventCount += addRun(scenarios.get(index), areOrdinary);
+      } catch (IllegalStateException | IllegalArgumentException exception) {
+        // An edited scenario that cannot run must not cost the finding.
+      }
+    }
+  }
+
+  private long addRun(Scenario scenario, boolean isOrdinary) {
+    RunOutcome outcome = Simulation.runScenario(target, scenario, RunListener.NONE);
+    long eventCount = outcome.statistics().getEventCount();
+    if (outcome.violation() == null) {
+      samplePassingEvents(scenario, eventCount, isOrdinary);
+    } else if (isOrdinary) {
+      samplePassingEvents(scenario, eventCount - FAILURE_EVENT_COUNT, false);
+    }
+    if (failingRunCount < MAX_FAILING_RUN_COUNT) {
+      Attributor.findCause(target, scenario, outcome, findingId)
+          .ifPresent(cause -> sampleAnchors(scenario, cause, eventCount - 1));
+    }
+    return eventCount;
+  }
+
+  private void samplePassingEvents(Scenario scenario, long endIndex, boolean withEnd) {
+    Map<String, Integer> countsByKind = new HashMap<>();
+    RunSpectrum.runScenario(
+        target.getInstrumentedCopy(),
+        scenario,
+        (eventIndex, kind, sample) -> {
+          if (eventIndex >= endIndex) {
+            return;
+          }
+          if ((eventIndex + 1) % SAMPLE_INTERVAL == 0) {
+            anyEvents.addSample(sample.get());
+          }
+          if (withEnd && eventIndex == endIndex - 1) {
+            ordinaryRunEnds.addSample(sample.get());
+          }
+          // Two occurrences of a kind are sampled for each power of two.
+          int count = countsByKind.merge(kind, 1, Integer::sum);
+          if (count % Math.max(1, Integer.highestOneBit(count) / 2) == 0) {
+            anchors.stream()
+                .filter(anchor -> anchor.eventKinds().contains(kind))
+                .forEach(anchor -> anchor.similar().addSample(sample.get()));
+          }
+        });
+  }
+
+  private void sampleAnchors(Scenario scenario, Cause cause, long lastIndex) {
+    failingRunCount++;
+    List<Long> stackIndexes =
+        cause.stacks().stream()
+            .filter(stack -> stack.kind() != Cause.StackKind.DETECTION)
+            .map(Cause.Stack::eventIndex)
+            .toList();
+    List<Long> indexes =
+        stackIndexes.isEmpty()
+            ? List.of(lastIndex, lastIndex, lastIndex)
+            : List.of(lastIndex, stackIndexes.get(0), Collections.max(stackIndexes));
+    RunSpectrum.runScenario(
+        target.getInstrumentedCopy(),
+        scenario,
+        (eventIndex, kind, sample) -> {
+          for (int anchor = 0; anchor < ANCHOR_COUNT; anchor++) {
+            if (eventIndex == indexes.get(anchor)) {
+              anchors.get(anchor).failing().addSample(sample.get());
+              anchors.get(anchor).eventKinds().add(kind);
+            }
+          }
+        });
+  }
+
+  /** Returns how unusually recent the outcome is at the anchors, from 0 to 1. */
+  double computeMeanSurprise(int outcomeIndex) {
+    return anchors.stream()
+            .mapToDouble(
+                anchor ->
+                    anchor.failing().computeSurprise(outcomeIndex, anyEvents)
+                        + anchor.failing().computeSurprise(outcomeIndex, anchor.similar()))
+            .sum()
+        / (2 * ANCHOR_COUNT);
+  }
+
+  /** Returns the same for the violating node alone, against passing events of the same kind. */
+  double computeViolationSurprise(int outcomeIndex) {
+    Anchor violation = anchors.get(0);
+    return violation.failing().node.computeSurprise(outcomeIndex, violation.similar().node);
+  }
+
+  /** Returns 1 if every failing run executes the outcome, and no ordinary run does. */
+  double computeRarity(int outcomeIndex) {
+    double share = computeFailingShare(outcomeIndex);
+    return share * share * (1 - ordinaryRunEnds.cluster.computeShare(outcomeIndex));
+  }
+
+  double computeFailingShare(int outcomeIndex) {
+    return anchors.get(0).failing().cluster.computeShare(outcomeIndex);
+  }
+}
