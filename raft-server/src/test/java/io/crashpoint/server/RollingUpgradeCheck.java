@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Upgrades three loaded voters from the previous release. {@code .ci/rolling-upgrade} runs it. */
+/** Upgrades three loaded voters from the previous release. {@code .ci/previous-release} runs it. */
 class RollingUpgradeCheck {
   private static final ServerSettings SETTINGS =
       new ServerSettings(50, 1000, 300, 16, 0, TraceEncoding.BINARY, 1L << 30);
