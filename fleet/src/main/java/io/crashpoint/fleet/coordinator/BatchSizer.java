@@ -43,7 +43,13 @@ final class BatchSizer {
             .toArray();
   }
 
-  void recordCost(RunTask task, RunResult result) {
+  synchronized void recordCosts(List<RunTask> tasks, List<RunResult> results) {
+    for (int index = 0; index < tasks.size(); index++) {
+      recordCost(tasks.get(index), results.get(index));
+    }
+  }
+
+  private void recordCost(RunTask task, RunResult result) {
     if (result.cpuNanos() > 0) {
       int profileIndex = task.schedule().profileIndex();
       expectedNanos[profileIndex] +=
@@ -51,7 +57,7 @@ final class BatchSizer {
     }
   }
 
-  List<BatchQueue.PlannedBatch> splitRound(String campaignId, Round round) {
+  synchronized List<BatchQueue.PlannedBatch> splitRound(String campaignId, Round round) {
     double[] costs =
         round.tasks().stream()
             .mapToDouble(task -> expectedNanos[task.schedule().profileIndex()])

@@ -20,11 +20,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /**
  * One coordinator's planner for one campaign, fed from the ledger. Every coordinator computes the
  * same rounds, so the ledger holds only ranges of run ids, and whichever plans a round first queues
- * its batches. One thread advances the plan while others read it.
+ * its batches. One thread advances the plan, another publishes it, and others read it.
  */
 final class CampaignPlan {
 
@@ -74,20 +75,18 @@ final class CampaignPlan {
             List::size);
     snapshots = new SnapshotWriter(campaignId, campaign, ledger);
     planner.getOpenRounds().forEach(this::addRound);
+    captureTotals();
   }
 
   /**
-   * Closes the rounds that have all their results, queues new ones, and returns whether any closed.
+   * Closes the rounds that have all their results, plans new ones, and returns whether any closed.
    */
   boolean advancePlan() throws IOException, InterruptedException {
-    publishRounds();
     List<List<RunResult>> closedRounds = prefetcher.readRounds(planner.getOpenRounds().get(0));
     for (List<RunResult> results : closedRounds) {
       Round planned = planner.closeRound(results);
       List<RunTask> tasks = Objects.requireNonNull(openRounds.remove(closedRoundCount)).tasks();
-      for (int index = 0; index < tasks.size(); index++) {
-        sizer.recordCost(tasks.get(index), results.get(index));
-      }
+      sizer.recordCosts(tasks, results);
       addRound(planned);
       closedRoundCount = planned.index() + 1 - openRounds.size();
     }
@@ -95,19 +94,32 @@ final class CampaignPlan {
       snapshots.resetRate();
       rebuilding = prefetcher.isBehind();
     }
+    if (!closedRounds.isEmpty()) {
+      captureTotals();
+    }
     long errorCount = planner.getTotals().getRunCount(Verdict.ERROR);
     boolean failed =
         errorCount >= MAX_ERROR_COUNT && 2 * errorCount > planner.getTotals().getCompletedCount();
     if (planner.isFinished() || failed) {
-      snapshots.saveSnapshot(planner.getTotals(), closedRoundCount, plannedRoundCount);
+      snapshots.saveSnapshot();
       ledger
           .campaigns()
           .stopCampaign(
               campaignId, planner.isFinished() ? CampaignState.FINISHED : CampaignState.FAILED);
       return false;
     }
+    return !closedRounds.isEmpty();
+  }
+
+  private void captureTotals() {
+    snapshots.captureTotals(planner.getTotals(), closedRoundCount, plannedRoundCount);
+  }
+
+  /** Queues new rounds and saves the page. Its commits would delay the planner's thread. */
+  void publishPlan() {
+    publishRounds();
     if (System.nanoTime() - nextSnapshotNanos >= 0) {
-      snapshots.saveSnapshot(planner.getTotals(), closedRoundCount, plannedRoundCount);
+      snapshots.saveSnapshot();
       reserve.replaceBatches(
           ledger
               .queue()
@@ -115,7 +127,6 @@ final class CampaignPlan {
                   campaignId, closedRoundCount, plannedRoundCount, MAX_RESERVE_BATCH_COUNT));
       nextSnapshotNanos = System.nanoTime() + SNAPSHOT_INTERVAL_NANOS;
     }
-    return !closedRounds.isEmpty();
   }
 
   private void addRound(Round round) {
@@ -131,16 +142,16 @@ final class CampaignPlan {
       nextRecountNanos = System.nanoTime() + RECOUNT_INTERVAL_NANOS;
     }
     int firstIndex = Math.max(publishedRoundCount, closedRoundCount);
-    if (firstIndex < plannedRoundCount) {
+    List<Round> rounds =
+        IntStream.range(firstIndex, plannedRoundCount)
+            .mapToObj(openRounds::get)
+            .takeWhile(Objects::nonNull)
+            .toList();
+    if (!rounds.isEmpty()) {
       List<BatchQueue.PlannedBatch> batches =
-          planner.getOpenRounds().stream()
-              .filter(round -> round.index() >= firstIndex)
-              .flatMap(round -> sizer.splitRound(campaignId, round).stream())
-              .toList();
+          rounds.stream().flatMap(round -> sizer.splitRound(campaignId, round).stream()).toList();
       publishedRoundCount =
-          ledger
-              .queue()
-              .publishRounds(campaignId, firstIndex, plannedRoundCount - firstIndex, batches);
+          ledger.queue().publishRounds(campaignId, firstIndex, rounds.size(), batches);
     }
   }
 

@@ -16,8 +16,9 @@ import java.util.concurrent.ConcurrentHashMap;
 final class PlanCache implements AutoCloseable {
   private static final long REFRESH_INTERVAL_MILLIS = 200;
   private static final long PLAN_POLL_MILLIS = 20;
+  private static final long PUBLISH_POLL_MILLIS = 5;
 
-  private record Entry(CampaignPlan plan, BackgroundLoop loop, long startNanos) {}
+  private record Entry(CampaignPlan plan, List<BackgroundLoop> loops, long startNanos) {}
 
   private final Ledger ledger;
   private final String checkerId;
@@ -58,7 +59,7 @@ final class PlanCache implements AutoCloseable {
     entries.forEach(
         (campaignId, entry) -> {
           if (!plans.contains(entry.plan())) {
-            entry.loop().close();
+            entry.loops().forEach(BackgroundLoop::close);
             entries.remove(campaignId);
           }
         });
@@ -73,13 +74,21 @@ final class PlanCache implements AutoCloseable {
     CampaignPlan plan = new CampaignPlan(campaignId, specification.createCampaign(), ledger);
     return new Entry(
         plan,
-        new BackgroundLoop("plan-" + campaignId, PLAN_POLL_MILLIS, plan::advancePlan),
+        List.of(
+            new BackgroundLoop("plan-" + campaignId, PLAN_POLL_MILLIS, plan::advancePlan),
+            new BackgroundLoop(
+                "publish-" + campaignId,
+                PUBLISH_POLL_MILLIS,
+                () -> {
+                  plan.publishPlan();
+                  return false;
+                })),
         System.nanoTime());
   }
 
   @Override
   public void close() {
     refreshLoop.close();
-    entries.values().forEach(entry -> entry.loop().close());
+    entries.values().forEach(entry -> entry.loops().forEach(BackgroundLoop::close));
   }
 }

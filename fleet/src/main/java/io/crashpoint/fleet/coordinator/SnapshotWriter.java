@@ -10,6 +10,7 @@ import io.crashpoint.scenario.config.Option;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Queue;
 
 /** Saves what a campaign's page shows. */
@@ -19,10 +20,18 @@ final class SnapshotWriter {
 
   private record Sample(long nanos, long runCount) {}
 
+  private record Progress(
+      int closedRoundCount,
+      int plannedRoundCount,
+      long closedRunCount,
+      long undecidedCount,
+      List<FindingSummary> findings) {}
+
   private final String campaignId;
   private final Campaign campaign;
   private final Ledger ledger;
   private final Queue<Sample> samples = new ArrayDeque<>();
+  private volatile Progress progress = new Progress(0, 0, 0, 0, List.of());
 
   SnapshotWriter(String campaignId, Campaign campaign, Ledger ledger) {
     this.campaignId = campaignId;
@@ -31,14 +40,41 @@ final class SnapshotWriter {
   }
 
   /** Forgets the rate, which is that of reading while a plan is rebuilt from the ledger. */
-  void resetRate() {
+  synchronized void resetRate() {
     samples.clear();
   }
 
-  void saveSnapshot(CampaignTotals totals, int closedRoundCount, int plannedRoundCount) {
+  /** Copies what the page shows of {@code totals}, which only the planner's thread may read. */
+  void captureTotals(CampaignTotals totals, int closedRoundCount, int plannedRoundCount) {
+    progress =
+        new Progress(
+            closedRoundCount,
+            plannedRoundCount,
+            totals.getCompletedCount(),
+            totals.getRunCount(Verdict.ERROR) + totals.getRunCount(Verdict.INCONCLUSIVE),
+            totals.getFindingGroups().stream()
+                .map(
+                    group ->
+                        new FindingSummary(
+                            group.id(),
+                            group.violation().rule().getSeverity(),
+                            group.violation().message(),
+                            group.example().seed(),
+                            group.runCount(),
+                            false))
+                .sorted(Comparator.comparing(FindingSummary::severity))
+                .limit(MAX_GROUP_COUNT)
+                .toList());
+  }
+
+  /** Saves the totals that were captured last. */
+  synchronized void saveSnapshot() {
+    Progress current = progress;
     long runCount =
-        totals.getCompletedCount()
-            + ledger.results().countResults(campaignId, closedRoundCount, plannedRoundCount);
+        current.closedRunCount()
+            + ledger
+                .results()
+                .countResults(campaignId, current.closedRoundCount(), current.plannedRoundCount());
     Sample newest = new Sample(System.nanoTime(), runCount);
     while (samples.size() > 1 && newest.nanos() - samples.element().nanos() > RATE_WINDOW_NANOS) {
       samples.remove();
@@ -49,7 +85,7 @@ final class SnapshotWriter {
         .pages()
         .saveSnapshot(
             campaignId,
-            closedRoundCount,
+            current.closedRoundCount(),
             new CampaignSnapshot(
                 campaign.buildId(),
                 campaign.config().getLong(Option.SEED),
@@ -58,19 +94,7 @@ final class SnapshotWriter {
                 1e9
                     * Math.max(0, runCount - oldest.runCount())
                     / Math.max(1, newest.nanos() - oldest.nanos()),
-                totals.getRunCount(Verdict.ERROR) + totals.getRunCount(Verdict.INCONCLUSIVE),
-                totals.getFindingGroups().stream()
-                    .map(
-                        group ->
-                            new FindingSummary(
-                                group.id(),
-                                group.violation().rule().getSeverity(),
-                                group.violation().message(),
-                                group.example().seed(),
-                                group.runCount(),
-                                false))
-                    .sorted(Comparator.comparing(FindingSummary::severity))
-                    .limit(MAX_GROUP_COUNT)
-                    .toList()));
+                current.undecidedCount(),
+                current.findings()));
   }
 }

@@ -25,7 +25,7 @@ import java.util.concurrent.atomic.LongAdder;
  * key stream, and return {@link SmallResults} at a fixed rate. It is test code, so that no
  * installation can feed a campaign with results that were never computed.
  *
- * <p>Arguments: URLS CERTIFICATE CLIENT_COUNT RESULTS_PER_SECOND ACKNOWLEDGEMENT_LOG
+ * <p>Arguments: URLS CLIENT_COUNT RESULTS_PER_SECOND ACKNOWLEDGEMENT_LOG [CERTIFICATE]
  */
 public final class LoadGenerator {
   private static final Duration RETRY_TIMEOUT = Duration.ofHours(1);
@@ -41,15 +41,18 @@ public final class LoadGenerator {
 
   public static void main(String[] arguments) throws InterruptedException {
     List<URI> urls = Arrays.stream(arguments[0].split(",")).map(URI::create).toList();
-    int clientCount = Integer.parseInt(arguments[2]);
+    int clientCount = Integer.parseInt(arguments[1]);
     LoadGenerator generator =
         new LoadGenerator(
-            (long) (1e9 * clientCount / Double.parseDouble(arguments[3])), Path.of(arguments[4]));
+            (long) (1e9 * clientCount / Double.parseDouble(arguments[2])), Path.of(arguments[3]));
     String checkerId = Fingerprints.computeCheckerId();
     for (int index = 0; index < clientCount; index++) {
       CoordinatorClient client =
           new CoordinatorClient(
-              urls, AccessToken.findInEnvironment(), Path.of(arguments[1]), checkerId);
+              urls,
+              AccessToken.findInEnvironment(),
+              arguments.length > 4 ? Path.of(arguments[4]) : null,
+              checkerId);
       new Thread(generator.new Client(client)).start();
     }
     while (true) {
