@@ -23,10 +23,14 @@ public final class SnapshotPadding {
 
   private final long stateDigest;
   private final long[] words = new long[BLOCK_WORDS];
+  
+  /** Serves the parts of blocks; whole blocks go straight from {@link #words}. */
   private final ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+
   private final LongBuffer blockWords = block.asLongBuffer();
   private long offset;
   private long blockOffset = -1;
+  private long bytesOffset = -1;
 
   /** Creates the padding of the state with {@code stateDigest}, at offset 0. */
   public SnapshotPadding(long stateDigest) {
@@ -51,9 +55,14 @@ public final class SnapshotPadding {
   /** Puts the next {@code byteCount} bytes of padding into {@code destination}. */
   public void copyTo(ByteBuffer destination, int byteCount) {
     for (int remaining = byteCount; remaining > 0; ) {
-      int start = prepareBlock();
+      int start = prepareWords();
       int length = Math.min(remaining, BLOCK_BYTES - start);
-      destination.put(block.array(), start, length);
+      if (length == BLOCK_BYTES) {
+        viewWords(destination).put(0, words);
+        destination.position(destination.position() + length);
+      } else {
+        destination.put(prepareBytes().array(), start, length);
+      }
       offset += length;
       remaining -= length;
     }
@@ -63,20 +72,33 @@ public final class SnapshotPadding {
   boolean consumeAndCompare(ByteBuffer source) {
     boolean equal = true;
     while (source.hasRemaining()) {
-      int start = prepareBlock();
+      int start = prepareWords();
       int length = Math.min(source.remaining(), BLOCK_BYTES - start);
-      equal &= block.slice(start, length).mismatch(source.slice(source.position(), length)) < 0;
+      equal &= length == BLOCK_BYTES ? viewWords(source).equals(LongBuffer.wrap(words))
+          : prepareBytes().slice(start, length).equals(source.slice(source.position(), length));
       source.position(source.position() + length);
       offset += length;
     }
     return equal;
   }
 
+  private static LongBuffer viewWords(ByteBuffer buffer) {
+    return buffer.slice(buffer.position(), BLOCK_BYTES).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
+  }
+
+  private ByteBuffer prepareBytes() {
+    if (bytesOffset != blockOffset) {
+      bytesOffset = blockOffset;
+      blockWords.put(0, words);
+    }
+    return block;
+  }
+
   /**
    * Generates the block that holds the current offset, unless it is the last one generated, and
    * returns the offset within the block.
    */
-  private int prepareBlock() {
+  private int prepareWords() {
     int start = (int) (offset % BLOCK_BYTES);
     if (offset - start != blockOffset) {
       blockOffset = offset - start;
@@ -87,7 +109,7 @@ public final class SnapshotPadding {
       for (int index = 0; index < BLOCK_WORDS; index++) {
         output[index] = computeWord(index, firstKey, secondKey);
       }
-      blockWords.put(0, output);
+      
     }
     return start;
   }
