@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SnapshotSink {
   private final KeyValueStateMachine stateMachine;
-  private final ByteArrayOutputStream header = new ByteArrayOutputStream();
+  private ByteBuffer header = ByteBuffer.allocate(SnapshotContent.MIN_HEADER_BYTES);
   private int headerBytes = SnapshotContent.MIN_HEADER_BYTES;
   private long totalBytes;
   private long byteCount;
@@ -28,10 +28,8 @@ public final class SnapshotSink {
   public void writeBytes(ByteBuffer source) {
     byteCount += source.remaining();
     while (padding == null && !damaged && source.hasRemaining()) {
-      byte[] part = new byte[Math.min(source.remaining(), headerBytes - header.size())];
-      source.get(part);
-      header.writeBytes(part);
-      if (header.size() == headerBytes) {
+      appendToHeader(source, Math.min(source.remaining(), headerBytes - header.position()));
+      if (header.position() == headerBytes) {
         parseHeader();
       }
     }
@@ -39,6 +37,16 @@ public final class SnapshotSink {
       damaged = !padding.consumeAndCompare(source);
     }
     source.position(source.limit());
+  }
+
+  /** Grows with the bytes that arrive, since a damaged header may state any size. */
+  private void appendToHeader(ByteBuffer source, int length) {
+    if (length > header.remaining()) {
+      int capacity = (int) Math.min(headerBytes, 4L * (header.position() + length));
+      header = ByteBuffer.allocate(capacity).put(header.flip());
+    }
+    source.get(header.array(), header.position(), length);
+    header.position(header.position() + length);
   }
 
   /**
@@ -63,15 +71,15 @@ public final class SnapshotSink {
    * end.
    */
   private void parseHeader() {
-    ByteBuffer fields = ByteBuffer.wrap(header.toByteArray());
-    headerBytes = fields.getInt(SnapshotContent.HEADER_SIZE_OFFSET);
-    totalBytes = fields.getLong(SnapshotContent.TOTAL_SIZE_OFFSET);
-    if (fields.getInt(0) != SnapshotContent.FORMAT_VERSION || headerBytes < header.size()) {
+    
+    headerBytes = header.getInt(SnapshotContent.HEADER_SIZE_OFFSET);
+    totalBytes = header.getLong(SnapshotContent.TOTAL_SIZE_OFFSET);
+    if (header.getInt(0) != SnapshotContent.FORMAT_VERSION || headerBytes < header.position()) {
       damaged = true;
-    } else if (headerBytes == header.size()) {
-      content = SnapshotContent.decode(fields.array());
+    } else if (headerBytes == header.position()) {
+      content = SnapshotContent.decode(header.array());
       damaged = content == null;
-      padding = new SnapshotPadding(fields.getLong(SnapshotContent.DIGEST_OFFSET));
+      padding = new SnapshotPadding(header.getLong(SnapshotContent.DIGEST_OFFSET));
     }
   }
 }

@@ -97,7 +97,7 @@ final class StorageInterceptor {
     if (!masks.isEmpty() && masks.contains(Mask.createUnmasking(address))) {
       masks = List.of();
     }
-    if (injection != null && isMasked(address, injection.effect().kind())) {
+    if (injection != null && !masks.isEmpty() && isMasked(address, injection.effect().kind())) {
       injection = null;
     }
     IoFault error = injection == null ? null : injection.effect().kind().getIoFault();

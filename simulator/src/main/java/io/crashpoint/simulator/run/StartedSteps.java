@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.run;
 
+import org.jspecify.annotations.Nullable;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Step;
 import java.util.List;
@@ -10,10 +11,10 @@ import java.util.List;
  */
 public final class StartedSteps {
   private final Scenario scenario;
-  private Scenario prefix;
+  private int stepCount;
 
-  /** The prefix's operations, or -1 until they are counted. */
-  private long operationCount = -1;
+  /** Null until it is needed. */
+  private @Nullable Scenario prefix;
 
   /** Starts with every step, which is the bound for a probe. */
   StartedSteps(Scenario scenario) {
@@ -22,27 +23,31 @@ public final class StartedSteps {
   }
 
   public void setCount(int stepCount) {
-    prefix = scenario.withFirstSteps(stepCount);
-    operationCount = -1;
+    this.stepCount = stepCount;
+    prefix = null;
+  }
+
+  private Scenario getPrefix() {
+    if (prefix == null) {
+      prefix = scenario.withFirstSteps(stepCount);
+    }
+    return prefix;
   }
 
   public List<Step> getSteps() {
-    return prefix.steps();
+    return getPrefix().steps();
   }
 
   public long countOperations() {
-    if (operationCount < 0) {
-      operationCount = prefix.countOperations();
-    }
-    return operationCount;
+    return getPrefix().countOperations();
   }
 
   long countSizedBytes() {
-    return prefix.countSizedBytes();
+    return getPrefix().countSizedBytes();
   }
 
   long countBurstEntries() {
-    return prefix.steps().stream()
+    return getSteps().stream()
         .mapToLong(step -> step instanceof Step.Burst burst ? burst.count() : 0)
         .sum();
   }
