@@ -14,8 +14,8 @@ import java.util.zip.CRC32C;
 
 /**
  * Measures this machine's copy, checksum and event rates, and compares a campaign of workload.yaml
- * with the floor that follows from them. Argument: the campaign's summary.json, or "scaling" for
- * the rates of one core and of all cores together.
+ * with the floor that follows from them. Arguments: "workload" or "small" and the campaign's
+ * summary.json, or "scaling" for the rates of one core and of all cores together.
  *
  * <p>The counts are constants of the workload, so any further copy or event worsens the ratio.
  */
@@ -55,9 +55,26 @@ public final class Roofline {
   public static void main(String[] arguments) throws Exception {
     if (arguments[0].equals("scaling")) {
       printScaling();
+    } else if (arguments[0].equals("small")) {
+      printSmallRatio(new ObjectMapper().readTree(new File(arguments[1])));
     } else {
-      printRatio(new ObjectMapper().readTree(new File(arguments[0])));
+      printRatio(new ObjectMapper().readTree(new File(arguments[1])));
     }
+  }
+
+  /** Charges one queue operation for each event and storage call; bytes and probes are free. */
+  private static void printSmallRatio(JsonNode summary) {
+    if (!summary.get("verdict").asText().equals("pass")) {
+      throw new IllegalStateException("expected every run to pass: " + summary.get("runs"));
+    }
+    double runCount = summary.at("/runs/completed").asDouble();
+    double eventCount = summary.get("event_count").asDouble() / runCount;
+    double callCount = summary.at("/crash_points/seen").asDouble() / runCount;
+    double eventMillis = measureMillis(Roofline::runEvents);
+    printFigure("million_events_per_second", EVENT_COUNT / eventMillis / 1e3);
+    printFigure("events_per_schedule", eventCount);
+    printFigure("storage_calls_per_schedule", callCount);
+    printCosts(summary, runCount, eventMillis * (eventCount + callCount) / EVENT_COUNT);
   }
 
   private static void printRatio(JsonNode summary) {
@@ -78,12 +95,16 @@ public final class Roofline {
         eventMillis
             + (WRITTEN_COUNT + SENT_COUNT) * (copyMillis + checksumMillis)
             + (RESTORED_COUNT + Math.min(PROBE_COUNT, probeCount)) * 2 * checksumMillis;
-    double scheduleMillis = 1e3 * summary.get("cpu_seconds").asDouble() / runCount;
-    System.out.println("campaign_digest=" + summary.get("campaign_digest").asText());
     printFigure("copy_gb_per_second", SNAPSHOT_BYTES / copyMillis / 1e6);
     printFigure("checksum_gb_per_second", SNAPSHOT_BYTES / checksumMillis / 1e6);
     printFigure("million_events_per_second", EVENT_COUNT / eventMillis / 1e3);
-    printFigure("probes_per_schedule", probeCount);
+    printCosts(summary, runCount, floorMillis);
+  }
+
+  private static void printCosts(JsonNode summary, double runCount, double floorMillis) {
+    double scheduleMillis = 1e3 * summary.get("cpu_seconds").asDouble() / runCount;
+    System.out.println("campaign_digest=" + summary.get("campaign_digest").asText());
+    printFigure("probes_per_schedule", summary.at("/crash_points/recoveries").asDouble() / runCount);
     printFigure("floor_ms_per_schedule", floorMillis);
     printFigure(
         "thread_ms_per_schedule", 1e3 * summary.get("run_cpu_seconds").asDouble() / runCount);

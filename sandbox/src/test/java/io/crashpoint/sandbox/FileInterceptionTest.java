@@ -9,9 +9,11 @@ import io.crashpoint.disk.FileSummary;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.device.SimulatedDisk;
+import io.crashpoint.sandbox.files.PathCalls;
 import io.crashpoint.sandbox.fixture.RandomFileLibrary;
 import io.crashpoint.sandbox.runtime.EscapeError;
 import io.crashpoint.sandbox.runtime.Sandbox;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -90,6 +92,18 @@ class FileInterceptionTest {
           .containsExactly("exempted", "file", "property", "sibling", "static", "system");
       assertThat(sandbox.getEscape()).isNull();
     }
+  }
+
+  @Test
+  void createDirectoriesAcceptsAnExistingDirectoryButNoFile() throws Exception {
+    Path directory = disk.getRoot().resolve("a/b");
+    PathCalls.createDirectories(directory);
+    Path file = Files.createFile(directory.resolve("file"));
+
+    assertThat((Object) PathCalls.createDirectories(directory)).isEqualTo(directory);
+    assertThatThrownBy(() -> PathCalls.createDirectories(file))
+        .isInstanceOf(FileAlreadyExistsException.class)
+        .hasMessage("/a/b/file");
   }
 
   @Test

@@ -23,7 +23,7 @@ public final class SnapshotPadding {
 
   private final long stateDigest;
   private final long[] words = new long[BLOCK_WORDS];
-  
+
   /** Serves the parts of blocks; whole blocks go straight from {@link #words}. */
   private final ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES).order(ByteOrder.LITTLE_ENDIAN);
 
@@ -74,8 +74,10 @@ public final class SnapshotPadding {
     while (source.hasRemaining()) {
       int start = prepareWords();
       int length = Math.min(source.remaining(), BLOCK_BYTES - start);
-      equal &= length == BLOCK_BYTES ? viewWords(source).equals(LongBuffer.wrap(words))
-          : prepareBytes().slice(start, length).equals(source.slice(source.position(), length));
+      equal &=
+          length == BLOCK_BYTES
+              ? viewWords(source).equals(LongBuffer.wrap(words))
+              : prepareBytes().slice(start, length).equals(source.slice(source.position(), length));
       source.position(source.position() + length);
       offset += length;
     }
@@ -83,7 +85,10 @@ public final class SnapshotPadding {
   }
 
   private static LongBuffer viewWords(ByteBuffer buffer) {
-    return buffer.slice(buffer.position(), BLOCK_BYTES).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer();
+    return buffer
+        .slice(buffer.position(), BLOCK_BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asLongBuffer();
   }
 
   private ByteBuffer prepareBytes() {
@@ -109,7 +114,6 @@ public final class SnapshotPadding {
       for (int index = 0; index < BLOCK_WORDS; index++) {
         output[index] = computeWord(index, firstKey, secondKey);
       }
-      
     }
     return start;
   }

@@ -1,7 +1,6 @@
 package io.crashpoint.target;
 
 import io.crashpoint.trace.StateDigest;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +70,7 @@ public final class SnapshotSink {
    * end.
    */
   private void parseHeader() {
-    
+
     headerBytes = header.getInt(SnapshotContent.HEADER_SIZE_OFFSET);
     totalBytes = header.getLong(SnapshotContent.TOTAL_SIZE_OFFSET);
     if (header.getInt(0) != SnapshotContent.FORMAT_VERSION || headerBytes < header.position()) {

@@ -1,9 +1,9 @@
 package io.crashpoint.simulator.run;
 
-import org.jspecify.annotations.Nullable;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Step;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The steps that a run has started. Timeouts and message sizes follow these and not the whole
