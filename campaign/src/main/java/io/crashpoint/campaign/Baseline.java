@@ -1,5 +1,13 @@
 package io.crashpoint.campaign;
 
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.explorer.finding.Finding;
+import java.util.function.Predicate;
+import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.explorer.shrink.Shrinker;
+import io.crashpoint.simulator.Simulation;
 import io.crashpoint.campaign.reference.ReferenceBuilds;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.attribution.Attributor;
@@ -39,7 +47,7 @@ final class Baseline {
   private final List<ReferenceBuilds.Reference> references;
 
   private final List<Check> checks = new ArrayList<>();
-  private final Map<String, LoadedTarget> targetsByBuildId = new HashMap<>();
+  private final Map<String, Build> buildsById = new HashMap<>();
 
   /** For each run, its new finding ids by those in its result. */
   private final Map<Long, Map<String, String>> movedRuns = new HashMap<>();
@@ -65,25 +73,40 @@ final class Baseline {
                     files.stream().filter(file -> file.id().equals(reference.findingId())).limit(1))
             .toList();
     return Parallel.filterElements(
-            ordered, threadCount, "the rerun of a finding of the baseline", this::isShown)
+            ordered, threadCount, "the rerun of a finding of the baseline", file -> isShown(build, file.config(), file.id()))
         .stream()
         .map(FindingFile::id)
         .toList();
   }
 
-  private boolean isShown(FindingFile file) {
+  /** Returns whether the scenario of {@code finding}, or one of its variants, shows it on {@code tested}. */
+private static boolean isShown(Build tested, CampaignConfig finding, String findingId) {
     try {
-      RecordedScenario recorded = new RecordedScenario(build, file.config(), "baseline");
+      RecordedScenario recorded = new RecordedScenario(tested, finding, "baseline");
       ScenarioVariants variants = new ScenarioVariants(recorded);
       return Stream.concat(
               Stream.of(recorded.createScenario(recorded.getSchedule())),
               Stream.generate(variants::drawVariant).limit(VARIANT_COUNT))
-          .anyMatch(scenario -> Attributor.showsCause(build.target(), scenario, file.id()));
+          .anyMatch(scenario -> Attributor.showsCause(tested.target(), scenario, findingId));
     } catch (IllegalArgumentException | IllegalStateException exception) {
-      // The rerun of the finding reports why its scenario cannot run.
-      return false;
-    }
-  }
+      // A scenario that cannot run, such as one with an unknown setting, shows no known bug.
+return false;
+}
+}
+
+private static boolean isViolated(Build tested, Scenario scenario) {
+try {
+return Simulation.runScenario(tested.target(), scenario, RunListener.NONE).violation() != null;
+} catch (IllegalArgumentException | IllegalStateException exception) {
+return false;
+}
+}
+
+/** An edit that only shifts the schedule also makes runs pass, but not all variants of a shrunk one. */
+private boolean isNewBug(Campaign campaign, FindingGroup group, Build earlier) {
+Finding shrunk = Shrinker.shrinkGroup(new RunExecutor(campaign, build.target()), group);
+return !isShown(earlier, ConfigReader.parse(group.id(), shrunk.formatFile(campaign)), group.id());
+}
 
   /**
    * Divides the {@code runs} of {@code group} among the baseline's findings with its signature. A
@@ -109,27 +132,23 @@ final class Baseline {
             ? candidates.get(1).findingId()
             : FindingId.replaceCodeHash(
                 group.id(), Digests.combine(build.id().hashCode(), group.id().hashCode()));
-    BuildComparison comparison =
-        new BuildComparison(build, campaign, loadReference(reference), group.id());
+    Build earlier = loadReference(reference);
+Predicate<Scenario> passedEarlier = scenario -> !isViolated(earlier, scenario);
     ScenarioFactory factory = new RunExecutor(campaign, build.target()).getScenarioFactory();
     List<ViolatingRuns.Run> newRuns =
         Parallel.filterElements(
             runs,
             threadCount,
             "a run on the baseline's build",
-            run -> comparison.passesOnReference(run.finding().createScenario(factory)));
+            run -> passedEarlier.test(run.finding().createScenario(factory)));
     List<FindingGroup> shortestRuns =
         newRuns.stream()
             .sorted(Comparator.comparingLong(run -> run.finding().eventCount()))
             .limit(MAX_TESTED_RUN_COUNT)
             .map(run -> createGroup(newId, List.of(run)))
             .toList();
-    if (Parallel.filterElements(
-            shortestRuns,
-            threadCount,
-            "a comparison with the baseline's build",
-            comparison::isNewBug)
-        .isEmpty()) {
+    List<FindingGroup> proofs = Parallel.filterElements(shortestRuns, threadCount, "a comparison with the baseline's build", run -> isNewBug(campaign, run, earlier));
+if (proofs.isEmpty()) {
       return List.of(pending);
     }
 
@@ -160,7 +179,7 @@ final class Baseline {
     }
     groups.addAll(
         splitGroup(
-            pending.withRuns(createGroup(newId, newRuns), newRuns, comparison::passesOnReference),
+            pending.withRuns(createGroup(newId, newRuns).withExample(proofs.get(0).example()), newRuns, passedEarlier),
             threadCount));
     return groups;
   }
@@ -180,13 +199,13 @@ final class Baseline {
         references);
   }
 
-  private LoadedTarget loadReference(ReferenceBuilds.Reference reference) {
-    return targetsByBuildId.computeIfAbsent(
-        reference.buildId(), buildId -> reference.loadTarget(build.bundle()));
+  private Build loadReference(ReferenceBuilds.Reference reference) {
+    return buildsById.computeIfAbsent(
+        reference.buildId(), buildId -> Build.loadBuild(reference.locateBundle().withEarlierJars(build.bundle().earlierJars())));
   }
 
-  void closeTargets() {
-    targetsByBuildId.values().forEach(LoadedTarget::close);
+  void closeBuilds() {
+buildsById.values().forEach(Build::close);
   }
 
   private static FindingGroup createGroup(String id, List<ViolatingRuns.Run> runs) {

@@ -120,7 +120,7 @@ public final class CampaignPipeline {
     try {
       review.reviewTotals(totals, executor);
     } finally {
-      baseline.closeTargets();
+      baseline.closeBuilds();
     }
     Usage usage =
         new Usage(

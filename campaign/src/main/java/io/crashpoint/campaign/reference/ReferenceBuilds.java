@@ -35,12 +35,7 @@ public final class ReferenceBuilds {
 
   /** {@code directory} has the layout of a target. */
   public record Reference(String findingId, String buildId, Path directory) {
-    /** Loads the build, with the builds to upgrade from of {@code current}. */
-    public LoadedTarget loadTarget(TargetBundle current) {
-      return LoadedTarget.load(locateBundle().withEarlierJars(current.earlierJars()));
-    }
-
-    private TargetBundle locateBundle() {
+    public TargetBundle locateBundle() {
       return TargetBundle.locate(directory, directory.toAbsolutePath().toString(), List.of());
     }
   }

@@ -68,7 +68,7 @@ final class CauseBuilder {
       stacks.add(lastWrite.createStack("last before that", Cause.StackKind.ACTION));
     }
     if (reliance != null) {
-      stacks.add(reliance.createStack("relies on it", Cause.StackKind.ACTION));
+      stacks.add(reliance.createStack("relies on it", Cause.StackKind.RELIANCE));
     }
     String sync =
         callKind == CallKind.WRITE || callKind == CallKind.TRUNCATE

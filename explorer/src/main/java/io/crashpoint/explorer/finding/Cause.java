@@ -27,7 +27,9 @@ public record Cause(
   public enum StackKind {
     /** A call, claim, message or exception that is part of it. */
     ACTION,
-    /** The call that an injected error failed. */
+    /** What relies on an unsynced effect. */
+RELIANCE,
+/** The call that an injected error failed. */
     FAULT,
     /** A site at which the run needs a thread to be preempted. */
     PREEMPTION,

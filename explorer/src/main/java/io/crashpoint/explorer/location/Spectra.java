@@ -1,5 +1,6 @@
 package io.crashpoint.explorer.location;
 
+import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.explorer.attribution.Attributor;
 import io.crashpoint.explorer.finding.Cause;
 import io.crashpoint.sandbox.LoadedTarget;
@@ -26,7 +27,10 @@ final class Spectra {
   /** The events that each list of scenarios may execute. */
   private static final long EVENT_BUDGET = 120_000;
 
-  /** A prime, so that the samples do not follow the period of the heartbeats. */
+  /** An event of a library with its own threads executes that much more code. */
+private static final int THREADED_EVENT_COST = 8;
+
+/** A prime, so that the samples do not follow the period of the heartbeats. */
   private static final int SAMPLE_INTERVAL = 199;
 
   /** So many events before any violation do not count as ordinary. */
@@ -68,8 +72,9 @@ final class Spectra {
 
   /** Failing runs must come first, because they select the events that passing runs sample. */
   void addRuns(List<Scenario> scenarios, boolean areOrdinary) {
-    long eventCount = 0;
-    for (int index = 0; index < scenarios.size() && eventCount < EVENT_BUDGET; index++) {
+    long budget = EVENT_BUDGET / (target.getThreadMode() == ThreadMode.SIMULATED ? THREADED_EVENT_COST : 1);
+long eventCount = 0;
+for (int index = 0; index < scenarios.size() && eventCount < budget; index++) {
       try {
         eventCount += addRun(scenarios.get(index), areOrdinary);
       } catch (IllegalStateException | IllegalArgumentException exception) {
