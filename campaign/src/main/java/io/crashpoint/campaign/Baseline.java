@@ -1,26 +1,24 @@
 package io.crashpoint.campaign;
 
-import io.crashpoint.scenario.config.CampaignConfig;
-import io.crashpoint.scenario.config.ConfigReader;
-import io.crashpoint.explorer.finding.Finding;
-import java.util.function.Predicate;
-import io.crashpoint.simulator.recording.RunListener;
-import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.explorer.shrink.Shrinker;
-import io.crashpoint.simulator.Simulation;
 import io.crashpoint.campaign.reference.ReferenceBuilds;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.attribution.Attributor;
 import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.finding.Finding;
 import io.crashpoint.explorer.finding.FindingGroup;
 import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.explorer.finding.ViolatingRuns;
+import io.crashpoint.explorer.shrink.Shrinker;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.Check;
 import io.crashpoint.report.ReportedFinding;
-import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.Digests;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,14 +72,20 @@ final class Baseline {
                     files.stream().filter(file -> file.id().equals(reference.findingId())).limit(1))
             .toList();
     return Parallel.filterElements(
-            ordered, threadCount, "the rerun of a finding of the baseline", file -> isShown(build, file.config(), file.id()))
+            ordered,
+            threadCount,
+            "the rerun of a finding of the baseline",
+            file -> isShown(build, file.config(), file.id()))
         .stream()
         .map(FindingFile::id)
         .toList();
   }
 
-  /** Returns whether the scenario of {@code finding}, or one of its variants, shows it on {@code tested}. */
-private static boolean isShown(Build tested, CampaignConfig finding, String findingId) {
+  /**
+   * Returns whether the scenario of {@code finding}, or one of its variants, shows it on {@code
+   * tested}.
+   */
+  private static boolean isShown(Build tested, CampaignConfig finding, String findingId) {
     try {
       RecordedScenario recorded = new RecordedScenario(tested, finding, "baseline");
       ScenarioVariants variants = new ScenarioVariants(recorded);
@@ -90,23 +95,28 @@ private static boolean isShown(Build tested, CampaignConfig finding, String find
           .anyMatch(scenario -> Attributor.showsCause(tested.target(), scenario, findingId));
     } catch (IllegalArgumentException | IllegalStateException exception) {
       // A scenario that cannot run, such as one with an unknown setting, shows no known bug.
-return false;
-}
-}
+      return false;
+    }
+  }
 
-private static boolean isViolated(Build tested, Scenario scenario) {
-try {
-return Simulation.runScenario(tested.target(), scenario, RunListener.NONE).violation() != null;
-} catch (IllegalArgumentException | IllegalStateException exception) {
-return false;
-}
-}
+  private static boolean isViolated(Build tested, Scenario scenario) {
+    try {
+      return Simulation.runScenario(tested.target(), scenario, RunListener.NONE).violation()
+          != null;
+    } catch (IllegalArgumentException | IllegalStateException exception) {
+      return false;
+    }
+  }
 
-/** An edit that only shifts the schedule also makes runs pass, but not all variants of a shrunk one. */
-private boolean isNewBug(Campaign campaign, FindingGroup group, Build earlier) {
-Finding shrunk = Shrinker.shrinkGroup(new RunExecutor(campaign, build.target()), group);
-return !isShown(earlier, ConfigReader.parse(group.id(), shrunk.formatFile(campaign)), group.id());
-}
+  /**
+   * An edit that only shifts the schedule also makes runs pass, but not all variants of a shrunk
+   * one.
+   */
+  private boolean isNewBug(Campaign campaign, FindingGroup group, Build earlier) {
+    Finding shrunk = Shrinker.shrinkGroup(new RunExecutor(campaign, build.target()), group);
+    return !isShown(
+        earlier, ConfigReader.parse(group.id(), shrunk.formatFile(campaign)), group.id());
+  }
 
   /**
    * Divides the {@code runs} of {@code group} among the baseline's findings with its signature. A
@@ -133,7 +143,7 @@ return !isShown(earlier, ConfigReader.parse(group.id(), shrunk.formatFile(campai
             : FindingId.replaceCodeHash(
                 group.id(), Digests.combine(build.id().hashCode(), group.id().hashCode()));
     Build earlier = loadReference(reference);
-Predicate<Scenario> passedEarlier = scenario -> !isViolated(earlier, scenario);
+    Predicate<Scenario> passedEarlier = scenario -> !isViolated(earlier, scenario);
     ScenarioFactory factory = new RunExecutor(campaign, build.target()).getScenarioFactory();
     List<ViolatingRuns.Run> newRuns =
         Parallel.filterElements(
@@ -147,8 +157,13 @@ Predicate<Scenario> passedEarlier = scenario -> !isViolated(earlier, scenario);
             .limit(MAX_TESTED_RUN_COUNT)
             .map(run -> createGroup(newId, List.of(run)))
             .toList();
-    List<FindingGroup> proofs = Parallel.filterElements(shortestRuns, threadCount, "a comparison with the baseline's build", run -> isNewBug(campaign, run, earlier));
-if (proofs.isEmpty()) {
+    List<FindingGroup> proofs =
+        Parallel.filterElements(
+            shortestRuns,
+            threadCount,
+            "a comparison with the baseline's build",
+            run -> isNewBug(campaign, run, earlier));
+    if (proofs.isEmpty()) {
       return List.of(pending);
     }
 
@@ -179,7 +194,10 @@ if (proofs.isEmpty()) {
     }
     groups.addAll(
         splitGroup(
-            pending.withRuns(createGroup(newId, newRuns).withExample(proofs.get(0).example()), newRuns, passedEarlier),
+            pending.withRuns(
+                createGroup(newId, newRuns).withExample(proofs.get(0).example()),
+                newRuns,
+                passedEarlier),
             threadCount));
     return groups;
   }
@@ -201,11 +219,14 @@ if (proofs.isEmpty()) {
 
   private Build loadReference(ReferenceBuilds.Reference reference) {
     return buildsById.computeIfAbsent(
-        reference.buildId(), buildId -> Build.loadBuild(reference.locateBundle().withEarlierJars(build.bundle().earlierJars())));
+        reference.buildId(),
+        buildId ->
+            Build.loadBuild(
+                reference.locateBundle().withEarlierJars(build.bundle().earlierJars())));
   }
 
   void closeBuilds() {
-buildsById.values().forEach(Build::close);
+    buildsById.values().forEach(Build::close);
   }
 
   private static FindingGroup createGroup(String id, List<ViolatingRuns.Run> runs) {

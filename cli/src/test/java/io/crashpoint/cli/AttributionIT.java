@@ -173,7 +173,11 @@ class AttributionIT {
   void aBaselineKeepsAnIdThroughEditsOfItsClassAndOfTheSchedule() throws IOException {
     List<JsonNode> known =
         runCampaign(CAMPAIGN, Launcher.buildMutant("self-vote-not-durable"), "first", 1);
-    Path edited = Launcher.buildMutant("self-vote-not-durable", "legal/commit-index-not-persisted", "legal/leader-syncs-before-sending");
+    Path edited =
+        Launcher.buildMutant(
+            "self-vote-not-durable",
+            "legal/commit-index-not-persisted",
+            "legal/leader-syncs-before-sending");
     String id = known.get(0).get("id").asText();
 
     List<JsonNode> findings =

@@ -1,7 +1,6 @@
 package io.crashpoint.campaign.reference;
 
 import io.crashpoint.report.ReplayCommands;
-import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.ConfigException;
 import java.io.IOException;

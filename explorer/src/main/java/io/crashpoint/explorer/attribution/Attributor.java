@@ -59,7 +59,8 @@ public final class Attributor {
     boolean endsRun =
         actual != null
             && actual.node() == violation.node()
-            && actual.incarnation() == violation.incarnation();
+            && actual.incarnation() == violation.incarnation()
+            && actual.sequence() == violation.sequence();
     symptom = new Symptom(violation, endsRun ? outcome.failureSite() : history.getFailureSite());
     checkpoints = history.listCheckpoints();
     trials = new CrashTrials(target, scenario, history, symptom);

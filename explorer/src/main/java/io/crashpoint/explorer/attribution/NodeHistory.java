@@ -119,7 +119,9 @@ final class NodeHistory implements RunListener {
 
   @Override
   public void onFailure(int node, FailureCause cause) {
-    if (node == violation.node() && incarnation == violation.incarnation()) {
+    if (node == violation.node()
+        && incarnation == violation.incarnation()
+        && offendingAction == null) {
       failureFrames = NodeAction.listLibraryFrames(target, cause.stack());
       failureSite = cause.site();
     }

@@ -14,7 +14,7 @@ record Symptom(Violation violation, String failureSite) {
   /** Leaves out the sub-cases that depend only on when the wrong state was observed. */
   String formatKey() {
     return switch (violation.rule()) {
-      case DURABLE_ENTRY_LOST, ACTIVE_BEFORE_RECOVERY, VOTE_BEFORE_DURABLE, INCOHERENT_RECOVERY ->
+      case DURABLE_ENTRY_LOST, ACTIVE_BEFORE_RECOVERY, VOTE_BEFORE_DURABLE ->
           violation.rule().getId();
       default -> violation.rule().getId() + "/" + violation.cause() + "/" + failureSite;
     };

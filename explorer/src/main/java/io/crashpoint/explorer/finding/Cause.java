@@ -28,8 +28,8 @@ public record Cause(
     /** A call, claim, message or exception that is part of it. */
     ACTION,
     /** What relies on an unsynced effect. */
-RELIANCE,
-/** The call that an injected error failed. */
+    RELIANCE,
+    /** The call that an injected error failed. */
     FAULT,
     /** A site at which the run needs a thread to be preempted. */
     PREEMPTION,

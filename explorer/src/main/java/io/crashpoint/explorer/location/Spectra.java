@@ -1,9 +1,9 @@
 package io.crashpoint.explorer.location;
 
-import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.explorer.attribution.Attributor;
 import io.crashpoint.explorer.finding.Cause;
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
@@ -28,9 +28,9 @@ final class Spectra {
   private static final long EVENT_BUDGET = 120_000;
 
   /** An event of a library with its own threads executes that much more code. */
-private static final int THREADED_EVENT_COST = 8;
+  private static final int THREADED_EVENT_COST = 8;
 
-/** A prime, so that the samples do not follow the period of the heartbeats. */
+  /** A prime, so that the samples do not follow the period of the heartbeats. */
   private static final int SAMPLE_INTERVAL = 199;
 
   /** So many events before any violation do not count as ordinary. */
@@ -72,9 +72,10 @@ private static final int THREADED_EVENT_COST = 8;
 
   /** Failing runs must come first, because they select the events that passing runs sample. */
   void addRuns(List<Scenario> scenarios, boolean areOrdinary) {
-    long budget = EVENT_BUDGET / (target.getThreadMode() == ThreadMode.SIMULATED ? THREADED_EVENT_COST : 1);
-long eventCount = 0;
-for (int index = 0; index < scenarios.size() && eventCount < budget; index++) {
+    long budget =
+        EVENT_BUDGET / (target.getThreadMode() == ThreadMode.SIMULATED ? THREADED_EVENT_COST : 1);
+    long eventCount = 0;
+    for (int index = 0; index < scenarios.size() && eventCount < budget; index++) {
       try {
         eventCount += addRun(scenarios.get(index), areOrdinary);
       } catch (IllegalStateException | IllegalArgumentException exception) {
