@@ -40,6 +40,7 @@ public final class Attributor {
   private static final int MAX_EVENT_DISTANCE = 500;
 
   private static final int MAX_CONTROL_WINDOW_COUNT = 16;
+  private static final int MAX_KEPT_ERROR_COUNT = 3;
 
   private final LoadedTarget target;
   private final Scenario scenario;
@@ -252,47 +253,66 @@ public final class Attributor {
         return findCauses(target, uncrashed, result);
       }
     }
-    NodeAction ioError = first.ioError();
-    boolean needsError =
-        ioError != null
-            && !ioError.equals(action)
-            && !opensWindowWithoutErrors(first.incarnation(), action, firstSymptom);
     return List.of(
-        createBuilder().createWindow(first, action, firstSymptom, needsError ? ioError : null));
+        createBuilder()
+            .createWindow(
+                first, action, firstSymptom, findNeededError(first, action, firstSymptom)));
   }
 
   /**
-   * Returns whether the site of {@code action} opens the same window in a replay without the I/O
-   * errors of {@code incarnation}. A shifted schedule can only make this false, which keeps the
+   * Returns the last I/O error that the window at {@code first} needs, or null. A replay omits the
+   * errors from some index on; a shifted schedule can only fail to show the window, which keeps the
    * causes apart.
    */
-  private boolean opensWindowWithoutErrors(int incarnation, NodeAction action, Symptom expected) {
-    Attributor control =
-        new Attributor(
-            target,
-            addMasks(
-                history.listErrorAddresses(incarnation).stream().map(Mask::createSkippedFault)),
-            symptom.violation());
-    return IntStream.range(1, control.checkpoints.size())
-        .filter(
-            index -> {
-              NodeAction candidate = control.checkpoints.get(index).action();
-              return candidate != null
-                  && control.checkpoints.get(index).incarnation() >= incarnation
-                  && candidate.hasSiteOf(action);
-            })
-        .limit(MAX_CONTROL_WINDOW_COUNT)
-        .anyMatch(index -> control.opensErrorFreeWindow(index, expected));
+  private @Nullable NodeAction findNeededError(
+      Checkpoint first, NodeAction action, Symptom expected) {
+    NodeAction lastError = first.ioError();
+    if (lastError == null || lastError.equals(action)) {
+      return null;
+    }
+    List<NodeAction> errors = history.listFailedCalls(first.incarnation());
+    for (int keptCount = 0;
+        keptCount <= Math.min(errors.indexOf(lastError), MAX_KEPT_ERROR_COUNT);
+        keptCount++) {
+      Stream<Mask> masks =
+          errors.stream().skip(keptCount).map(error -> Mask.createSkippedFault(error.getAddress()));
+      Attributor control = new Attributor(target, addMasks(masks), symptom.violation());
+      NodeAction kept = keptCount == 0 ? null : errors.get(keptCount - 1);
+      if (control.hasWindow(first.incarnation(), action, expected, kept)) {
+        return kept;
+      }
+    }
+    return lastError;
   }
 
-  private boolean opensErrorFreeWindow(int index, Symptom expected) {
-    Checkpoint checkpoint = checkpoints.get(index);
-    Symptom actual = trials.findSymptom(checkpoint, CrashTrials.KILL, List.of());
-    NodeAction ioError = checkpoint.ioError();
-    return actual != null
-        && actual.formatKey().equals(expected.formatKey())
-        && !trials.isViolated(checkpoints.get(index - 1), CrashTrials.KILL)
-        && ioError == null;
+  /**
+   * Returns whether the site of {@code action} opens a window, with {@code lastError} or without
+   * any error.
+   */
+  private boolean hasWindow(
+      int incarnation, NodeAction action, Symptom expected, @Nullable NodeAction lastError) {
+    return IntStream.range(1, checkpoints.size())
+        .filter(
+            index -> {
+              Checkpoint checkpoint = checkpoints.get(index);
+              NodeAction candidate = checkpoint.action();
+              NodeAction ioError = checkpoint.ioError();
+              return candidate != null
+                  && checkpoint.incarnation() >= incarnation
+                  && candidate.hasSiteOf(action)
+                  && (lastError == null
+                      ? ioError == null
+                      : ioError != null && ioError.getAddress().equals(lastError.getAddress()));
+            })
+        .limit(MAX_CONTROL_WINDOW_COUNT)
+        .anyMatch(
+            index -> {
+              Symptom actual =
+                  trials.findSymptom(checkpoints.get(index), CrashTrials.KILL, List.of());
+              return actual != null
+                  && actual.formatKey().equals(expected.formatKey())
+                  && !trials.isViolated(checkpoints.get(index - 1), CrashTrials.KILL);
+            });
   }
 
   private Scenario addMasks(Stream<Mask> masks) {

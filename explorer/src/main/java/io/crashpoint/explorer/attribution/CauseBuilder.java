@@ -174,7 +174,7 @@ final class CauseBuilder {
       // The change tells the bugs apart; the sub-case depends on which voters it happened to leave.
       addReporters(Event.ConfigurationChanged.class);
     }
-    String summary = "The node breaks %s; no crash or loss of data explains it.";
+    String summary = "The node breaks %s; no repair was found.";
     if (!history.getFailureFrames().isEmpty()) {
       summary =
           "An exception in " + history.getFailureFrames().get(0).formatMethod() + " breaks %s.";
@@ -187,7 +187,7 @@ final class CauseBuilder {
         addCode(offender);
       }
       stacks.add(offender.createStack("offending", Cause.StackKind.ACTION));
-      summary = "The " + offender.getName() + " breaks %s; no loss of data explains it.";
+      summary = "The " + offender.getName() + " breaks %s; no repair was found.";
     }
     if (change != null) {
       keyParts.add("after " + change.getName());

@@ -13,6 +13,7 @@ import io.crashpoint.trace.Event;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -83,8 +84,9 @@ final class NodeAction {
     return address != null && address.phase() == Phase.RECOVERY;
   }
 
-  @Nullable CallAddress getAddress() {
-    return address;
+  /** This must be a call. */
+  CallAddress getAddress() {
+    return Objects.requireNonNull(address);
   }
 
   long getEventIndex() {

@@ -10,7 +10,6 @@ import io.crashpoint.model.Violation;
 import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.sandbox.LoadedTarget;
-import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Scenario;
@@ -67,7 +66,7 @@ final class NodeHistory implements RunListener {
   private @Nullable NodeAction offendingAction;
 
   private final RestartFailures restartFailures = new RestartFailures();
-  private final List<CallAddress> errorAddresses = new ArrayList<>();
+  private final List<NodeAction> failedCalls = new ArrayList<>();
   private final Set<NodeAction> shortWrites = new HashSet<>();
   private boolean crashInjected;
   private boolean powerLostAfterSave;
@@ -112,7 +111,7 @@ final class NodeHistory implements RunListener {
       if (effect.kind() == FaultKind.SHORT_WRITE) {
         shortWrites.add(nextCall);
       }
-      errorAddresses.add(Objects.requireNonNull(fault.address()));
+      failedCalls.add(Objects.requireNonNull(nextCall));
       lossAtStop = effect.loss();
     }
   }
@@ -372,8 +371,8 @@ final class NodeHistory implements RunListener {
     return eventCount;
   }
 
-  List<CallAddress> listErrorAddresses(int number) {
-    return errorAddresses.stream().filter(address -> address.incarnation() == number).toList();
+  List<NodeAction> listFailedCalls(int number) {
+    return failedCalls.stream().filter(call -> call.getAddress().incarnation() == number).toList();
   }
 
   boolean isShortWrite(NodeAction call) {

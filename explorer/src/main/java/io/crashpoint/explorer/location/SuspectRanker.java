@@ -47,7 +47,7 @@ public final class SuspectRanker {
   private static final double SIZE_WEIGHT = 0.7;
   private static final int MAX_REFERENCE_COUNT = 25;
   private static final double FRAME_WEIGHT = 0.3;
-  private static final double UNSYNCED_FRAME_WEIGHT = 4;
+  private static final double UNSYNCED_FRAME_WEIGHT = 8;
   private static final double FAULT_FRAME_WEIGHT = 5;
 
   /** Exceeds the sum of the others, because a replay has proved it. */
