@@ -1,5 +1,14 @@
 package io.crashpoint.targets.ratis;
 
+import java.util.Map;
+import org.junit.jupiter.api.Timeout;
+import io.crashpoint.trace.Event;
+import org.apache.ratis.util.CodeInjectionForTesting;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.CompletableFuture;
+import java.nio.channels.FileChannel;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.target.KeyValueStateMachine;
@@ -33,6 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Reproduces the findings that lose data, without the simulator. A test shows that a sync is
  * missing, and edits a copy of the files as a power loss could.
  */
+@Timeout(120)
 class DataLossTest {
   private static final UUID GROUP = new UUID(1, 1);
   private static final RaftRpcRequestProto HEADER =
@@ -126,24 +136,105 @@ class DataLossTest {
     assertThat(segment).doesNotExist();
   }
 
+  @Test
+  void r11AcknowledgesItsFirstEntryBeforeTheSync() throws Exception {
+    RealFollower asynchronous = startWithAsynchronousFlush();
+    CompletableFuture<Void> delayEnd = asynchronous.delaySyncs();
+    asynchronous.postRequest(createAppend(0));
+    assertThat(asynchronous.waitForReply().success()).isTrue();
+    assertThat(isSyncPending(asynchronous)).isTrue();
+    delayEnd.complete(null);
+  }
+
+  @Test
+  void r13AcknowledgesEntriesInATermThatItFailedToStore() throws Exception {
+    Path temporaryFile = follower.getDirectory().resolve(GROUP + "/current/raft-meta.tmp");
+    Files.createDirectory(temporaryFile); // Opening it for a write fails.
+    assertThat(follower.sendRequest(createAppend(0)).reply().success()).isFalse();
+    Files.deleteIfExists(temporaryFile);
+    assertThat(follower.sendRequest(createAppend(0)).reply().success()).isTrue();
+    assertThat(restartOn(follower.copyDirectory("killed")).term()).isZero();
+  }
+
+  @Test
+  void r18AcknowledgesAnEntryWhoseSyncFailed() throws Exception {
+    RealFollower asynchronous = startWithAsynchronousFlush();
+    asynchronous.sendRequest(createAppend(0, 2));
+    CompletableFuture<Void> delayEnd = asynchronous.delaySyncs();
+    asynchronous.postRequest(createAppend(2));
+    while (!isSyncPending(asynchronous)) {
+      Thread.sleep(1);
+    }
+    asynchronous.readWorkerField("out.out.fileChannel", FileChannel.class).close();
+    delayEnd.complete(null);
+    assertThat(asynchronous.waitForReply().success()).isTrue();
+    assertThat(getLastSync(asynchronous)).isCompletedExceptionally();
+  }
+
+  @Test
+  void r19AcknowledgesALongerAppendWithoutWritingIt() throws Exception {
+    Semaphore submittedAppends = new Semaphore(0);
+    CompletableFuture<Void> delayEnd = new CompletableFuture<>();
+    CodeInjectionForTesting.put(
+        "SegmentedRaftLogWorker.runWorker", (local, remote, arguments) -> delayEnd.join() == null);
+    CodeInjectionForTesting.put(
+        "RaftServerImpl.appendEntries.logComplete",
+        (local, remote, arguments) -> {
+          submittedAppends.release();
+          return true;
+        });
+    RealFollower slow = new RealFollower(follower.getDirectory().resolveSibling("slow"));
+    for (int entryCount : List.of(2, 5)) {
+      slow.postRequest(createAppend(0, entryCount));
+      submittedAppends.acquire();
+    }
+    delayEnd.complete(null);
+    assertThat(List.of(slow.waitForReply(), slow.waitForReply()))
+        .anyMatch(reply -> reply.success() && reply.index() == 5);
+    assertThat(restartOn(slow.copyDirectory("killed")).lastIndex()).isEqualTo(2);
+  }
+
+  @Test
+  void r20AppliesAFirstEntryThatTheLeaderNeverMatched() throws Exception {
+    follower.sendRequest(createAppend(0));
+    follower.sendRequest(createAppend(0, 0).toBuilder().setLeaderTerm(2).setLeaderCommit(0).build());
+    assertThat(follower.waitForStateMachineEvent()).isInstanceOf(Event.Applied.class);
+  }
+
+  private RealFollower startWithAsynchronousFlush() throws Exception {
+    return new RealFollower(
+        follower.getDirectory().resolveSibling("asynchronous"), Map.of("log_async-flush_enabled", "true"));
+  }
+
+  private static CompletableFuture<?> getLastSync(RealFollower server) throws IOException {
+    return (CompletableFuture<?>) server.readWorkerField("out.out.flushFuture", AtomicReference.class).get();
+  }
+
+  private static boolean isSyncPending(RealFollower server) throws IOException {
+    return !getLastSync(server).isDone();
+  }
+
   private static RecoveredState restartOn(Path directory) throws Exception {
     return new RealFollower(directory).getRecoveredState();
   }
 
   private static AppendEntriesRequestProto createAppend(long index) {
+    return createAppend(index, 1);
+  }
+
+  private static AppendEntriesRequestProto createAppend(long index, int entryCount) {
     AppendEntriesRequestProto.Builder request =
-        AppendEntriesRequestProto.newBuilder()
-            .setServerRequest(HEADER)
-            .setLeaderTerm(1)
-            .setLeaderCommit(-1)
-            .addEntries(
-                LogEntryProto.newBuilder()
-                    .setTerm(1)
-                    .setIndex(index)
-                    .setStateMachineLogEntry(
-                        StateMachineLogEntryProto.newBuilder()
-                            .setClientId(ClientId.valueOf(GROUP).toByteString())
-                            .setLogData(ByteString.copyFromUtf8("command"))));
+        AppendEntriesRequestProto.newBuilder().setServerRequest(HEADER).setLeaderTerm(1).setLeaderCommit(-1);
+    for (int offset = 0; offset < entryCount; offset++) {
+      request.addEntries(
+          LogEntryProto.newBuilder()
+              .setTerm(1)
+              .setIndex(index + offset)
+              .setStateMachineLogEntry(
+                  StateMachineLogEntryProto.newBuilder()
+                      .setClientId(ClientId.valueOf(GROUP).toByteString())
+                      .setLogData(ByteString.copyFromUtf8("command"))));
+    }
     return (index == 0
             ? request
             : request.setPreviousLog(TermIndex.valueOf(1, index - 1).toProto()))

@@ -1,5 +1,10 @@
 package io.crashpoint.targets.ratis;
 
+import java.util.concurrent.Executor;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.RaftServer;
+import org.assertj.core.util.introspection.FieldSupport;
 import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.NodeObserver;
@@ -33,24 +38,29 @@ final class RealFollower implements NodeObserver {
 
   private final Path directory;
   private final BlockingQueue<Message> replies = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Event> stateMachineEvents = new LinkedBlockingQueue<>();
   private final List<String> namesSyncedAtStart;
   private TargetNode node;
   private RecoveredState recoveredState;
 
   RealFollower(Path directory) throws Exception {
+    this(directory, Map.of());
+  }
+
+  RealFollower(Path directory, Map<String, String> librarySettings) throws Exception {
     this.directory = Files.createDirectories(directory);
     Map<String, Object> answers =
         Map.of(
             "getNodeId",
             1,
             "getSettings",
-            new NodeSettings(HOUR_MILLIS, HOUR_MILLIS, 1 << 20, 0, new TreeMap<>()),
+            new NodeSettings(HOUR_MILLIS, HOUR_MILLIS, 1 << 20, 0, new TreeMap<>(librarySettings)),
             "getInitialConfiguration",
             new Configuration(0b111, 0, 0),
             "getDataDirectory",
             directory,
             "getStateMachine",
-            new KeyValueStateMachine(0, event -> {}),
+            new KeyValueStateMachine(0, stateMachineEvents::add),
             "getObserver",
             this);
     NodeEnvironment environment =
@@ -70,10 +80,40 @@ final class RealFollower implements NodeObserver {
     List<String> syncedNames =
         listSyncs(
             () -> {
-              node.receiveMessage(0, new RatisTransport.Envelope(1, false, request));
-              return reply.getAndSet(replies.poll(1, TimeUnit.MINUTES));
+              postRequest(request);
+              return reply.getAndSet(waitForReply());
             });
     return new Exchange(reply.get(), syncedNames);
+  }
+
+  void postRequest(Object request) {
+    node.receiveMessage(0, new RatisTransport.Envelope(1, false, request));
+  }
+
+  Message waitForReply() throws InterruptedException {
+    return replies.poll(1, TimeUnit.MINUTES);
+  }
+
+  Event waitForStateMachineEvent() throws InterruptedException {
+    return stateMachineEvents.poll(1, TimeUnit.MINUTES);
+  }
+
+  /** Returns the private field at the dotted {@code path} below the log's worker. */
+  <T> T readWorkerField(String path, Class<T> type) throws IOException {
+    RaftServer server = FieldSupport.EXTRACTION.fieldValue("server", RaftServer.class, node);
+    RaftLog log = server.getDivision(server.getGroupIds().iterator().next()).getRaftLog();
+    return FieldSupport.EXTRACTION.fieldValue("fileLogWorker." + path, type, log);
+  }
+
+  /** Delays asynchronous syncs, as a slow disk does, until the caller completes the result. */
+  CompletableFuture<Void> delaySyncs() throws IOException {
+    CompletableFuture<Void> delayEnd = new CompletableFuture<>();
+    readWorkerField("flushExecutor", Executor.class).execute(delayEnd::join);
+    return delayEnd;
+  }
+
+  Path getDirectory() {
+    return directory;
   }
 
   /** Flight Recorder observes each {@code FileChannel.force}, by which Ratis syncs its data. */
