@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.node;
 
+import java.nio.file.FileSystemException;
 import io.crashpoint.simulator.run.RunContext;
 import java.io.EOFException;
 import java.io.IOException;
@@ -60,7 +61,7 @@ final class RecentExceptions {
   FailureCause explainFailure(FailureCause failure) {
     return failure.stack().isEmpty() || isThrownByLibrary(failure)
         ? failure
-        : findCaught(STOP_WINDOW, RecentExceptions::isUnchecked)
+        : findCaught(STOP_WINDOW, exception -> isUnchecked(exception) || exception instanceof FileSystemException)
             .map(cause -> failure.addExplanation("its last exception was", cause))
             .orElse(failure);
   }
