@@ -26,7 +26,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /**
- * Runs the steps of writes-and-restart.yaml without the simulator: three nodes in this process, on
+ * Runs the steps of no-preemption.yaml without the simulator: three nodes in this process, on
  * real threads, real files and real time, with no model. A clean stop stands in for the kill. Its
  * time and that of the final shutdown are not counted.
  *

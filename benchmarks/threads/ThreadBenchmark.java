@@ -1,3 +1,4 @@
+import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.sandbox.threads.SimulationThreads;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.FutureTask;
 
 /**
  * Runs the seeds 0, 1, ... of a configuration on one thread, without probes. After each batch it
@@ -23,11 +25,18 @@ import java.util.TreeMap;
  */
 public final class ThreadBenchmark {
   public static void main(String[] arguments) throws Exception {
+    String config = Files.readString(Path.of(arguments[2]));
+    FutureTask<?> batches = new FutureTask<>(() -> runBatches(arguments, config), null);
+    WatchedTask.createThread(batches).start();
+    batches.get();
+  }
+
+  private static void runBatches(String[] arguments, String config) {
     LoadedTarget target =
         LoadedTarget.load(TargetBundle.locate(Path.of(arguments[0]), arguments[1], List.of()));
     ScenarioFactory factory =
         new ScenarioFactory(
-            ConfigReader.parse(arguments[2], Files.readString(Path.of(arguments[2]))),
+            ConfigReader.parse(arguments[2], config),
             target.getTarget(),
             "0");
     int batchSize = Integer.parseInt(arguments[4]);
