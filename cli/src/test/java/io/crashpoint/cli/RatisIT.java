@@ -3,15 +3,33 @@ package io.crashpoint.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.campaign.Build;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.explorer.attribution.Attributor;
+import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.finding.Cause;
+import io.crashpoint.explorer.probe.CapturedCrashPoint;
+import io.crashpoint.explorer.probe.ConfirmationRun;
+import io.crashpoint.explorer.probe.RunPosition;
+import io.crashpoint.explorer.probe.UnconfirmedViolation;
 import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.recording.RunListener;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.LongStream;
@@ -62,6 +80,68 @@ class RatisIT {
                 .map(Violation::message)
                 .anyMatch(message -> message.contains(text)))
         .isTrue();
+  }
+
+  @Test
+  void namesTheUnsyncedWriteOfAFileWhoseDirectoryWasRenamed() {
+    Scenario scenario =
+        BUILD.createScenario(ConfigReader.read(locateFinding("r1-installed-snapshot-not-synced")));
+    assertThat(listCauseSummaries(scenario))
+        .anyMatch(summary -> summary.contains("write of ID/tmp/snapshot-ID/"));
+  }
+
+  @Test
+  void namesTheCallThatADescriptorLimitFailed() {
+    Scenario scenario =
+        BUILD.createScenario(
+            ConfigReader.parse(
+                "limit.yaml",
+                """
+                steps: [{elect: A}, {write: 3}, {catch_up: all}, {crash: {nodes: B, kind: process-kill}},
+                  {limit_descriptors: {nodes: B, duration: 500ms}}, {wait: 3s}]
+                """));
+    assertThat(listCauseSummaries(scenario)).anyMatch(summary -> summary.contains("the failed "));
+  }
+
+  private static List<String> listCauseSummaries(Scenario scenario) {
+    RunOutcome outcome = Simulation.runScenario(BUILD.target(), scenario, RunListener.NONE);
+    return Attributor.findCauses(BUILD.target(), scenario, outcome).stream()
+        .map(Cause::summary)
+        .toList();
+  }
+
+  @Test
+  void repeatsAnUnconfirmedProbeWithLongerDowntimesAndASecondCrashAtARead() {
+    CampaignConfig config =
+        ConfigReader.parse("idle.yaml", "{disk: {model: process}, steps: [{write: 1}]}");
+    ScenarioFactory factory =
+        new RunExecutor(BUILD.createCampaign(config), BUILD.target()).getScenarioFactory();
+    Schedule schedule = Schedule.createFresh(0, 1);
+    List<CapturedCrashPoint> points = new ArrayList<>();
+    Simulation.runScenario(
+        BUILD.target(),
+        factory.createScenario(schedule),
+        new RunListener() {
+          @Override
+          public void onCrashPoint(CrashPoint point) {
+            if (point.address().role().endsWith("raft-meta.tmp")
+                && point.address().phase() == Phase.FOLLOWER
+                && point.address().call().isMutation()) {
+              points.add(CapturedCrashPoint.capturePoint(point, new RunPosition(0, 0)));
+            }
+          }
+        });
+    FaultEffect kill = FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL);
+    UnconfirmedViolation violation =
+        new UnconfirmedViolation(
+            "", points.get(0), kill, new UnconfirmedViolation.SecondCrash(0, kill));
+    List<Fault> faults =
+        ConfirmationRun.confirmViolation(
+                BUILD.target(), factory, violation, schedule.withFault(violation.getFault(), null))
+            .schedule()
+            .faults();
+    assertThat(faults.get(0).effect().downtime()).hasMillis(3200);
+    assertThat(faults.get(1).address().call().isMutation()).isFalse();
   }
 
   @Test

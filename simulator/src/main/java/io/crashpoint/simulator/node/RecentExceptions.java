@@ -1,10 +1,10 @@
 package io.crashpoint.simulator.node;
 
-import java.nio.file.FileSystemException;
 import io.crashpoint.simulator.run.RunContext;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.file.FileSystemException;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -61,7 +61,9 @@ final class RecentExceptions {
   FailureCause explainFailure(FailureCause failure) {
     return failure.stack().isEmpty() || isThrownByLibrary(failure)
         ? failure
-        : findCaught(STOP_WINDOW, exception -> isUnchecked(exception) || exception instanceof FileSystemException)
+        : findCaught(
+                STOP_WINDOW,
+                exception -> isUnchecked(exception) || exception instanceof FileSystemException)
             .map(cause -> failure.addExplanation("its last exception was", cause))
             .orElse(failure);
   }

@@ -1,24 +1,22 @@
 package io.crashpoint.targets.ratis;
 
-import java.util.Map;
-import org.junit.jupiter.api.Timeout;
-import io.crashpoint.trace.Event;
-import org.apache.ratis.util.CodeInjectionForTesting;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.CompletableFuture;
-import java.nio.channels.FileChannel;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.target.KeyValueStateMachine;
+import io.crashpoint.trace.Event;
 import io.crashpoint.trace.RecoveredState;
 import java.io.File;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.FileChunkProto;
@@ -33,9 +31,11 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.StorageImplUtils;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -197,17 +197,20 @@ class DataLossTest {
   @Test
   void r20AppliesAFirstEntryThatTheLeaderNeverMatched() throws Exception {
     follower.sendRequest(createAppend(0));
-    follower.sendRequest(createAppend(0, 0).toBuilder().setLeaderTerm(2).setLeaderCommit(0).build());
+    follower.sendRequest(
+        createAppend(0, 0).toBuilder().setLeaderTerm(2).setLeaderCommit(0).build());
     assertThat(follower.waitForStateMachineEvent()).isInstanceOf(Event.Applied.class);
   }
 
   private RealFollower startWithAsynchronousFlush() throws Exception {
     return new RealFollower(
-        follower.getDirectory().resolveSibling("asynchronous"), Map.of("log_async-flush_enabled", "true"));
+        follower.getDirectory().resolveSibling("asynchronous"),
+        Map.of("log_async-flush_enabled", "true"));
   }
 
   private static CompletableFuture<?> getLastSync(RealFollower server) throws IOException {
-    return (CompletableFuture<?>) server.readWorkerField("out.out.flushFuture", AtomicReference.class).get();
+    return (CompletableFuture<?>)
+        server.readWorkerField("out.out.flushFuture", AtomicReference.class).get();
   }
 
   private static boolean isSyncPending(RealFollower server) throws IOException {
@@ -224,7 +227,10 @@ class DataLossTest {
 
   private static AppendEntriesRequestProto createAppend(long index, int entryCount) {
     AppendEntriesRequestProto.Builder request =
-        AppendEntriesRequestProto.newBuilder().setServerRequest(HEADER).setLeaderTerm(1).setLeaderCommit(-1);
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(HEADER)
+            .setLeaderTerm(1)
+            .setLeaderCommit(-1);
     for (int offset = 0; offset < entryCount; offset++) {
       request.addEntries(
           LogEntryProto.newBuilder()

@@ -1,10 +1,5 @@
 package io.crashpoint.targets.ratis;
 
-import java.util.concurrent.Executor;
-import java.util.concurrent.CompletableFuture;
-import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.RaftServer;
-import org.assertj.core.util.introspection.FieldSupport;
 import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.NodeObserver;
@@ -23,11 +18,16 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.assertj.core.util.introspection.FieldSupport;
 
 /** Ratis server B on real threads and real files. The test plays its leader A. */
 final class RealFollower implements NodeObserver {
