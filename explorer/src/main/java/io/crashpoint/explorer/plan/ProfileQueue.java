@@ -3,6 +3,8 @@ package io.crashpoint.explorer.plan;
 import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.config.Strategy;
+import io.crashpoint.scenario.generation.FocusedRun;
 import io.crashpoint.scenario.generation.Swarm;
 import io.crashpoint.scenario.seed.Branch;
 import io.crashpoint.scenario.seed.Schedule;
@@ -42,12 +44,16 @@ final class ProfileQueue {
   private final Frontier crashes = new Frontier();
   private final Frontier ioErrors = new Frontier();
 
+  private final boolean focusPermitted;
   private long freshCount;
 
   ProfileQueue(CampaignConfig config, int profileIndex) {
     this.config = config;
     this.profileIndex = profileIndex;
     random = new RandomStream(config.getLong(Option.SEED), "planner", profileIndex);
+    focusPermitted =
+        config.getStrategy() == Strategy.RECOVERED_STATE
+            && FocusedRun.isPermitted(config.profiles().get(profileIndex));
   }
 
   /** Queues a run that precedes all others. */
@@ -103,6 +109,10 @@ final class ProfileQueue {
       return required.remove();
     }
     boolean freshAllowed = freshCount == 0 || !hasOneScenario();
+    if (focusPermitted && random.drawPercent(config.getLong(Option.FOCUSED_PERCENT))) {
+      return new Frontier.Entry(
+          Schedule.createFresh(profileIndex, createSeed() | FocusedRun.SEED_BIT), 0);
+    }
     Frontier.Entry entry =
         !freshAllowed || random.drawPercent(config.getLong(Option.GUIDED_PERCENT))
             ? pollGuided()

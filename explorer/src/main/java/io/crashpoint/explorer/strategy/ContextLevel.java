@@ -22,14 +22,23 @@ enum ContextLevel {
   /** All of these, and the crash that the run descends from. */
   ORIGIN(12);
 
+  private static final int FOCUSED_DIVISOR = 8;
+
   private final int budgetPercent;
 
   ContextLevel(int budgetPercent) {
     this.budgetPercent = budgetPercent;
   }
 
-  /** Returns the recoveries that a run may spend at this level. */
-  long getBudget(long probeCount) {
+  /**
+   * Returns the recoveries that a run may spend at this level. The fine levels never run out of new
+   * contexts, and would cost a focused run more than its steps do.
+   */
+  long getBudget(SearchBudget budget) {
+    long probeCount = budget.probeCount();
+    if (budget.focused() && compareTo(UNSYNCED_DATA) >= 0) {
+      probeCount = (probeCount + FOCUSED_DIVISOR - 1) / FOCUSED_DIVISOR;
+    }
     return (probeCount * budgetPercent + 99) / 100;
   }
 

@@ -101,14 +101,15 @@ final class RecoveredStateStrategy implements SearchStrategy {
     firstFaultStepIndex = budget.small() ? 0 : random.nextInt(Math.max(1, lastStepIndex));
   }
 
-  /** No chooser is as likely as each permitted one. */
+  /** No chooser is as likely as each permitted one, or in a focused run as all of them. */
   private FaultPolicy drawChooser(Duration electionTimeout) {
     List<FaultKind> kinds = budget.chosenKinds();
-    int index = kinds.isEmpty() ? 0 : random.nextInt(kinds.size() + 1);
-    if (index == 0) {
+    int index =
+        kinds.isEmpty() ? 0 : random.nextInt(kinds.size() + (budget.focused() ? kinds.size() : 1));
+    if (index >= kinds.size()) {
       return FaultPolicy.NONE;
     }
-    return switch (kinds.get(index - 1)) {
+    return switch (kinds.get(index)) {
       case EIO, ENOSPC, SHORT_WRITE -> new ErrorChooser(features, errorTracker, random);
       case POWER_LOSS, PROCESS_KILL -> new CrashChooser(model, random);
       case SLOW_CALL -> new SlowCallChooser(electionTimeout, random);
@@ -176,7 +177,7 @@ final class RecoveredStateStrategy implements SearchStrategy {
       long limit =
           Math.min(
               budget.maxRecoveryCount(),
-              evaluator.getFirstRecoveryCount() + level.getBudget(budget.probeCount()));
+              evaluator.getFirstRecoveryCount() + level.getBudget(budget));
       // One new violation is enough for a run; further probes would only delay its report.
       for (int index = 0;
           index < contexts.size()

@@ -4,6 +4,7 @@ import io.crashpoint.disk.DiskModel;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Profile;
+import io.crashpoint.scenario.generation.FocusedRun;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Scenario;
@@ -19,6 +20,7 @@ import java.util.List;
  * What the {@link RecoveredStateStrategy} of one run may do, given its profile and snapshot size.
  *
  * @param small whether snapshots are small enough for an audit
+ * @param focused whether the run is short, and has aimed faults of its own
  * @param positional whether contexts and signatures include the node and the step
  * @param probeCount the unit of the probe budgets
  * @param maxRecoveryCount the limit that the snapshot size puts on all probes
@@ -27,6 +29,7 @@ import java.util.List;
  */
 record SearchBudget(
     boolean small,
+    boolean focused,
     boolean positional,
     long probeCount,
     long maxRecoveryCount,
@@ -81,6 +84,7 @@ record SearchBudget(
     long maxRecoveryCount = Math.max(1, PROBE_BYTE_BUDGET / (snapshotBytes + 1));
     return new SearchBudget(
         small,
+        FocusedRun.isFocused(profile, schedule.seed()),
         positional,
         probeCount,
         maxRecoveryCount,

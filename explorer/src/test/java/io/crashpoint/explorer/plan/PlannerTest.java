@@ -15,6 +15,7 @@ import io.crashpoint.explorer.TestResults;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.generation.FocusedRun;
 import io.crashpoint.scenario.step.Phase;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,13 +38,21 @@ class PlannerTest {
   void plansDistinctRunsInProportionToTheWeights() {
     Planner planner =
         createPlanner(
-            "runs: 1000\nsearch: {guided_percent: 50}\nprofiles: [{name: a, weight: 9}, {name: b}]");
+            "runs: 1000\nsearch: {guided_percent: 50, focused_percent: 0}\nprofiles: [{name: a, weight: 9}, {name: b}]");
     List<RunTask> tasks =
         runCampaign(planner, task -> createPass(task, task.runId() % 7, task.runId() + 100));
     assertThat(tasks.stream().map(RunTask::schedule)).hasSize(1000).doesNotHaveDuplicates();
     assertThat(planner.getTotals().getProfileRunCount(1)).isEqualTo(100);
     assertThat(planner.getTotals().getGuidedCount()).isBetween(300L, 600L);
     assertThat(planner.getTotals().getVerdict()).isEqualTo(Verdict.PASS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"seed: 1, 700, 900", "strategy: random, 0, 0", "full_size: true, 0, 0"})
+  void onlyTheDefaultStrategyFocusesSmallRuns(String config, long minimum, long maximum) {
+    List<RunTask> tasks = runCampaign(createPlanner("runs: 1000\n" + config), task -> createResult(task, Verdict.PASS));
+    assertThat(tasks.stream().filter(task -> (task.schedule().seed() & FocusedRun.SEED_BIT) != 0).count())
+        .isBetween(minimum, maximum);
   }
 
   @Test

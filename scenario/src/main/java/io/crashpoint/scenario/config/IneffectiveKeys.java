@@ -28,6 +28,7 @@ final class IneffectiveKeys {
   private static final Set<Option<?>> SEARCH_OPTIONS =
       Set.of(
           Option.GUIDED_PERCENT,
+          Option.FOCUSED_PERCENT,
           Option.PROBES,
           Option.MAX_FAULTS,
           Option.CONTEXTS,

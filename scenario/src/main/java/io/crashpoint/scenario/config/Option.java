@@ -68,13 +68,19 @@ public final class Option<T> {
           "search.guided_percent",
           PERCENT,
           "25",
-          "Share of runs that continue from a new recovered state; the rest use fresh seeds.");
+          "Share of the runs that are not focused that continue from a new recovered state; the rest use fresh seeds.");
   public static final Option<Long> SWARM_PERCENT =
       new Option<>(
           "search.swarm_percent",
           PERCENT,
           "50",
           "Share of fresh small runs that switch most faults off and take a few extreme settings.");
+  public static final Option<Long> FOCUSED_PERCENT =
+      new Option<>(
+          "search.focused_percent",
+          PERCENT,
+          "80",
+          "Share of generated small runs that are short, and either aim their faults at events of a node or have one rare kind of fault.");
   public static final Option<Long> ENLARGED_PERCENT =
       new Option<>(
           "search.enlarged_percent",

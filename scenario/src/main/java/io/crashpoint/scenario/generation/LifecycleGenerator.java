@@ -153,13 +153,18 @@ final class LifecycleGenerator {
 
   private void addReconfiguration() {
     Nodes nodes = random.drawNodes(voterChanges.getVoters(), random.drawPercent(70) ? 1 : 3);
+    addSettingChanges(nodes);
+    addRollout(nodes);
+  }
+
+  /** Changes about half of the changeable settings, from the next start of {@code nodes}. */
+  void addSettingChanges(Nodes nodes) {
     changeableChoices.forEach(
         (name, values) -> {
           if (random.nextBoolean()) {
             steps.addStep(new Step.Reconfigure(nodes, name, random.drawElement(values)));
           }
         });
-    addRollout(nodes);
   }
 
   /** A voter is removed, loses its disk while the others remember it, and is added again. */
@@ -190,11 +195,7 @@ final class LifecycleGenerator {
   private void addClockJump() {
     Nodes node = random.drawPercent(30) ? Nodes.LEADER : voterChanges.drawVoter();
     steps.addStepSometimes(50, new Step.Snapshot(node));
-    steps.addStep(
-        new Step.JumpClock(
-            node,
-            Duration.ofMillis(random.drawBetween(1, 1L << random.drawBetween(6, 21))),
-            random.drawPercent(60)));
+    steps.addClockJump(node);
     steps.addWrites(6, true);
     steps.addStepSometimes(50, new Step.Snapshot(node));
     if (random.nextBoolean()) {

@@ -4,11 +4,13 @@ import io.crashpoint.disk.DiskModel;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.Profile;
 import io.crashpoint.scenario.config.ScenarioWriter;
+import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.SettingChange;
 import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.target.Capability;
+import io.crashpoint.target.LogRetention;
 import io.crashpoint.target.Target;
 import io.crashpoint.trace.Digests;
 import java.util.Collections;
@@ -120,6 +122,23 @@ record ResolvedProfile(
                 !profile.choices().containsKey(setting)
                     && getChoices(setting).equals(profile.getChoices(setting)))
         .toList();
+  }
+
+  /** Returns whether a run of this profile may have a positive value of {@code setting}. */
+  boolean isPermitted(Setting<Long> setting) {
+    return getChoices(setting).stream().anyMatch(value -> !value.equals(0L));
+  }
+
+  /** Returns the entries that a node keeps behind its snapshot; 0 if the target does not say. */
+  long getRetainedEntryCount(Settings settings, SortedMap<String, String> library) {
+    LogRetention retention = target.getLogRetention(settings.createNodeSettings(library));
+    return retention == null ? 0 : retention.entryCount();
+  }
+
+  SortedMap<String, String> drawLibrarySettings(RandomStream random) {
+    SortedMap<String, String> library = new TreeMap<>();
+    libraryChoices.forEach((name, values) -> library.put(name, random.drawElement(values)));
+    return library;
   }
 
   List<?> getChoices(Setting<?> setting) {

@@ -56,16 +56,7 @@ final class ResourceGenerator {
     if (work == 0) {
       steps.addLag(node);
     }
-    Duration duration =
-        settings.getValue(Setting.ELECTION_TIMEOUT).multipliedBy(random.drawBetween(1, 3));
-    long freeBytes =
-        random.drawBetween(
-            0,
-            random.drawElement(List.of(0L, 1_000L, 2 * settings.getLong(Setting.SNAPSHOT_BYTES))));
-    steps.addStep(
-        random.drawPercent(70)
-            ? new Step.LimitDisk(limited, freeBytes, duration)
-            : new Step.LimitDescriptors(limited, random.nextInt(2), duration));
+    Duration duration = steps.addResourceLimit(limited);
     switch (work) {
       case 0 -> steps.addStep(new Step.Heal(node));
       case 1 -> steps.addStep(new Step.Snapshot(node, false));

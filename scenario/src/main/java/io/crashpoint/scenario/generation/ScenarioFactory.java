@@ -93,10 +93,20 @@ public final class ScenarioFactory {
     if ((seed & Swarm.SEED_BIT) != 0 && profile.isGenerated() && !profile.isFullSize()) {
       settings = Swarm.drawSettings(settings, resolved.listFreeSettings(), seed);
     }
-    SortedMap<String, String> library = new TreeMap<>();
-    resolved
-        .libraryChoices()
-        .forEach((name, values) -> library.put(name, random.drawElement(values)));
+    FocusedRun focus = null;
+    if (FocusedRun.isFocused(profile, seed)) {
+      focus = FocusedRun.drawPlan(settings, resolved.listFreeSettings(), seed);
+      settings = focus.settings();
+    }
+    SortedMap<String, String> library = resolved.drawLibrarySettings(random);
+    if (focus != null) {
+      // A short run reaches an install sooner where the leader retains few entries.
+      SortedMap<String, String> other = resolved.drawLibrarySettings(random);
+      if (resolved.getRetainedEntryCount(settings, other)
+          < resolved.getRetainedEntryCount(settings, library)) {
+        library = other;
+      }
+    }
     List<Step> script = ScriptResolver.expandScript(resolved, settings, seed);
     SizePlan plan =
         script == null
@@ -105,7 +115,10 @@ public final class ScenarioFactory {
     settings = plan.settings();
     List<Step> steps =
         new ArrayList<>(
-            script == null ? new StepGenerator(plan, seed).generateSteps(resolved) : script);
+            script == null
+                ? new StepGenerator(plan, seed)
+                    .generateSteps(resolved, focus == null ? 0 : focus.raceCount())
+                : script);
     finishSteps(steps, profile);
     int scriptedCount = profile.script().stepCount();
     if (script != null && profile.script().strict()) {

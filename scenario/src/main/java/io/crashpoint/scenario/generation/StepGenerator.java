@@ -37,7 +37,7 @@ final class StepGenerator {
     loads = new LoadGenerator(plan, random, steps, voterChanges);
   }
 
-  List<Step> generateSteps(ResolvedProfile profile) {
+  List<Step> generateSteps(ResolvedProfile profile, int raceCount) {
     InstallGenerator installs = new InstallGenerator(settings, random, steps, voterChanges);
     LeaderChangeGenerator leaderChanges =
         new LeaderChangeGenerator(settings, random, steps, voterChanges);
@@ -51,7 +51,8 @@ final class StepGenerator {
     templates.addAll(
         Collections.nCopies(
             settings.getInt(Setting.VOTER_CHANGES), () -> voterChanges.addVoterChange(Nodes.NONE)));
-    templates.addAll(Collections.nCopies(fullSize ? 0 : random.nextInt(3), this::addSnapshot));
+    templates.addAll(
+        Collections.nCopies(fullSize || raceCount > 1 ? 0 : random.nextInt(3), this::addSnapshot));
     if (settings.getLong(Setting.RANDOM_STEPS) > 0) {
       templates.add(new RandomStepGenerator(settings, random, steps, voterChanges)::addRandomSteps);
     }
@@ -67,6 +68,11 @@ final class StepGenerator {
     templates.addAll(lifecycle.listTemplates());
     templates.addAll(
         new ResourceGenerator(settings, random, steps, voterChanges, lifecycle).listTemplates());
+    if (raceCount > 0) {
+      RaceGenerator races =
+          new RaceGenerator(plan, random, steps, voterChanges, lifecycle, profile);
+      templates.addAll(Collections.nCopies(raceCount, races::addRace));
+    }
     if (plan.entryCount() > 0) {
       templates.add(loads::addLargeWrites);
     }
@@ -80,7 +86,10 @@ final class StepGenerator {
     for (int index = 1; !templates.isEmpty(); index++) {
       faults.addFaults(index, voterChanges.getVoters());
       templates.remove(random.nextInt(templates.size())).run();
-      steps.addWrites(operationsPerGap, fullSize || random.drawPercent(70));
+      // A race ends with writes of its own.
+      if (raceCount < 2 || profile.profile().choices().containsKey(Setting.WRITES)) {
+        steps.addWrites(operationsPerGap, fullSize || random.drawPercent(70));
+      }
     }
     if (plan.underLoad()) {
       loads.addCatchUpUnderLoad();

@@ -68,11 +68,38 @@ final class StepList {
     addStep(new Step.Write(random.drawBetween(1, Math.max(1, maximumCount)), wait));
   }
 
+  /**
+   * Returns a count that is usually small, because two small counts are often equal or adjacent.
+   */
+  long drawCount() {
+    return random.drawBetween(1, random.drawElement(List.of(1L, 2L, 4L, 8L, 40L)));
+  }
+
   /** Leaves {@code node} isolated and behind the leader's snapshot. */
   void addLag(Nodes node) {
     addStep(new Step.Isolate(node));
     addStep(new Step.Write(random.drawBetween(8, 32)));
     addStep(new Step.Snapshot(Nodes.LEADER));
+  }
+
+  void addClockJump(Nodes nodes) {
+    Duration jump = Duration.ofMillis(random.drawBetween(1, 1L << random.drawBetween(6, 21)));
+    addStep(new Step.JumpClock(nodes, jump, random.drawPercent(60)));
+  }
+
+  /** Limits the disk space or the descriptors of {@code nodes}, and returns for how long. */
+  Duration addResourceLimit(Nodes nodes) {
+    Duration duration =
+        settings.getValue(Setting.ELECTION_TIMEOUT).multipliedBy(random.drawBetween(1, 3));
+    long freeBytes =
+        random.drawBetween(
+            0,
+            random.drawElement(List.of(0L, 1_000L, 2 * settings.getLong(Setting.SNAPSHOT_BYTES))));
+    addStep(
+        random.drawPercent(70)
+            ? new Step.LimitDisk(nodes, freeBytes, duration)
+            : new Step.LimitDescriptors(nodes, random.nextInt(2), duration));
+    return duration;
   }
 
   void addCrash(Nodes nodes, Duration downtime) {

@@ -52,6 +52,12 @@ final class VoterChangeGenerator {
     steps.addStep(new Step.ChangeVoters(voters, random.drawElement(UNFINISHED_STAGES)));
   }
 
+  /** Adds a change that retains {@code retained}, and waits until {@code stage}. */
+  void addChange(Nodes retained, ChangeStage stage) {
+    voters = drawNewVoters(retained);
+    steps.addStep(new Step.ChangeVoters(voters, stage));
+  }
+
   /**
    * Changes the voters but retains {@code retained}; a change that is left unfinished meets a
    * snapshot, an election or a restart.

@@ -52,6 +52,14 @@ public enum Action {
       COUNT,
       NODES),
   WAIT(Step.Wait.class, "Lets `duration` pass.", DURATION),
+  WAIT_FOR(
+      Step.WaitFor.class,
+      "Waits until `nodes` have had `count` further events of the kind `event`, for at most `timeout`. The next step follows the task of the last one.",
+      Parameter.EVENT,
+      NODES,
+      COUNT,
+      Parameter.TIMEOUT,
+      Parameter.OPTIONAL),
   CATCH_UP(
       Step.CatchUp.class,
       "Waits until `nodes` have applied every saved command. `all` skips the nodes that are not members or cannot reach the leader.",
@@ -87,6 +95,10 @@ public enum Action {
       "Delivers the last snapshot transfer and the last `count` other messages, without heartbeats, to `nodes` again.",
       NODES,
       COUNT),
+  DELIVER_LATE(
+      Step.DeliverLate.class,
+      "Delivers the messages for `nodes` that `isolate` and `block` have dropped: of each kind, the first four and the last four.",
+      NODES),
   PAUSE(Step.Pause.class, "Stops `nodes` for `duration`.", NODES, DURATION),
   STALL_DISK(
       Step.StallDisk.class,

@@ -20,6 +20,10 @@ public record Parameter<T>(String key, ValueType<T> type, T defaultValue) {
       new Parameter<>("delay", ValueType.DURATION, Duration.ofMillis(20));
   public static final Parameter<Duration> DURATION =
       new Parameter<>("duration", ValueType.DURATION, Duration.ofMillis(100));
+  public static final Parameter<Duration> TIMEOUT =
+      new Parameter<>("timeout", ValueType.DURATION, Duration.ofSeconds(10));
+  public static final Parameter<Trigger> EVENT =
+      new Parameter<>("event", ValueType.createEnum(Trigger.values()), Trigger.STORAGE_CALL);
   public static final Parameter<Boolean> WAIT = new Parameter<>("wait", ValueType.BOOLEAN, true);
   public static final Parameter<ChangeStage> UNTIL =
       new Parameter<>("until", ValueType.createEnum(ChangeStage.values()), ChangeStage.COMMITTED);

@@ -1,7 +1,9 @@
 package io.crashpoint.scenario.step;
 
 import io.crashpoint.disk.DiskModel;
+import io.crashpoint.target.NodeSettings;
 import java.time.Duration;
+import java.util.SortedMap;
 import java.util.function.Function;
 
 /** One value for every {@link Setting}. Immutable. */
@@ -67,6 +69,16 @@ public final class Settings {
   /** Returns the number of messages that carry a snapshot's padded size. */
   public long getSnapshotChunkCount() {
     return getLong(Setting.SNAPSHOT_BYTES) / getLong(Setting.SNAPSHOT_CHUNK_BYTES) + 1;
+  }
+
+  /** Returns what a node is told of these settings and of the {@code library}'s. */
+  public NodeSettings createNodeSettings(SortedMap<String, String> library) {
+    return new NodeSettings(
+        getValue(Setting.ELECTION_TIMEOUT).toMillis(),
+        getValue(Setting.HEARTBEAT_INTERVAL).toMillis(),
+        getInt(Setting.SNAPSHOT_CHUNK_BYTES),
+        getInt(Setting.SNAPSHOT_INTERVAL),
+        library);
   }
 
   public <T> Settings withValue(Setting<T> setting, T value) {

@@ -101,6 +101,10 @@ public sealed interface Step {
   /** See {@link Action#WAIT}. */
   record Wait(Duration duration) implements Step {}
 
+  /** See {@link Action#WAIT_FOR}. */
+  record WaitFor(Trigger event, Nodes nodes, long count, Duration timeout, boolean optional)
+      implements Targeted {}
+
   /** See {@link Action#CATCH_UP}. */
   record CatchUp(Nodes nodes, boolean optional) implements Targeted {
     public CatchUp(Nodes nodes) {
@@ -162,6 +166,9 @@ public sealed interface Step {
       return new Redeliver(nodes, otherCount);
     }
   }
+
+  /** See {@link Action#DELIVER_LATE}. */
+  record DeliverLate(Nodes nodes) implements Targeted {}
 
   /** See {@link Action#PAUSE}. */
   record Pause(Nodes nodes, Duration duration) implements Suspending {}

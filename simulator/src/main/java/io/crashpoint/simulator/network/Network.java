@@ -34,6 +34,7 @@ public final class Network {
   private final LinkCapacity capacity;
   private final Slowdowns slowdowns;
   private final List<PacketHistory> histories;
+  private final List<DroppedPackets> droppedPackets;
   private Predicate<Packet> dropFilter = packet -> false;
   private long isolatedNodes;
   private long messageCount;
@@ -51,6 +52,8 @@ public final class Network {
     blockedReceivers = new long[nodeCount];
     capacity = new LinkCapacity(context, nodeCount * nodeCount);
     slowdowns = new Slowdowns(context.queue(), nodeCount);
+    droppedPackets =
+        Stream.generate(() -> new DroppedPackets(context.scenario())).limit(nodeCount).toList();
     histories =
         Stream.generate(() -> new PacketHistory(context.scenario())).limit(nodeCount).toList();
   }
@@ -64,7 +67,7 @@ public final class Network {
   }
 
   public void sendPacket(Packet packet, long departureMicros) {
-    if (packet.receiver() < 0 || packet.receiver() >= nodeCount || isDropped(packet)) {
+    if (packet.receiver() < 0 || packet.receiver() >= nodeCount || dropIfBlocked(packet)) {
       return;
     }
     RandomStream random = senderRandoms.get(packet.sender());
@@ -109,6 +112,20 @@ public final class Network {
       context.queue().scheduleAfter(delay, () -> delivery.accept(packet));
     }
     return packets.size();
+  }
+
+  /**
+   * Delivers what partitions have dropped for the {@link NodeSet} {@code receivers}; returns the
+   * number of packets.
+   */
+  public int deliverDroppedPackets(long receivers) {
+    int packetCount = 0;
+    for (int receiver : NodeSet.toArray(receivers)) {
+      for (Packet packet : droppedPackets.get(receiver).removePackets()) {
+        context.queue().scheduleAfter(++packetCount, () -> delivery.accept(packet));
+      }
+    }
+    return packetCount;
   }
 
   public void blockLinks(long senders, long receivers) {
@@ -163,13 +180,16 @@ public final class Network {
             : context.getElectionTimeouts(3));
   }
 
-  private boolean isDropped(Packet packet) {
-    return NodeSet.contains(blockedReceivers[packet.sender()], packet.receiver())
-        || dropFilter.test(packet);
+  private boolean dropIfBlocked(Packet packet) {
+    if (NodeSet.contains(blockedReceivers[packet.sender()], packet.receiver())) {
+      droppedPackets.get(packet.receiver()).addPacket(packet);
+      return true;
+    }
+    return dropFilter.test(packet);
   }
 
   private void deliverPacket(Packet packet) {
-    if (isDropped(packet)) {
+    if (dropIfBlocked(packet)) {
       return;
     }
     histories.get(packet.receiver()).addPacket(packet);

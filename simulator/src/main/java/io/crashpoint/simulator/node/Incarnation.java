@@ -72,13 +72,7 @@ public final class Incarnation implements NodeEnvironment, NodeObserver {
             this::recordEvent,
             context.target().getWorkload() == null ? null : workloadDriver);
     Settings values = context.scenario().settings();
-    settings =
-        new NodeSettings(
-            values.getValue(Setting.ELECTION_TIMEOUT).toMillis(),
-            values.getValue(Setting.HEARTBEAT_INTERVAL).toMillis(),
-            values.getInt(Setting.SNAPSHOT_CHUNK_BYTES),
-            values.getInt(Setting.SNAPSHOT_INTERVAL),
-            context.scenario().library());
+    settings = values.createNodeSettings(context.scenario().library());
     scheduler =
         new Scheduler(
             context.queue(),

@@ -122,6 +122,12 @@ public final class StepRunner {
       selected.forEach(
           node ->
               LongStream.range(0, burst.count()).forEach(index -> clients.callOnce(node, false)));
+    } else if (step instanceof Step.WaitFor wait) {
+      return new TriggerWait(wait, nodes).waitForEvents(recorder, context.queue());
+    } else if (step instanceof Step.DeliverLate) {
+      return cluster.getNetwork().deliverDroppedPackets(nodes) == 0
+          ? "no message had been dropped"
+          : null;
     } else if (step instanceof Step.CatchUp) {
       return progressSteps.waitForCatchUp(step.nodes());
     } else if (step instanceof Step.Elect) {
@@ -180,6 +186,7 @@ public final class StepRunner {
     boolean immediate =
         step instanceof Step.Burst
             || step instanceof Step.Redeliver
+            || step instanceof Step.DeliverLate
             || step instanceof Step.Stop
             || step instanceof Step.Suspending
             || step instanceof Step.Crash

@@ -36,6 +36,18 @@ class NetworkTest {
   }
 
   @Test
+  void lateDeliveryHasTheFirstAndLastDroppedPacketsOfEachKindOnce() {
+    createNetwork("steps: [{deliver_late: B}]");
+    network.isolateNodes(1);
+    sendPackets(2, Message.Kind.APPEND_REQUEST, 0);
+    sendPackets(20, Message.Kind.HEARTBEAT, 0);
+
+    assertThat(network.deliverDroppedPackets(0b10)).isEqualTo(10);
+    assertThat(takeDeliveredIds()).containsExactly(1L, 2L, 3L, 4L, 5L, 6L, 19L, 20L, 21L, 22L);
+    assertThat(network.deliverDroppedPackets(0b10)).isZero();
+  }
+
+  @Test
   void reliableNetworkLosesNothing() {
     createNetwork("network: {loss_percent: 30}\nsteps: [settle]");
     sendPackets(100, Message.Kind.APPEND_REQUEST, 0);

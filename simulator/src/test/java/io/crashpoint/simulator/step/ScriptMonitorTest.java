@@ -50,6 +50,8 @@ class ScriptMonitorTest {
           {isolate: none}                                   | it names no node
           {block: {from: A, to: leader}}                    | it names no link
           {redeliver: A}                                    | no message to deliver again
+          {deliver_late: A}                                 | no message had been dropped
+          {wait_for: install-start}                         | only 0 of 1 events occurred
           {stall_disk: A}                                   | no background executor
           """)
   void stepWithoutEffectIsInconclusive(String step, String cause) {

@@ -1,0 +1,91 @@
+package io.crashpoint.scenario.generation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.config.ScenarioWriter;
+import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.step.Action;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Step;
+import io.crashpoint.scenario.step.Trigger;
+import io.crashpoint.target.Capability;
+import io.crashpoint.target.Target;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FocusedRunTest {
+  private static final Target TARGET = new TestTarget(Capability.values());
+
+  private static ScenarioFactory createFactory(String text, Target target) {
+    return new ScenarioFactory(ConfigReader.parse("test.yaml", text), target, "build");
+  }
+
+  private static List<Scenario> listScenarios(String text, Target target) {
+    ScenarioFactory factory = createFactory(text, target);
+    return IntStream.range(0, 150)
+        .mapToObj(
+            seed -> factory.createScenario(Schedule.createFresh(0, seed | FocusedRun.SEED_BIT)))
+        .toList();
+  }
+
+  private static Stream<Step> streamSteps(String text, Target target) {
+    return listScenarios(text, target).stream().flatMap(scenario -> scenario.steps().stream());
+  }
+
+  @Test
+  void racesWaitForEveryKindOfEvent() {
+    assertThat(
+            streamSteps("seed: 1", TARGET)
+                .filter(Step.WaitFor.class::isInstance)
+                .map(step -> ((Step.WaitFor) step).event()))
+        .contains(Trigger.values());
+  }
+
+  @Test
+  void racesUseNoFaultThatTheTargetDoesNotSupport() {
+    assertThat(streamSteps("seed: 1", new TestTarget()))
+        .noneMatch(step -> step instanceof Step.Lifecycle)
+        .noneMatch(step -> step instanceof Step.Crash crash && crash.kind().getIoFault() != null)
+        .map(Action::findAction)
+        .contains(Action.CRASH)
+        .doesNotContain(Action.LOSE_DISK, Action.ROLL_BACK_DISK, Action.FAIL_STATE_MACHINE);
+  }
+
+  @Test
+  void racesUseNoFaultThatTheProfileForbids() {
+    String text =
+        """
+        network: {reorder_percent: 0}
+        faults: {crashes: 0, io_errors: 0, slow_calls: 0, leader_changes: 0, voter_changes: 0, cycle_percent: 0, idle_percent: 0}
+        """;
+    assertThat(streamSteps(text, new TestTarget()).map(Action::findAction))
+        .contains(Action.WAIT_FOR)
+        .doesNotContain(Action.CRASH, Action.CHANGE_VOTERS, Action.DELIVER_LATE);
+    assertThat(streamSteps("faults: {random_steps: 0}", TARGET).map(Action::findAction))
+        .doesNotContain(Action.WAIT_FOR);
+  }
+
+  @Test
+  void givenSettingsAreKept() {
+    assertThat(listScenarios("cluster: {voters: 7}\nfaults: {installs: 2}", TARGET))
+        .allMatch(scenario -> scenario.settings().getLong(Setting.VOTERS) == 7)
+        .allMatch(scenario -> scenario.settings().getLong(Setting.INSTALLS) == 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"seed: 1", "cluster: {voters: [1, 2], spares: [0, 1]}"})
+  void stepsSurviveAFindingFile(String text) {
+    for (Scenario scenario : listScenarios(text, TARGET).subList(0, 40)) {
+      String file = ScenarioWriter.formatScenario("test", scenario, new TreeMap<>());
+      assertThat(createFactory(file, TARGET).createScenario(Schedule.createFresh(0, 1)).steps())
+          .isEqualTo(scenario.steps());
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package io.crashpoint.simulator.step;
+
+import io.crashpoint.scenario.step.Durations;
+import io.crashpoint.scenario.step.Step;
+import io.crashpoint.simulator.recording.Recorder;
+import io.crashpoint.simulator.run.EventQueue;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.NodeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one {@link Step.WaitFor}. It ends after the task in which the last expected event occurs.
+ */
+final class TriggerWait implements Recorder.EventObserver {
+  private final Step.WaitFor step;
+  private final long nodes;
+  private long eventCount;
+
+  /** Counts the events of the {@link NodeSet} {@code nodes}. */
+  TriggerWait(Step.WaitFor step, long nodes) {
+    this.step = step;
+    this.nodes = nodes;
+  }
+
+  /** Returns why the step is incomplete, or null. */
+  @Nullable String waitForEvents(Recorder recorder, EventQueue queue) {
+    recorder.addObserver(this);
+    boolean complete =
+        queue.runUntil(() -> eventCount >= step.count(), Durations.toMicros(step.timeout()));
+    recorder.removeObserver(this);
+    return complete
+        ? null
+        : "only " + eventCount + " of " + step.count() + " events occurred before the timeout";
+  }
+
+  @Override
+  public void observeEvent(int node, Event event) {
+    if (NodeSet.contains(nodes, node) && step.event().matchesEvent(event)) {
+      eventCount++;
+    }
+  }
+}
