@@ -31,12 +31,17 @@ public final class TestResults {
   /** Returns a result that reached every situation. */
   public static RunResult createResult(
       RunTask task, Verdict verdict, List<Feature> features, List<CorpusCandidate> candidates) {
+    return createResult(task, verdict, features, candidates, 1);
+  }
+
+  public static RunResult createResult(
+      RunTask task, Verdict verdict, List<Feature> features, List<CorpusCandidate> candidates, long eventCount) {
     return new RunResult(
         task.runId(),
         "seed" + task.runId(),
         verdict,
         task.runId(),
-        1,
+        eventCount,
         false,
         null,
         "",

@@ -29,6 +29,8 @@ public final class Planner {
   /** Rounds grow so that this fraction of the runs planned so far is open at once. */
   private static final int OPEN_FRACTION_DIVISOR = 3;
 
+  private static final long MAX_PARENT_EVENT_COUNT = 100_000;
+
   private final CampaignConfig config;
   private final CoverageMap coverage = new CoverageMap();
   private final CoverageLimit coverageLimit =
@@ -123,7 +125,7 @@ public final class Planner {
       }
       int newStateCount = 0;
       for (CorpusCandidate candidate : result.corpusCandidates()) {
-        newStateCount += addCorpusCandidate(task.schedule(), candidate, newKeys);
+        newStateCount += addCorpusCandidate(task.schedule(), candidate, isCostly(task, result), newKeys);
       }
       boolean newSite = false;
       for (long key : result.feedback().siteKeys()) {
@@ -136,6 +138,12 @@ public final class Planner {
     return newKeys.build().toArray();
   }
 
+  /** A guided run repeats its parent, and a small profile has cheaper ones with the same states. */
+  private boolean isCostly(RunTask task, RunResult result) {
+    Profile profile = config.profiles().get(task.schedule().profileIndex());
+    return result.eventCount() > MAX_PARENT_EVENT_COUNT && profile.isGenerated() && !profile.isFullSize();
+  }
+
   private CoverageLimit.Admission addKey(long key, LongConsumer newKeys) {
     CoverageLimit.Admission admission = coverageLimit.addKey(roundCount, key);
     if (admission == CoverageLimit.Admission.ADDED) {
@@ -145,9 +153,9 @@ public final class Planner {
   }
 
   /**
-   * Queues the run for {@code candidate}, and returns the number of recovered states that it adds.
+   * Queues the run for {@code candidate} unless it is optional and {@code costly}, and returns the number of recovered states that it adds.
    */
-  private int addCorpusCandidate(Schedule parent, CorpusCandidate candidate, LongConsumer newKeys) {
+  private int addCorpusCandidate(Schedule parent, CorpusCandidate candidate, boolean costly, LongConsumer newKeys) {
     ProfileQueue queue = queues.get(parent.profileIndex());
     if (candidate.isRequired()) {
       queue.addRequired(parent, candidate);
@@ -155,7 +163,7 @@ public final class Planner {
     }
     long key = candidate.signature().toFeature().toKey();
     CoverageLimit.Admission admission = addKey(key, newKeys);
-    if (admission.isNew() && parent.faults().size() < config.getInt(Option.MAX_FAULTS)) {
+    if (admission.isNew() && !costly && parent.faults().size() < config.getInt(Option.MAX_FAULTS)) {
       queue.addGuided(parent, candidate);
     }
     return candidate.fault().effect().kind().isCrash()

@@ -23,7 +23,7 @@ import java.util.List;
  * @param focused whether the run is short, and has aimed faults of its own
  * @param positional whether contexts and signatures include the node and the step
  * @param probeCount the unit of the probe budgets
- * @param maxRecoveryCount the limit that the snapshot size puts on all probes
+ * @param maxRecoveryCount the limit that the size of the snapshot or the log puts on all probes
  * @param chosenKinds a representative of each kind of fault that the strategy may inject into the
  *     run
  */
@@ -42,6 +42,9 @@ record SearchBudget(
 
   /** A chosen fault may restart a node, which loads a snapshot as a probe does. */
   private static final long RESTARTS_PER_PROBE = 4;
+
+  /** The snapshot bytes that a recovery loads in the time that it needs for one entry of the log. */
+  private static final long BYTES_PER_OPERATION = 200;
 
   private static final long SMALL_SNAPSHOT_BYTES = 1 << 20;
   private static final int FIXED_SCENARIO_PROBE_FACTOR = 64;
@@ -81,7 +84,8 @@ record SearchBudget(
     if (choosing && isPermitted(profile, Setting.SLOW_CALLS)) {
       chosenKinds.add(FaultKind.SLOW_CALL);
     }
-    long maxRecoveryCount = Math.max(1, PROBE_BYTE_BUDGET / (snapshotBytes + 1));
+    long recoveryBytes = Math.max(snapshotBytes, BYTES_PER_OPERATION * scenario.countOperations());
+    long maxRecoveryCount = Math.max(1, PROBE_BYTE_BUDGET / (recoveryBytes + 1));
     return new SearchBudget(
         small,
         FocusedRun.isFocused(profile, schedule.seed()),

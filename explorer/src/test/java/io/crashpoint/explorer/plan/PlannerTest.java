@@ -55,6 +55,15 @@ class PlannerTest {
         .isBetween(minimum, maximum);
   }
 
+  @ParameterizedTest
+  @CsvSource({"seed: 1, false", "full_size: true, true"})
+  void aVeryLongSmallRunGetsNoGuidedRun(String config, boolean expected) {
+    Planner planner = createPlanner("runs: 500\n" + config);
+    CorpusCandidate candidate = new CorpusCandidate(new Signature(7, 8), TestResults.createCrash(0, Phase.FOLLOWER), 0);
+    runCampaign(planner, task -> createResult(task, Verdict.PASS, List.of(), List.of(candidate), 500_000));
+    assertThat(planner.getTotals().getGuidedCount() > 0).isEqualTo(expected);
+  }
+
   @Test
   void aFullSizeProfileStandsInUntilSmallRunsCanBeEnlarged() {
     Planner planner =

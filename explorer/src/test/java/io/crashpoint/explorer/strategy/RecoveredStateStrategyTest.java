@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.TestResults;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.scenario.seed.Schedule;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,19 @@ class RecoveredStateStrategyTest {
     assertThat(nextRound.corpusCandidates()).noneMatch(first.corpusCandidates()::contains);
     assertThat(nextRound.crashPoints().recoveries())
         .isLessThan(first.crashPoints().recoveries() / 10);
+  }
+
+  @Test
+  void aLongLogBoundsTheRecoveries() {
+    String text = "steps: [{burst: {count: 65000, nodes: A}}]";
+    Schedule schedule = Schedule.createFresh(0, 1);
+    SearchBudget budget =
+        SearchBudget.createBudget(
+            CORRECT.getTarget(),
+            TestResults.createCampaign(text).config(),
+            schedule,
+            createExecutor(CORRECT, text).getScenarioFactory().createScenario(schedule));
+    assertThat(budget.maxRecoveryCount()).isBetween(1L, 4L);
   }
 
   @ParameterizedTest

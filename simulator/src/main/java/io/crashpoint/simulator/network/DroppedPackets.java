@@ -1,6 +1,7 @@
 package io.crashpoint.simulator.network;
 
 import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.trace.Message;
 import java.util.ArrayList;
@@ -14,16 +15,20 @@ final class DroppedPackets {
   private final List<Packet> packets = new ArrayList<>();
   private final boolean retained;
 
+  /** Chunks of a large snapshot would fill the heap. */
+  private final boolean chunksRetained;
+
   DroppedPackets(Scenario scenario) {
     retained = scenario.steps().stream().anyMatch(Step.DeliverLate.class::isInstance);
+    chunksRetained = scenario.settings().getLong(Setting.SNAPSHOT_BYTES) <= PacketHistory.SMALL_SNAPSHOT_BYTES;
   }
 
   /** Of each kind, retains the oldest packets, which continue what the node has, and the newest. */
   void addPacket(Packet packet) {
-    if (!retained) {
+    Message.Kind kind = packet.message().kind();
+    if (!retained || (kind == Message.Kind.SNAPSHOT_CHUNK && !chunksRetained)) {
       return;
     }
-    Message.Kind kind = packet.message().kind();
     int count = 0;
     int middleIndex = 0;
     for (int index = 0; index < packets.size(); index++) {

@@ -15,7 +15,7 @@ final class PacketHistory {
   private static final int RECENT_PACKET_COUNT = 32;
 
   /** Of a larger snapshot, only the last chunk is recent. */
-  private static final long SMALL_SNAPSHOT_BYTES = 1 << 20;
+  static final long SMALL_SNAPSHOT_BYTES = 1 << 20;
 
   private final ArrayDeque<Packet> messages = new ArrayDeque<>();
   private final ArrayDeque<Packet> recentChunks = new ArrayDeque<>();
