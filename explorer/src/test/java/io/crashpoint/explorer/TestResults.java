@@ -35,7 +35,11 @@ public final class TestResults {
   }
 
   public static RunResult createResult(
-      RunTask task, Verdict verdict, List<Feature> features, List<CorpusCandidate> candidates, long eventCount) {
+      RunTask task,
+      Verdict verdict,
+      List<Feature> features,
+      List<CorpusCandidate> candidates,
+      long eventCount) {
     return new RunResult(
         task.runId(),
         "seed" + task.runId(),

@@ -125,7 +125,8 @@ public final class Planner {
       }
       int newStateCount = 0;
       for (CorpusCandidate candidate : result.corpusCandidates()) {
-        newStateCount += addCorpusCandidate(task.schedule(), candidate, isCostly(task, result), newKeys);
+        newStateCount +=
+            addCorpusCandidate(task.schedule(), candidate, isCostly(task, result), newKeys);
       }
       boolean newSite = false;
       for (long key : result.feedback().siteKeys()) {
@@ -141,7 +142,9 @@ public final class Planner {
   /** A guided run repeats its parent, and a small profile has cheaper ones with the same states. */
   private boolean isCostly(RunTask task, RunResult result) {
     Profile profile = config.profiles().get(task.schedule().profileIndex());
-    return result.eventCount() > MAX_PARENT_EVENT_COUNT && profile.isGenerated() && !profile.isFullSize();
+    return result.eventCount() > MAX_PARENT_EVENT_COUNT
+        && profile.isGenerated()
+        && !profile.isFullSize();
   }
 
   private CoverageLimit.Admission addKey(long key, LongConsumer newKeys) {
@@ -153,9 +156,11 @@ public final class Planner {
   }
 
   /**
-   * Queues the run for {@code candidate} unless it is optional and {@code costly}, and returns the number of recovered states that it adds.
+   * Queues the run for {@code candidate} unless it is optional and {@code costly}, and returns the
+   * number of recovered states that it adds.
    */
-  private int addCorpusCandidate(Schedule parent, CorpusCandidate candidate, boolean costly, LongConsumer newKeys) {
+  private int addCorpusCandidate(
+      Schedule parent, CorpusCandidate candidate, boolean costly, LongConsumer newKeys) {
     ProfileQueue queue = queues.get(parent.profileIndex());
     if (candidate.isRequired()) {
       queue.addRequired(parent, candidate);

@@ -43,7 +43,9 @@ record SearchBudget(
   /** A chosen fault may restart a node, which loads a snapshot as a probe does. */
   private static final long RESTARTS_PER_PROBE = 4;
 
-  /** The snapshot bytes that a recovery loads in the time that it needs for one entry of the log. */
+  /**
+   * The snapshot bytes that a recovery loads in the time that it needs for one entry of the log.
+   */
   private static final long BYTES_PER_OPERATION = 200;
 
   private static final long SMALL_SNAPSHOT_BYTES = 1 << 20;

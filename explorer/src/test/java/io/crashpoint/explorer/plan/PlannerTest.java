@@ -50,8 +50,13 @@ class PlannerTest {
   @ParameterizedTest
   @CsvSource({"seed: 1, 700, 900", "strategy: random, 0, 0", "full_size: true, 0, 0"})
   void onlyTheDefaultStrategyFocusesSmallRuns(String config, long minimum, long maximum) {
-    List<RunTask> tasks = runCampaign(createPlanner("runs: 1000\n" + config), task -> createResult(task, Verdict.PASS));
-    assertThat(tasks.stream().filter(task -> (task.schedule().seed() & FocusedRun.SEED_BIT) != 0).count())
+    List<RunTask> tasks =
+        runCampaign(
+            createPlanner("runs: 1000\n" + config), task -> createResult(task, Verdict.PASS));
+    assertThat(
+            tasks.stream()
+                .filter(task -> (task.schedule().seed() & FocusedRun.SEED_BIT) != 0)
+                .count())
         .isBetween(minimum, maximum);
   }
 
@@ -59,8 +64,10 @@ class PlannerTest {
   @CsvSource({"seed: 1, false", "full_size: true, true"})
   void aVeryLongSmallRunGetsNoGuidedRun(String config, boolean expected) {
     Planner planner = createPlanner("runs: 500\n" + config);
-    CorpusCandidate candidate = new CorpusCandidate(new Signature(7, 8), TestResults.createCrash(0, Phase.FOLLOWER), 0);
-    runCampaign(planner, task -> createResult(task, Verdict.PASS, List.of(), List.of(candidate), 500_000));
+    CorpusCandidate candidate =
+        new CorpusCandidate(new Signature(7, 8), TestResults.createCrash(0, Phase.FOLLOWER), 0);
+    runCampaign(
+        planner, task -> createResult(task, Verdict.PASS, List.of(), List.of(candidate), 500_000));
     assertThat(planner.getTotals().getGuidedCount() > 0).isEqualTo(expected);
   }
 

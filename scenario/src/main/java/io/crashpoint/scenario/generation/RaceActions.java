@@ -95,9 +95,11 @@ final class RaceActions {
 
   /** A transfer is cheaper than a steered election, which a node with a slow clock often loses. */
   void addLeadership() {
-    Duration latency = settings.getValue(Setting.NETWORK_DELAY).plus(settings.getValue(Setting.DISK_LATENCY));
+    Duration latency =
+        settings.getValue(Setting.NETWORK_DELAY).plus(settings.getValue(Setting.DISK_LATENCY));
     steps.addStep(new Step.Transfer(node));
-    steps.addStep(new Step.WaitFor(Trigger.LEADERSHIP_START, node, 1, latency.multipliedBy(8), false));
+    steps.addStep(
+        new Step.WaitFor(Trigger.LEADERSHIP_START, node, 1, latency.multipliedBy(8), false));
     steps.addStep(new Step.Elect(node));
   }
 

@@ -182,7 +182,8 @@ final class RaceGenerator {
   /** The node falls behind or diverges, and returns to a leader that may have compacted its log. */
   private void addCatchUp(RaceActions actions, boolean install) {
     boolean diverged = drawOption(install ? 55 : 90, Setting.LEADER_CHANGES);
-    // A library may not count a voter that has just restarted, and the majority needs all of its own.
+    // A library may not count a voter that has just restarted, and the majority needs all of its
+    // own.
     steps.addStep(new Step.CatchUp(ALL));
     if (diverged) {
       actions.addLeadership();

@@ -20,7 +20,8 @@ final class DroppedPackets {
 
   DroppedPackets(Scenario scenario) {
     retained = scenario.steps().stream().anyMatch(Step.DeliverLate.class::isInstance);
-    chunksRetained = scenario.settings().getLong(Setting.SNAPSHOT_BYTES) <= PacketHistory.SMALL_SNAPSHOT_BYTES;
+    chunksRetained =
+        scenario.settings().getLong(Setting.SNAPSHOT_BYTES) <= PacketHistory.SMALL_SNAPSHOT_BYTES;
   }
 
   /** Of each kind, retains the oldest packets, which continue what the node has, and the newest. */
