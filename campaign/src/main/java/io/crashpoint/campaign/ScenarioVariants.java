@@ -1,5 +1,7 @@
 package io.crashpoint.campaign;
 
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.scenario.step.CallAddress;
@@ -12,7 +14,7 @@ import java.util.stream.IntStream;
 
 /**
  * Draws scenarios like a finding's, for a build whose files, storage calls or timing differ. A
- * variant keeps the settings, the steps and the kinds of fault. It may have another seed, and has
+ * variant keeps the settings and the steps. It may have another seed, and has
  * each fault at a call of this build that resembles the recorded one.
  */
 final class ScenarioVariants {
@@ -40,18 +42,26 @@ final class ScenarioVariants {
           recorded.listPoints(original.withSeedAndFaults(seed, faults), fault.address()).stream()
               .filter(point -> error == null || error.isApplicableTo(point.address().call()))
               .toList();
-      if (points.isEmpty()) {
-        faults.add(fault);
-      } else {
-        List<Fault> choices = drawPoint(points, fault.address()).listFaults(fault.effect());
-        faults.add(random.nextBoolean() ? choices.get(0) : random.drawElement(choices));
-      }
+      faults.add(points.isEmpty() ? fault : drawFault(points, fault));
     }
     return original.withSeedAndFaults(seed, faults);
   }
 
-  private RecordedScenario.Point drawPoint(
-      List<RecordedScenario.Point> points, CallAddress expected) {
+  private Fault drawFault(List<RecordedScenario.Point> points, Fault fault) {
+    FaultEffect effect = fault.effect();
+    int index = drawIndex(points, fault.address());
+    if (effect.kind() == FaultKind.PROCESS_KILL && fault.address().call() == CallKind.WRITE && random.drawPercent(30)) {
+      // A build that joins two writes needs a power loss after them to leave only the first.
+      effect = new FaultEffect(FaultKind.POWER_LOSS, effect.loss(), effect.downtime(), effect.peers());
+      index++;
+    } else if (random.drawPercent(25)) {
+      index += random.nextInt(-MAX_SHIFT, MAX_SHIFT + 1);
+    }
+    List<Fault> choices = points.get(Math.max(0, Math.min(index, points.size() - 1))).listFaults(effect);
+    return random.nextBoolean() ? choices.get(0) : random.drawElement(choices);
+  }
+
+  private int drawIndex(List<RecordedScenario.Point> points, CallAddress expected) {
     List<CallAddress> addresses = points.stream().map(RecordedScenario.Point::address).toList();
     CallAddress site = drawSite(addresses, expected);
     List<Integer> indexes =
@@ -59,14 +69,7 @@ final class ScenarioVariants {
             .filter(index -> addresses.get(index).withOccurrence(1).equals(site))
             .boxed()
             .toList();
-    int index =
-        random.nextBoolean()
-            ? indexes.get(Math.min(expected.occurrence(), indexes.size()) - 1)
-            : random.drawElement(indexes);
-    if (random.drawPercent(25)) {
-      index += random.nextInt(-MAX_SHIFT, MAX_SHIFT + 1);
-    }
-    return points.get(Math.max(0, Math.min(index, points.size() - 1)));
+    return random.nextBoolean() ? indexes.get(Math.min(expected.occurrence(), indexes.size()) - 1) : random.drawElement(indexes);
   }
 
   /** Draws the first call of a site, with a probability in proportion to its similarity. */

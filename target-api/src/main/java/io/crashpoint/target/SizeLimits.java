@@ -8,9 +8,15 @@ package io.crashpoint.target;
  *     declares what fits a worker's heap many times
  * @param maxChunkBytes the largest {@link NodeSettings#snapshotChunkBytes}
  * @param maxEntryCount the most entries to propose at once, or to append without a snapshot
+ * @param maxChunkCount the most chunks of one snapshot
  */
 public record SizeLimits(
-    int maxCommandBytes, long maxSnapshotBytes, int maxChunkBytes, int maxEntryCount) {
+    int maxCommandBytes, long maxSnapshotBytes, int maxChunkBytes, int maxEntryCount, int maxChunkCount) {
   /** Keeps every size at what the configuration says. */
   public static final SizeLimits UNDECLARED = new SizeLimits(0, 0, 0, 0);
+
+  /** Declares no limit on the number of chunks. */
+  public SizeLimits(int maxCommandBytes, long maxSnapshotBytes, int maxChunkBytes, int maxEntryCount) {
+    this(maxCommandBytes, maxSnapshotBytes, maxChunkBytes, maxEntryCount, Integer.MAX_VALUE);
+  }
 }

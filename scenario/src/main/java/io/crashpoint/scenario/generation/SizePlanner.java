@@ -173,10 +173,14 @@ final class SizePlanner {
 
   private void multiplyChunks() {
     long chunkBytes = random.drawBetween(MIN_CHUNK_BYTES, 4 * MIN_CHUNK_BYTES);
-    long maximum = Math.min(MAX_CHUNK_COUNT, limits.maxSnapshotBytes() / chunkBytes);
+    long maximum = Math.min(getMaxChunkCount(), limits.maxSnapshotBytes() / chunkBytes);
     long chunkCount = createDistribution().drawValue(MIN_COUNT, maximum, DOUBLING_CHUNK_COUNT);
     setSnapshotSize(chunkCount * chunkBytes, chunkBytes);
     settings = settings.withValue(Setting.SNAPSHOT_INTERVAL, getGivenSnapshotInterval());
+  }
+
+  private long getMaxChunkCount() {
+    return Math.min(MAX_CHUNK_COUNT, limits.maxChunkCount());
   }
 
   private long getGivenSnapshotInterval() {
@@ -211,7 +215,7 @@ final class SizePlanner {
         && !settings.getValue(Setting.FULL_SIZE)) {
       long timeoutCount = createDistribution().drawValue(2, 64, 4);
       long chunkCount = timeoutCount * settings.getMicros(Setting.ELECTION_TIMEOUT) / chunkMicros;
-      setSnapshotSize(Math.min(MAX_CHUNK_COUNT, chunkCount) * 1024, 1024);
+      setSnapshotSize(Math.min(getMaxChunkCount(), chunkCount) * 1024, 1024);
     }
     long messageBytes =
         Math.max(

@@ -27,7 +27,7 @@ class SizePlannerTest {
       new TestTarget(Capability.PROGRESS_UNDER_LOAD) {
         @Override
         public SizeLimits getSizeLimits() {
-          return new SizeLimits(MAX_COMMAND_BYTES, 5_000_000, 100_000, 3_000);
+          return new SizeLimits(MAX_COMMAND_BYTES, 5_000_000, 100_000, 3_000, 2_000);
         }
 
         @Override
@@ -55,6 +55,7 @@ class SizePlannerTest {
         .allMatch(bytes -> bytes <= 5_000_000)
         .anyMatch(bytes -> bytes > 1_000_000);
     assertThat(scenarios.stream().map(run -> run.settings().getSnapshotChunkCount()))
+        .allMatch(count -> count <= 2_001)
         .anyMatch(count -> count > 1_000);
     assertThat(listSteps(LARGE, TARGET, Step.Burst.class).map(Step.Burst::count))
         .allMatch(count -> count <= 3_000)

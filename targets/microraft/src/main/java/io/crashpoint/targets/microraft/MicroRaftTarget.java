@@ -41,10 +41,10 @@ public final class MicroRaftTarget implements Target {
         Capability.CLEAN_STOP);
   }
 
-  /** MicroRaft states no limit, but holds its log and its snapshots in memory. */
+  /** MicroRaft states no limit, but holds its log and its snapshots in memory, and its SQLite store takes time in the square of a snapshot's chunk count. */
   @Override
   public SizeLimits getSizeLimits() {
-    return new SizeLimits(4 << 20, 16 << 20, 4 << 20, 5_000);
+    return new SizeLimits(4 << 20, 16 << 20, 4 << 20, 5_000, 1_100);
   }
 
   @Override
