@@ -31,7 +31,7 @@ final class RecordedScenario {
   private static final int MAX_LOSS_COUNT = 6;
 
   /** A storage call, with the disk before it. */
-  record Point(CallAddress address, DiskState disk, DiskModel model) {
+  record Point(CallAddress address, DiskState disk, DiskModel model, boolean followsAllFaults) {
     /**
      * Returns the faults with {@code effect} at this call. A loss names files and writes by
      * position, so a power loss also gets the disk's own classes of loss.
@@ -112,7 +112,7 @@ final class RecordedScenario {
             CallAddress address = point.address();
             if (address.node() == expected.node()
                 && (address.call().isMutation() || address.call() == expected.call())) {
-              points.add(new Point(address, point.disk().captureState(), model));
+              points.add(new Point(address, point.disk().captureState(), model, point.allFaultsInjected()));
             }
           }
         });

@@ -40,6 +40,7 @@ final class ScenarioVariants {
       IoFault error = fault.effect().kind().getIoFault();
       List<RecordedScenario.Point> points =
           recorded.listPoints(original.withSeedAndFaults(seed, faults), fault.address()).stream()
+              .filter(RecordedScenario.Point::followsAllFaults)
               .filter(point -> error == null || error.isApplicableTo(point.address().call()))
               .toList();
       faults.add(points.isEmpty() ? fault : drawFault(points, fault));
