@@ -112,7 +112,9 @@ final class RecordedScenario {
             CallAddress address = point.address();
             if (address.node() == expected.node()
                 && (address.call().isMutation() || address.call() == expected.call())) {
-              points.add(new Point(address, point.disk().captureState(), model, point.allFaultsInjected()));
+              points.add(
+                  new Point(
+                      address, point.disk().captureState(), model, point.allFaultsInjected()));
             }
           }
         });

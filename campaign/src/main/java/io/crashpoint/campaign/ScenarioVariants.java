@@ -1,11 +1,11 @@
 package io.crashpoint.campaign;
 
-import io.crashpoint.scenario.step.FaultKind;
-import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Scenario;
 import java.util.ArrayList;
@@ -14,8 +14,8 @@ import java.util.stream.IntStream;
 
 /**
  * Draws scenarios like a finding's, for a build whose files, storage calls or timing differ. A
- * variant keeps the settings and the steps. It may have another seed, and has
- * each fault at a call of this build that resembles the recorded one.
+ * variant keeps the settings and the steps. It may have another seed, and has each fault at a call
+ * of this build that resembles the recorded one.
  */
 final class ScenarioVariants {
   /** Calls that change the disk, on each side of the drawn one. */
@@ -51,14 +51,18 @@ final class ScenarioVariants {
   private Fault drawFault(List<RecordedScenario.Point> points, Fault fault) {
     FaultEffect effect = fault.effect();
     int index = drawIndex(points, fault.address());
-    if (effect.kind() == FaultKind.PROCESS_KILL && fault.address().call() == CallKind.WRITE && random.drawPercent(30)) {
+    if (effect.kind() == FaultKind.PROCESS_KILL
+        && fault.address().call() == CallKind.WRITE
+        && random.drawPercent(30)) {
       // A build that joins two writes needs a power loss after them to leave only the first.
-      effect = new FaultEffect(FaultKind.POWER_LOSS, effect.loss(), effect.downtime(), effect.peers());
+      effect =
+          new FaultEffect(FaultKind.POWER_LOSS, effect.loss(), effect.downtime(), effect.peers());
       index++;
     } else if (random.drawPercent(25)) {
       index += random.nextInt(-MAX_SHIFT, MAX_SHIFT + 1);
     }
-    List<Fault> choices = points.get(Math.max(0, Math.min(index, points.size() - 1))).listFaults(effect);
+    List<Fault> choices =
+        points.get(Math.max(0, Math.min(index, points.size() - 1))).listFaults(effect);
     return random.nextBoolean() ? choices.get(0) : random.drawElement(choices);
   }
 
@@ -70,7 +74,9 @@ final class ScenarioVariants {
             .filter(index -> addresses.get(index).withOccurrence(1).equals(site))
             .boxed()
             .toList();
-    return random.nextBoolean() ? indexes.get(Math.min(expected.occurrence(), indexes.size()) - 1) : random.drawElement(indexes);
+    return random.nextBoolean()
+        ? indexes.get(Math.min(expected.occurrence(), indexes.size()) - 1)
+        : random.drawElement(indexes);
   }
 
   /** Draws the first call of a site, with a probability in proportion to its similarity. */

@@ -11,12 +11,17 @@ package io.crashpoint.target;
  * @param maxChunkCount the most chunks of one snapshot
  */
 public record SizeLimits(
-    int maxCommandBytes, long maxSnapshotBytes, int maxChunkBytes, int maxEntryCount, int maxChunkCount) {
+    int maxCommandBytes,
+    long maxSnapshotBytes,
+    int maxChunkBytes,
+    int maxEntryCount,
+    int maxChunkCount) {
   /** Keeps every size at what the configuration says. */
   public static final SizeLimits UNDECLARED = new SizeLimits(0, 0, 0, 0);
 
   /** Declares no limit on the number of chunks. */
-  public SizeLimits(int maxCommandBytes, long maxSnapshotBytes, int maxChunkBytes, int maxEntryCount) {
+  public SizeLimits(
+      int maxCommandBytes, long maxSnapshotBytes, int maxChunkBytes, int maxEntryCount) {
     this(maxCommandBytes, maxSnapshotBytes, maxChunkBytes, maxEntryCount, Integer.MAX_VALUE);
   }
 }

@@ -35,13 +35,13 @@ public final class MicroRaftTarget implements Target {
   @Override
   public Set<Capability> getCapabilities() {
     return EnumSet.of(
-        Capability.LINEARIZABLE_READS,
-        Capability.LEADERSHIP_TRANSFER,
-        Capability.PROGRESS_UNDER_LOAD,
-        Capability.CLEAN_STOP);
+        Capability.LINEARIZABLE_READS, Capability.LEADERSHIP_TRANSFER, Capability.CLEAN_STOP);
   }
 
-  /** MicroRaft states no limit, but holds its log and its snapshots in memory, and its SQLite store takes time in the square of a snapshot's chunk count. */
+  /**
+   * MicroRaft states no limit, but holds its log and its snapshots in memory, and its SQLite store
+   * gets slower with each chunk of a snapshot.
+   */
   @Override
   public SizeLimits getSizeLimits() {
     return new SizeLimits(4 << 20, 16 << 20, 4 << 20, 5_000, 1_100);
