@@ -129,6 +129,11 @@ public abstract class ReducedClaimsTarget extends ForwardingTarget {
     }
 
     @Override
+    public void reportQuorumEligibility(boolean eligible) {
+      observer.reportQuorumEligibility(eligible);
+    }
+
+    @Override
     public void reportFailure(Throwable cause) {
       observer.reportFailure(cause);
     }

@@ -115,6 +115,22 @@ final class StateCases {
 
   private static List<RuleCase> listStateMachineCases() {
     return List.of(
+        new RuleCase(
+            Rule.WRONG_APPLY,
+            "refused-command-applied",
+            bad ->
+                createCluster()
+                    .proposeCommand(A)
+                    .emitEvent(A, bad ? new Event.WriteRefused(1, 102) : new Event.ClientFailed(1))
+                    .saveEntries(A, B)),
+        new RuleCase(
+            Rule.WRONG_APPLY,
+            "refused-command-applied",
+            bad ->
+                createCluster()
+                    .proposeCommand(A)
+                    .saveEntries(A, B)
+                    .emitEvent(A, new Event.WriteRefused(1, bad ? 102 : 7))),
         omitStep(
             Rule.WRONG_APPLY,
             "entry-not-saved",

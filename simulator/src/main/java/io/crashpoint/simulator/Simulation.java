@@ -12,6 +12,7 @@ import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.fault.FaultInjector;
 import io.crashpoint.simulator.fault.FaultPolicy;
+import io.crashpoint.simulator.liveness.FullDiskCheck;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.recording.RunListener;
@@ -81,6 +82,7 @@ public final class Simulation {
     Recorder recorder = new Recorder(context, validator, listener, faultPolicy, keepGoing);
     PaddingIndex.attachToRun(context, recorder);
     Cluster cluster = new Cluster(context, recorder);
+    FullDiskCheck.attachToRun(context, cluster, recorder);
     Clients clients = new Clients(context, cluster, recorder);
     cluster.setRestartListener(
         new RestartTraffic(context, cluster.getNetwork(), clients)::handleRestart);

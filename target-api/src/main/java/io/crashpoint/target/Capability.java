@@ -32,5 +32,26 @@ public enum Capability {
   /** {@link TargetNode#stopNode} works. */
   CLEAN_STOP,
   /** The library stays safe and live when the wall clock jumps forward or backward. */
-  WALL_CLOCK_JUMPS
+  WALL_CLOCK_JUMPS,
+  /**
+   * The monotonic clock may have any value, as {@link System#nanoTime} may: also a negative one.
+   */
+  ANY_CLOCK_ORIGIN,
+  /**
+   * A recovery deletes obsolete files before it writes, so that they cannot keep a full disk full.
+   */
+  RECOVERY_FREES_SPACE_FIRST,
+  /** A group may have one or two voters. */
+  SMALL_GROUPS,
+  /** {@link TargetNode#addLearner} and {@link TargetNode#removeLearner} work. */
+  LEARNERS,
+  /** A command may be any bytes: none, only zeros, or those of an earlier command. */
+  ARBITRARY_COMMANDS,
+  /** A connected majority serves clients, whichever links of the other nodes fail. */
+  PROGRESS_WITH_MAJORITY,
+  /**
+   * Without faults, a leader stays in office, and a request for a snapshot or a leadership transfer
+   * is carried out if it is repeated.
+   */
+  STEADY_STATE
 }

@@ -74,6 +74,11 @@ public abstract class ForwardingTarget implements Target {
   }
 
   @Override
+  public boolean toleratesPartialPartitions(NodeSettings settings) {
+    return delegate.toleratesPartialPartitions(settings);
+  }
+
+  @Override
   public String getFileRole(String path) {
     return delegate.getFileRole(path);
   }

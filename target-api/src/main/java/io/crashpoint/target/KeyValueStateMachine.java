@@ -60,6 +60,9 @@ public final class KeyValueStateMachine {
     long stateDigest = Digests.extendState(digest.digest(), commandHash);
     recorder.accept(new Event.Applied(index, commandHash, stateDigest));
     digest = new StateDigest(index, stateDigest, digest.intact());
+    if (commandHash == Digests.CLEAR_COMMAND_HASH) {
+      values.clear();
+    }
     if (command == null) {
       return false;
     }
@@ -102,9 +105,30 @@ public final class KeyValueStateMachine {
     }
   }
 
+  /**
+   * Captures the state for a snapshot at {@code index}. If the command at {@code index} emptied the
+   * state, the snapshot has zero bytes, which only {@link #beginRestore(long)} accepts.
+   */
+  public SnapshotSource captureSnapshot(long index) {
+    SnapshotSource source = captureSnapshot();
+    if (source.getState().equals(createClearedState(index))) {
+      source.discardBytes();
+    }
+    return source;
+  }
+
   /** Starts a restore. The state changes only in {@link SnapshotSink#finishRestore}. */
   public SnapshotSink beginRestore() {
-    return new SnapshotSink(this);
+    return new SnapshotSink(this, null);
+  }
+
+  /** Starts a restore of what {@link #captureSnapshot(long)} returned for {@code index}. */
+  public SnapshotSink beginRestore(long index) {
+    return new SnapshotSink(this, createClearedState(index));
+  }
+
+  private static StateDigest createClearedState(long index) {
+    return new StateDigest(index, Digests.EMPTY_STATE, true);
   }
 
   void replaceState(SnapshotContent content, long byteCount) {

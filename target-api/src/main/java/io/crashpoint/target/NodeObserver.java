@@ -2,6 +2,7 @@ package io.crashpoint.target;
 
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.RecoveredState;
+import java.util.concurrent.CompletionStage;
 
 /** Receives what an adapter observes of its library. */
 public interface NodeObserver {
@@ -17,4 +18,16 @@ public interface NodeObserver {
 
   /** Reports that the library stopped itself. The incarnation ends. */
   void reportFailure(Throwable cause);
+
+  /**
+   * Reports a call of the library's method {@code name}, whose {@code outcome} the library promises
+   * to complete, normally or not: once faults have ended, and before a clean stop ends.
+   */
+  default void reportRequest(String name, CompletionStage<?> outcome) {}
+
+  /**
+   * Reports whether this incarnation counts in a bare majority, as it does by default. {@link
+   * Capability#PROGRESS_WITH_MAJORITY} is required only of a majority of such nodes.
+   */
+  default void reportQuorumEligibility(boolean eligible) {}
 }

@@ -10,6 +10,11 @@ public interface OperationCallback {
   /** The operation was refused, or its outcome is unknown. */
   void onFailure();
 
+  /** The operation failed, and the library promises that it has no effect, so a retry is safe. */
+  default void onRefusal() {
+    onFailure();
+  }
+
   /** Reports the outcome of {@code index} when that stage completes. */
   @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes reach this callback.
   default void reportOutcome(CompletionStage<Long> index) {

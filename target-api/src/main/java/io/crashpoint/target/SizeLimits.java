@@ -4,8 +4,8 @@ package io.crashpoint.target;
  * The largest sizes that a library claims to handle. Generated scenarios draw sizes up to them.
  *
  * @param maxCommandBytes the largest command; the library may refuse a larger one
- * @param maxSnapshotBytes the largest snapshot. A library that holds its snapshots in memory
- *     declares what fits a worker's heap many times
+ * @param maxSnapshotBytes the largest snapshot. A library that holds its snapshots in memory, or
+ *     compresses or encrypts them, declares what fits a worker's heap many times
  * @param maxChunkBytes the largest {@link NodeSettings#snapshotChunkBytes}
  * @param maxEntryCount the most entries to propose at once, or to append without a snapshot
  * @param maxChunkCount the most chunks of one snapshot

@@ -52,13 +52,18 @@ record SnapshotContent(StateDigest digest, Map<String, byte[]> values) {
     if (buffer.getInt(header.length - Integer.BYTES) != computeChecksum(header)) {
       return null;
     }
-    buffer.position(TOTAL_SIZE_OFFSET + Long.BYTES);
-    StateDigest digest = new StateDigest(buffer.getLong(), buffer.getLong(), buffer.get() != 0);
+    StateDigest digest = decodeState(buffer);
     Map<String, byte[]> values = new LinkedHashMap<>();
     for (int keyCount = buffer.getInt(); keyCount > 0; keyCount--) {
       values.put(Fields.getString(buffer), Fields.getBytes(buffer));
     }
     return new SnapshotContent(digest, values);
+  }
+
+  /** Returns the state in {@code header}, whose position is then at the key count. */
+  static StateDigest decodeState(ByteBuffer header) {
+    header.position(TOTAL_SIZE_OFFSET + Long.BYTES);
+    return new StateDigest(header.getLong(), header.getLong(), header.get() != 0);
   }
 
   private static int computeChecksum(byte[] header) {

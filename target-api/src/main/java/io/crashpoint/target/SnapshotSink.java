@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SnapshotSink {
   private final KeyValueStateMachine stateMachine;
+  private final @Nullable StateDigest emptyState;
   private ByteBuffer header = ByteBuffer.allocate(SnapshotContent.MIN_HEADER_BYTES);
   private int headerBytes = SnapshotContent.MIN_HEADER_BYTES;
   private long totalBytes;
@@ -19,7 +20,9 @@ public final class SnapshotSink {
   private @Nullable SnapshotContent content;
   private @Nullable SnapshotPadding padding;
 
-  SnapshotSink(KeyValueStateMachine stateMachine) {
+  /** {@code emptyState} is what a snapshot of zero bytes restores; null if that is damage. */
+  SnapshotSink(KeyValueStateMachine stateMachine, @Nullable StateDigest emptyState) {
+    this.emptyState = emptyState;
     this.stateMachine = stateMachine;
   }
 
@@ -53,6 +56,9 @@ public final class SnapshotSink {
    * intact.
    */
   public void finishRestore() {
+    if (byteCount == 0 && emptyState != null) {
+      content = new SnapshotContent(emptyState, new LinkedHashMap<>());
+    }
     SnapshotContent restored =
         content == null ? new SnapshotContent(StateDigest.EMPTY, new LinkedHashMap<>()) : content;
     if (content == null || damaged || byteCount != totalBytes) {

@@ -1,5 +1,6 @@
 package io.crashpoint.target;
 
+import io.crashpoint.trace.StateDigest;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,7 +8,7 @@ import java.util.List;
 /** Streams the bytes of one captured state. */
 public final class SnapshotSource {
   private final byte[] header;
-  private final long totalBytes;
+  private long totalBytes;
   private final SnapshotPadding padding;
   private long offset;
 
@@ -16,6 +17,14 @@ public final class SnapshotSource {
     ByteBuffer fields = ByteBuffer.wrap(header);
     totalBytes = fields.getLong(SnapshotContent.TOTAL_SIZE_OFFSET);
     padding = new SnapshotPadding(fields.getLong(SnapshotContent.DIGEST_OFFSET));
+  }
+
+  StateDigest getState() {
+    return SnapshotContent.decodeState(ByteBuffer.wrap(header));
+  }
+
+  void discardBytes() {
+    totalBytes = 0;
   }
 
   /** Returns the size of the whole snapshot. */

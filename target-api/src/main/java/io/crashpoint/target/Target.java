@@ -75,6 +75,15 @@ public interface Target {
   }
 
   /**
+   * Returns whether a node with {@code settings} leaves a majority undisturbed while only some of
+   * its links fail, which takes pre-vote and a leader that steps down without a quorum. Otherwise
+   * {@link Capability#PROGRESS_WITH_MAJORITY} is checked with that node isolated.
+   */
+  default boolean toleratesPartialPartitions(NodeSettings settings) {
+    return false;
+  }
+
+  /**
    * Returns the settings that may differ between nodes and change between starts: names of library
    * settings, {@code snapshot.chunk_bytes} and {@code snapshot.interval}.
    */

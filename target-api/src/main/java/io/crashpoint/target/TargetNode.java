@@ -35,6 +35,12 @@ public interface TargetNode {
    */
   default void changeVoters(long voters) {}
 
+  /** Asks a leader to add {@code node} as a member without a vote. The request may be refused. */
+  default void addLearner(int node) {}
+
+  /** Asks a leader to remove the learner {@code node}. The request may be refused. */
+  default void removeLearner(int node) {}
+
   /**
    * Asks for a snapshot of the applied state, followed by log compaction. The request may be
    * ignored.

@@ -2,8 +2,10 @@ package io.crashpoint.target;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.trace.Digests;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.zip.Deflater;
 import org.junit.jupiter.api.Test;
@@ -102,5 +104,20 @@ class KeyValueStateMachineTest {
                     .encode()))
         .isTrue();
     assertThat(stateMachine.getValue("key1")).isEqualTo(value);
+  }
+
+  @Test
+  void snapshotOfAClearedStateHasZeroBytes() {
+    KeyValueStateMachine cleared = createStateMachine(3);
+    cleared.applyCommand(4, Digests.CLEAR_COMMAND.getBytes(StandardCharsets.US_ASCII));
+    KeyValueStateMachine lagging = createStateMachine(2);
+
+    lagging.beginRestore(4).finishRestore();
+
+    assertThat(cleared.captureSnapshot(4).readBytes(ByteBuffer.allocate(8))).isEqualTo(-1);
+    assertThat(cleared.captureSnapshot(5).getTotalBytes()).isEqualTo(SNAPSHOT_BYTES);
+    assertThat(lagging.getDigest()).isEqualTo(cleared.getDigest());
+    assertThat(lagging.getValue("key1")).isNull();
+    assertThat(restoreSnapshot(new byte[0], 1).getDigest().intact()).isFalse();
   }
 }

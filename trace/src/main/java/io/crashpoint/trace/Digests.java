@@ -1,11 +1,19 @@
 package io.crashpoint.trace;
 
+import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32C;
 
 /** The hash functions that are part of the trace format. */
 public final class Digests {
   /** The digest of a state machine that has applied no command. */
   public static final long EMPTY_STATE = 0;
+
+  /** The ASCII command that empties a state machine. */
+  public static final String CLEAR_COMMAND = "crashpoint:clear";
+
+  /** The hash of {@link #CLEAR_COMMAND}. */
+  public static final long CLEAR_COMMAND_HASH =
+      hashCommand(CLEAR_COMMAND.getBytes(StandardCharsets.US_ASCII));
 
   private Digests() {}
 
@@ -21,10 +29,10 @@ public final class Digests {
 
   /**
    * Returns the digest of {@code stateDigest} after one more command. The result depends on the
-   * order of commands.
+   * order of the commands since the last {@link #CLEAR_COMMAND}.
    */
   public static long extendState(long stateDigest, long commandHash) {
-    return combine(stateDigest, commandHash);
+    return commandHash == CLEAR_COMMAND_HASH ? EMPTY_STATE : combine(stateDigest, commandHash);
   }
 
   /** Folds {@code value} into {@code hash} with the SplitMix64 finalizer. */

@@ -78,6 +78,9 @@ public sealed interface Event {
   /** Fact: a client call was refused or its outcome is unknown. */
   record ClientFailed(long callId) implements Event {}
 
+  /** Fact: a client was told that its command has no effect. No other call has that command. */
+  record WriteRefused(long callId, long commandHash) implements Event {}
+
   /** Fact: the state machine applied a command; {@code stateDigest} is its digest afterwards. */
   record Applied(long index, long commandHash, long stateDigest) implements Event {}
 

@@ -77,6 +77,8 @@ public final class TraceDigest implements EventSink {
       return mix(26, hashConfiguration(changed.configuration()));
     } else if (event instanceof Event.ConfigurationApplied applied) {
       return mix(mix(40, applied.index()), hashConfiguration(applied.configuration()));
+    } else if (event instanceof Event.WriteRefused refused) {
+      return mix(mix(41, refused.callId()), refused.commandHash());
     } else if (event instanceof Event.SnapshotSaved saved) {
       return mix(27, hashSnapshot(saved.snapshot()));
     } else if (event instanceof Event.InstallStarted started) {

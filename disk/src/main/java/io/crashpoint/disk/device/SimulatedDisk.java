@@ -95,6 +95,14 @@ public final class SimulatedDisk {
     return unsyncedShape.computeHash(volume, roleOfPath);
   }
 
+  /**
+   * Inverts a bit or, if {@code seed} is negative, zeroes a sector in a synced file; returns false
+   * if there is no such file.
+   */
+  public boolean damageFile(long seed) {
+    return volume.damageFile(seed);
+  }
+
   public ResourceUsage measureUsage() {
     return volume.measureUsage();
   }

@@ -13,6 +13,7 @@ import io.crashpoint.model.rules.ElectionRules;
 import io.crashpoint.model.rules.LifecycleRules;
 import io.crashpoint.model.rules.RecoveredHistory;
 import io.crashpoint.model.rules.RecoveryRules;
+import io.crashpoint.model.rules.RefusalRules;
 import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.History;
 import io.crashpoint.model.state.Membership;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks a trace against the protocol model, one event at a time. Not thread-safe. */
 public final class TraceValidator implements EventSink {
   private final Model model;
+  private final RefusalRules refusals = new RefusalRules();
   private final @Nullable NodeState[] nodes = new NodeState[NodeSet.MAX_NODE_COUNT];
   private final List<Violation> violations = new ArrayList<>();
 
@@ -94,6 +96,7 @@ public final class TraceValidator implements EventSink {
       } else if (model.complete) {
         outcomes.checkEvent(state, event);
       }
+      refusals.checkEvent(model, state, event);
     } catch (Model.Rejection rejection) {
       addViolation(rejection.violation);
       // The rejected event is treated as a gap, so that one defect does not hide the next.

@@ -3,6 +3,7 @@ package io.crashpoint.scenario.generation;
 import static io.crashpoint.scenario.step.Nodes.ALL;
 import static io.crashpoint.scenario.step.Nodes.LEADER;
 
+import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
@@ -54,6 +55,10 @@ final class DiskLossGenerator {
     Nodes voters = voterChanges.getVoters();
     Nodes node = random.drawNodes(voters, 1);
     steps.addStep(new Step.Heal(ALL));
+    if (!fullSize && random.drawPercent(15)) {
+      addRollbackOfNewLeader(node);
+      return;
+    }
     steps.addStepSometimes(30, new Step.Elect(node));
     Step copy = new Step.CopyDisk(node, drawEventCount());
     if (random.drawPercent(30)) {
@@ -97,6 +102,44 @@ final class DiskLossGenerator {
     steps.addStep(duringElection ? election : rollback);
     steps.addStepSometimes(50, new Step.Elect(node));
     steps.addStepSometimes(50, new Step.Redeliver(ALL, random.drawBetween(1, 24)));
+  }
+
+  /**
+   * The node forgets the election that it has just won, restarts several times, and receives the
+   * messages that led to that election again.
+   */
+  private void addRollbackOfNewLeader(Nodes node) {
+    Step pause =
+        new Step.Wait(
+            settings
+                .getValue(Setting.DISK_LATENCY)
+                .multipliedBy(12)
+                .plus(FaultEffect.DEFAULT_DOWNTIME));
+    steps.addWrites(3, true);
+    steps.addStep(new Step.CatchUp(node));
+    steps.addStep(new Step.CopyDisk(node, 0));
+    if (random.drawPercent(70)) {
+      steps.addStep(new Step.Transfer(node));
+      steps.addStep(
+          new Step.Wait(settings.getValue(Setting.NETWORK_DELAY).multipliedBy(3).dividedBy(2)));
+    }
+    steps.addStep(new Step.Elect(node));
+    steps.addStep(new Step.Isolate(node));
+    steps.addStep(new Step.Burst(1, node));
+    steps.addStep(pause);
+    steps.addStep(new Step.RollBackDisk(node, 0));
+    for (int restartCount = random.nextInt(4); restartCount > 0; restartCount--) {
+      steps.addStep(pause);
+      steps.addStep(new Step.Redeliver(node, 12, random.drawBetween(1, 11)));
+      steps.addStep(pause);
+      steps.addCrash(node, FaultEffect.DEFAULT_DOWNTIME);
+    }
+    steps.addStep(pause);
+    steps.addStepSometimes(50, new Step.Heal(node));
+    steps.addStep(new Step.Redeliver(node, random.drawBetween(1, 12)));
+    steps.addStep(new Step.Wait(steps.drawDuration()));
+    steps.addStep(new Step.Burst(1, node));
+    steps.addStep(new Step.Heal(ALL));
   }
 
   /** The node takes part in what one side of a partition decides, and returns on the other side. */

@@ -28,6 +28,9 @@ public record FocusedRun(Settings settings, int raceCount) {
           new Topic(12, Setting.LARGE_SIZE_PERCENT, 100),
           new Topic(12, Setting.CYCLE_PERCENT, 100),
           new Topic(6, Setting.LOAD_PERCENT, 100),
+          new Topic(5, Setting.MAJORITY_PERCENT, 100),
+          new Topic(1, Setting.STEADY_STATE_PERCENT, 100),
+          new Topic(2, Setting.LEARNER_CHANGES, 2),
           new Topic(2, Setting.IDLE_PERCENT, 100),
           new Topic(10, Setting.DISK_ROLLBACK_PERCENT, 100),
           new Topic(3, Setting.LOST_DISK_PERCENT, 100),
@@ -40,7 +43,10 @@ public record FocusedRun(Settings settings, int raceCount) {
   private static final Map<Setting<?>, List<Long>> CHOICES =
       Map.of(
           Setting.WRITES, List.of(2L, 6L),
-          Setting.VOTERS, List.of(3L, 3L, 3L, 3L, 3L, 3L, 3L, 4L, 5L, 5L),
+          Setting.VOTERS,
+              List.of(
+                  1L, 2L, 3L, 3L, 3L, 3L, 3L, 3L, 3L, 3L, 3L, 3L, 3L, 3L, 3L, 4L, 4L, 5L, 5L, 5L,
+                  5L),
           Setting.DISK_STALL_PERCENT, List.of(0L, 0L, 0L, 1L),
           Setting.CLOCK_SKEW_PERCENT, List.of(0L, 0L, 0L, 5L, 5L, 25L),
           Setting.LOSS_PERCENT, List.of(0L, 0L, 0L, 2L),

@@ -33,7 +33,7 @@ final class LeaderChangeGenerator {
    * sometimes several times in a row.
    */
   void addLeaderChange() {
-    switch (random.nextInt(8)) {
+    switch (random.nextInt(9)) {
       case 0 -> steps.addStep(new Step.Transfer(voterChanges.drawVoter()));
       case 1 -> steps.addStep(new Step.Elect(voterChanges.drawVoter()));
       case 2 -> {
@@ -48,6 +48,7 @@ final class LeaderChangeGenerator {
         steps.addCrash(LEADER, steps.drawDuration());
       }
       case 3 -> addReturningLeader();
+      case 4 -> addLateResponses();
       default -> {
         do {
           addDeposedLeader();
@@ -70,6 +71,28 @@ final class LeaderChangeGenerator {
     steps.addStep(new Step.Heal(node));
     steps.addStep(new Step.Elect(node));
     addDeposedLeader();
+  }
+
+  /**
+   * A leader's requests are answered, but the responses arrive only after its successor has saved a
+   * write, and between further requests of clients.
+   */
+  private void addLateResponses() {
+    Nodes node = voterChanges.drawVoter();
+    Step requests = new Step.Burst(random.drawBetween(1, 3), node, random.drawPercent(70));
+    steps.addStep(new Step.Elect(node));
+    steps.addWrites(2, true);
+    steps.addStep(new Step.Block(ALL, node));
+    steps.addStep(requests);
+    steps.addStep(new Step.Wait(settings.getValue(Setting.NETWORK_DELAY).multipliedBy(2)));
+    steps.addStep(new Step.Isolate(node));
+    steps.addStep(new Step.Elect(ALL));
+    steps.addStep(new Step.Write(1));
+    steps.addStep(requests);
+    steps.addStep(new Step.DeliverLate(node));
+    steps.addStep(new Step.Wait(settings.getValue(Setting.NETWORK_DELAY)));
+    steps.addStep(requests);
+    steps.addStep(new Step.Heal(ALL));
   }
 
   private void addDeposedLeader() {

@@ -1,5 +1,6 @@
 package io.crashpoint.scenario.generation;
 
+import io.crashpoint.disk.DiskModel;
 import io.crashpoint.scenario.step.ChangeStage;
 import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.PhaseFilter;
@@ -24,6 +25,7 @@ final class LifecycleGenerator {
   private final VoterChangeGenerator voterChanges;
   private final SortedMap<String, List<String>> changeableChoices;
   private final boolean cleanStops;
+  private final boolean latentDamage;
 
   LifecycleGenerator(
       Settings settings,
@@ -37,6 +39,8 @@ final class LifecycleGenerator {
     this.voterChanges = voterChanges;
     changeableChoices = profile.listChangeableChoices(settings);
     cleanStops = profile.target().getCapabilities().contains(Capability.CLEAN_STOP);
+    latentDamage =
+        settings.getDiskModel() == DiskModel.CORRUPT && profile.isPermitted(Setting.INSTALLS);
   }
 
   List<Runnable> listTemplates() {
@@ -46,7 +50,8 @@ final class LifecycleGenerator {
     templates.addAll(
         Collections.nCopies(
             settings.getInt(Setting.STATE_MACHINE_ERRORS), this::addStateMachineError));
-    if (!changeableChoices.isEmpty()) {
+    templates.addAll(Collections.nCopies(settings.getInt(Setting.LEARNER_CHANGES), this::addLearnerChange));
+if (!changeableChoices.isEmpty()) {
       templates.addAll(
           Collections.nCopies(settings.getInt(Setting.RECONFIGURATIONS), this::addReconfiguration));
     }
@@ -61,6 +66,9 @@ final class LifecycleGenerator {
     }
     if (random.drawPercent(settings.getLong(Setting.IDLE_PERCENT))) {
       templates.add(this::addIdlePeriod);
+    }
+    if (latentDamage && random.nextBoolean()) {
+      templates.add(this::addLatentDamage);
     }
     return templates;
   }
@@ -184,7 +192,52 @@ final class LifecycleGenerator {
     steps.addStep(new Step.CatchUp(node));
   }
 
-  private void addStateMachineError() {
+  /** A running node's data is damaged, and the first to read it is a transfer to a lagging peer. */
+  private void addLatentDamage() {
+    Nodes node = voterChanges.drawVoter();
+    if (random.drawPercent(70)) {
+      steps.addLag(node);
+    } else {
+      steps.addStep(new Step.Isolate(node));
+      steps.addWrites(24, true);
+    }
+    steps.addStep(new Step.DamageDisk(Nodes.LEADER));
+    steps.addStep(new Step.Heal(node));
+    steps.addStep(new Step.CatchUp(node));
+  }
+
+    /** Learners that stay are part of the later templates, whose voter changes may promote them. */
+  private void addLearnerChange() {
+    Nodes spares = Nodes.createRange(settings.getNodeCount()).minus(voterChanges.getVoters());
+    Nodes learners = random.drawNodes(spares, 1 + random.nextInt(2));
+    if (learners.isEmpty()) {
+      return;
+    }
+    steps.addStep(new Step.ChangeLearners(learners, false));
+    steps.addStepSometimes(70, new Step.CatchUp(learners));
+    switch (random.nextInt(4)) {
+      case 0 -> steps.addLag(learners);
+      case 1 -> steps.addStep(new Step.Snapshot(Nodes.ALL));
+      case 2 -> steps.addStep(new Step.Transfer(learners));
+      default -> {
+        // The learners must not complete a quorum for a commit, a read or an election.
+        steps.addStep(
+            new Step.Isolate(
+                learners.plus(random.drawPercent(70) ? Nodes.LEADER : voterChanges.drawVoter())));
+        steps.addWrites(8, false);
+        steps.addStep(new Step.Wait(steps.drawElectionSpan()));
+      }
+    }
+    if (settings.getLong(Setting.CRASHES) > 0 && random.nextBoolean()) {
+      steps.addCrash(random.nextBoolean() ? learners : Nodes.LEADER, steps.drawDuration());
+    }
+    steps.addStep(new Step.Heal(Nodes.ALL));
+    steps.addWrites(4, true);
+    steps.addStepSometimes(
+        30, new Step.ChangeLearners(random.drawNodes(spares, random.nextInt(2)), false));
+  }
+
+private void addStateMachineError() {
     boolean snapshots = random.nextBoolean();
     steps.addStep(
         new Step.FailStateMachine(

@@ -29,7 +29,7 @@ final class LoadGenerator {
    */
   void addLargeWrites() {
     Nodes node = voterChanges.drawVoter();
-    boolean lagging = random.nextBoolean();
+    boolean lagging = random.drawPercent(plan.entryCount() > 1 ? 75 : 50);
     steps.addStep(new Step.Heal(ALL));
     if (lagging) {
       boolean diverged = random.drawPercent(25);
@@ -57,6 +57,22 @@ final class LoadGenerator {
     }
     steps.addWrites(4, true);
     steps.addStepSometimes(snapshotFirst ? 0 : 50, new Step.Snapshot(ALL));
+  }
+
+  /** One snapshot is written, sent, installed, and loaded by a recovery. */
+  void addSingleSnapshot() {
+    Nodes node = voterChanges.drawVoter();
+    Nodes others = voterChanges.getVoters().minus(node);
+    steps.addStep(new Step.Elect(others.isEmpty() ? node : others));
+    steps.addStep(new Step.Write(4));
+    steps.addStep(new Step.Isolate(node));
+    steps.addStep(new Step.Write(64));
+    steps.addStep(new Step.Snapshot(LEADER));
+    steps.addStep(new Step.Heal(node));
+    steps.addStep(new Step.CatchUp(node));
+    if (plan.settings().getLong(Setting.CRASHES) > 0) {
+      steps.addCrash(node, steps.drawDuration());
+    }
   }
 
   /** A node and its links are slow, but work, for some election timeouts. */

@@ -40,25 +40,24 @@ record ResolvedProfile(
   /** A model that excuses failures is drawn this many times less often than each other model. */
   private static final int SOUND_MODEL_WEIGHT = 4;
 
-  /** The capabilities without which a setting defaults to 0. */
+  /** The capabilities without which a setting defaults to its simplest value. */
   private static final Map<Setting<Long>, Set<Capability>> REQUIRED_CAPABILITIES =
-      Map.of(
-          Setting.IO_ERRORS,
-          Set.of(Capability.IO_ERROR_HANDLING),
-          Setting.RESOURCE_LIMITS,
-          Set.of(Capability.IO_ERROR_HANDLING),
-          Setting.LOST_DISK_PERCENT,
-          Set.of(Capability.LOST_DISK_RECOVERY),
-          Setting.DISK_ROLLBACK_PERCENT,
-          Set.of(Capability.DISK_ROLLBACK_RECOVERY),
-          Setting.CLEAN_STOPS,
-          Set.of(Capability.CLEAN_STOP),
-          Setting.CLOCK_JUMPS,
-          Set.of(Capability.WALL_CLOCK_JUMPS),
-          Setting.STATE_MACHINE_ERRORS,
-          Set.of(Capability.STATE_MACHINE_ERROR_HANDLING),
-          Setting.REJOIN_PERCENT,
-          Set.of(Capability.REJOIN_AFTER_REMOVAL, Capability.LOST_DISK_RECOVERY));
+      Map.ofEntries(
+          Map.entry(Setting.IO_ERRORS, Set.of(Capability.IO_ERROR_HANDLING)),
+          Map.entry(Setting.RESOURCE_LIMITS, Set.of(Capability.IO_ERROR_HANDLING)),
+          Map.entry(Setting.LOST_DISK_PERCENT, Set.of(Capability.LOST_DISK_RECOVERY)),
+          Map.entry(Setting.DISK_ROLLBACK_PERCENT, Set.of(Capability.DISK_ROLLBACK_RECOVERY)),
+          Map.entry(Setting.CLEAN_STOPS, Set.of(Capability.CLEAN_STOP)),
+          Map.entry(Setting.CLOCK_JUMPS, Set.of(Capability.WALL_CLOCK_JUMPS)),
+          Map.entry(Setting.STATE_MACHINE_ERRORS, Set.of(Capability.STATE_MACHINE_ERROR_HANDLING)),
+          Map.entry(
+              Setting.REJOIN_PERCENT,
+              Set.of(Capability.REJOIN_AFTER_REMOVAL, Capability.LOST_DISK_RECOVERY)),
+          Map.entry(Setting.DEGENERATE_PERCENT, Set.of(Capability.ARBITRARY_COMMANDS)),
+          Map.entry(Setting.CLOCK_ORIGIN, Set.of(Capability.ANY_CLOCK_ORIGIN)),
+          Map.entry(Setting.LEARNER_CHANGES, Set.of(Capability.LEARNERS)),
+          Map.entry(Setting.MAJORITY_PERCENT, Set.of(Capability.PROGRESS_WITH_MAJORITY)),
+          Map.entry(Setting.STEADY_STATE_PERCENT, Set.of(Capability.STEADY_STATE)));
 
   /**
    * Returns the profile for runs without an upgrade, and then for each of {@code earlierTargets}.
@@ -187,10 +186,13 @@ record ResolvedProfile(
                       .stream())
           .toList();
     }
+    if (setting == Setting.VOTERS && !target.getCapabilities().contains(Capability.SMALL_GROUPS)) {
+      return profile.getChoices(Setting.VOTERS).stream().filter(count -> count >= 3).toList();
+    }
     boolean unsupported =
         !target
             .getCapabilities()
             .containsAll(REQUIRED_CAPABILITIES.getOrDefault(setting, Set.of()));
-    return unsupported ? List.of(0L) : profile.getChoices(setting);
+    return unsupported ? List.of(Settings.SIMPLEST.getValue(setting)) : profile.getChoices(setting);
   }
 }

@@ -55,6 +55,12 @@ final class ResourceGenerator {
     int work = random.nextInt(4);
     if (work == 0) {
       steps.addLag(node);
+    } else if (work == 2 && random.nextBoolean()) {
+      // Usage peaks when a snapshot is complete and its predecessor still exists.
+      steps.addStep(new Step.Snapshot(node));
+      steps.addWrites(4, true);
+      steps.addStep(new Step.CatchUp(node));
+      steps.addStep(new Step.Snapshot(node));
     }
     Duration duration = steps.addResourceLimit(limited);
     switch (work) {

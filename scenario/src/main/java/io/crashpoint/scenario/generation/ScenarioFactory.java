@@ -111,7 +111,7 @@ public final class ScenarioFactory {
     SizePlan plan =
         script == null
             ? new SizePlanner(profile, resolved.target(), settings, library, seed).drawPlan()
-            : new SizePlan(settings, library, 0, 0, false);
+            : new SizePlan(settings, library, 0, 0, false, false);
     settings = plan.settings();
     List<Step> steps =
         new ArrayList<>(

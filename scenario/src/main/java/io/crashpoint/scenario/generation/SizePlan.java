@@ -12,10 +12,12 @@ import java.util.SortedMap;
  * @param entryCount the number of commands of {@code commandBytes}, or else of small ones in a long
  *     series; 0 for none
  * @param underLoad whether the run ends with a catch-up under load
+ * @param hugeSnapshot whether snapshots are so large that the run takes only one
  */
 record SizePlan(
     Settings settings,
     SortedMap<String, String> library,
     long commandBytes,
     long entryCount,
-    boolean underLoad) {}
+    boolean underLoad,
+    boolean hugeSnapshot) {}

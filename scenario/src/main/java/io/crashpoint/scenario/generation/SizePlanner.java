@@ -26,8 +26,12 @@ final class SizePlanner {
   private static final long MAX_CHUNK_COUNT = 70_000;
   private static final long MIN_CHUNK_BYTES = 64;
 
-  /** Larger snapshots take seconds of CPU time, so they need a profile of their own. */
   private static final long MAX_SNAPSHOT_BYTES = 64 << 20;
+
+  /** The share of large snapshots that exceed 32-bit offsets. Each takes seconds of CPU time. */
+  private static final int HUGE_SNAPSHOT_PERCENT = 1;
+
+  private static final long HUGE_CHUNK_BYTES = 1 << 20;
 
   /** The chunk count that a large state needs at most, where the chunk size is free. */
   private static final long FEW_CHUNK_COUNT = 32;
@@ -51,6 +55,7 @@ final class SizePlanner {
   private Settings settings;
   private long commandBytes;
   private long entryCount;
+  private boolean hugeSnapshot;
 
   SizePlanner(
       Profile profile,
@@ -70,11 +75,14 @@ final class SizePlanner {
     boolean underLoad = false;
     if (random.drawPercent(settings.getLong(Setting.LARGE_SIZE_PERCENT))) {
       enlargeQuantity();
+      if (!isGiven(Setting.ENCODED_MESSAGES)) {
+        settings = settings.withValue(Setting.ENCODED_MESSAGES, true);
+      }
     } else if (random.drawPercent(settings.getLong(Setting.LOAD_PERCENT)) && isLoadSupported()) {
       underLoad = true;
       prepareLoad();
     }
-    return new SizePlan(settings, library, commandBytes, entryCount, underLoad);
+    return new SizePlan(settings, library, commandBytes, entryCount, underLoad, hugeSnapshot);
   }
 
   /** A reconfiguration could undo the load settings, and an earlier build makes no claim. */
@@ -117,7 +125,11 @@ final class SizePlanner {
     if (entryCount > 1 && random.nextBoolean()) {
       entryCount++;
     }
-    if (batchBytes == maximum) {
+    if (batchBytes >= maximum - 1 && random.drawPercent(40)) {
+      // Together they exceed what a message or a file that was sized for one command can hold.
+      entryCount = random.drawBetween(2, 3);
+      commandBytes = Math.max(MIN_CHUNK_BYTES, maximum * 5 / 4 / entryCount);
+    } else if (batchBytes == maximum) {
       entryCount = 1;
       commandBytes = maximum + (random.drawPercent(15) ? 1 : 0);
     }
@@ -157,6 +169,17 @@ final class SizePlanner {
 
   /** The snapshot, or its chunk, gets the drawn size. A third end at or next to a chunk's end. */
   private void enlargeSnapshots() {
+    long hugeBytes =
+        (1L << (random.drawPercent(80) ? 31 : 32))
+            + random.drawBetween(HUGE_CHUNK_BYTES, 4 * HUGE_CHUNK_BYTES);
+    if (random.drawPercent(HUGE_SNAPSHOT_PERCENT)
+        && hugeBytes <= limits.maxSnapshotBytes()
+        && HUGE_CHUNK_BYTES <= limits.maxChunkBytes()) {
+      hugeSnapshot = true;
+      shortenRun();
+      setSnapshotSize(hugeBytes, HUGE_CHUNK_BYTES);
+      return;
+    }
     long maximum = Math.min(MAX_SNAPSHOT_BYTES, limits.maxSnapshotBytes());
     long bytes = createDistribution().drawValue(4096, maximum, DOUBLING_SNAPSHOT_BYTES);
     long chunkCount = random.nextBoolean() ? 1 : random.drawBetween(2, FEW_CHUNK_COUNT);

@@ -38,6 +38,10 @@ final class StepGenerator {
   }
 
   List<Step> generateSteps(ResolvedProfile profile, int raceCount) {
+    if (plan.hugeSnapshot()) {
+      loads.addSingleSnapshot();
+      return steps.getSteps();
+    }
     InstallGenerator installs = new InstallGenerator(settings, random, steps, voterChanges);
     LeaderChangeGenerator leaderChanges =
         new LeaderChangeGenerator(settings, random, steps, voterChanges);
@@ -73,6 +77,7 @@ final class StepGenerator {
           new RaceGenerator(plan, random, steps, voterChanges, lifecycle, profile);
       templates.addAll(Collections.nCopies(raceCount, races::addRace));
     }
+    
     if (plan.entryCount() > 0) {
       templates.add(loads::addLargeWrites);
     }
@@ -93,6 +98,11 @@ final class StepGenerator {
     }
     if (plan.underLoad()) {
       loads.addCatchUpUnderLoad();
+    } else if (random.drawPercent(settings.getLong(Setting.MAJORITY_PERCENT))) {
+      new MajorityGenerator(settings, random, steps, voterChanges).addMinorityFailure();
+    }
+    if (random.drawPercent(settings.getLong(Setting.STEADY_STATE_PERCENT))) {
+      steps.addStep(new Step.CheckSteadyState());
     }
     return steps.getSteps();
   }

@@ -46,11 +46,24 @@ public enum Action {
       Step.SettleUnderLoad.class,
       "Ends all faults while writes and snapshots continue. Every member must catch up in a bounded number of installs, and a change to `voters`, if given, must commit.",
       Parameter.VOTERS),
+  SETTLE_MAJORITY(
+      Step.SettleMajority.class,
+      "Ends all faults, except that the nodes in `without` keep their failed links and are not restarted. If the others are a quorum, they must save a write and answer a read.",
+      Parameter.WITHOUT),
+  CHECK_STEADY_STATE(
+      Step.CheckSteadyState.class,
+      "Ends all faults. A leader must then stay in office while the cluster is idle, every member must take a requested snapshot, and a requested leadership transfer must happen."),
+  CHANGE_LEARNERS(
+      Step.ChangeLearners.class,
+      "Adds and removes learners until they are `learners`, except those that are voters.",
+      Parameter.LEARNERS,
+      Parameter.OPTIONAL),
   BURST(
       Step.Burst.class,
-      "Sends `count` writes to each of `nodes` at once, and does not wait.",
+      "Sends `count` writes, or `reads`, to each of `nodes` at once, and does not wait.",
       COUNT,
-      NODES),
+      NODES,
+      Parameter.READS),
   WAIT(Step.Wait.class, "Lets `duration` pass.", DURATION),
   WAIT_FOR(
       Step.WaitFor.class,
@@ -92,9 +105,10 @@ public enum Action {
       NODES),
   REDELIVER(
       Step.Redeliver.class,
-      "Delivers the last snapshot transfer and the last `count` other messages, without heartbeats, to `nodes` again.",
+      "Delivers the last snapshot transfer and the last `count` other messages, without heartbeats, to `nodes` again, except the newest `skip_count` of those messages.",
       NODES,
-      COUNT),
+      COUNT,
+      Parameter.SKIP_COUNT),
   DELIVER_LATE(
       Step.DeliverLate.class,
       "Delivers the messages for `nodes` that `isolate` and `block` have dropped: of each kind, the first four and the last four.",
@@ -165,6 +179,10 @@ public enum Action {
       NODES,
       Parameter.FREE_COUNT,
       DURATION),
+  DAMAGE_DISK(
+      Step.DamageDisk.class,
+      "Inverts a bit or zeroes a sector in one synced file of each of `nodes`, which keep running. It needs `disk.model: corrupt`.",
+      NODES),
   CALL_IN_RECOVERY(
       Step.CallInRecovery.class,
       "During the next recovery of each of `nodes`, sends it up to `count` rounds of a write, a read, a snapshot request and a late message.",

@@ -16,6 +16,10 @@ public record Parameter<T>(String key, ValueType<T> type, T defaultValue) {
       new Parameter<>("bytes", ValueType.createSize(64, 1 << 28), 1L << 20);
   public static final Parameter<Nodes> VOTERS =
       new Parameter<>("voters", ValueType.NODES, Nodes.NONE);
+  public static final Parameter<Nodes> LEARNERS =
+      new Parameter<>("learners", ValueType.NODES, Nodes.NONE);
+  public static final Parameter<Long> SKIP_COUNT =
+      new Parameter<>("skip_count", ValueType.createInteger(0, 10_000_000), 0L);
   public static final Parameter<Duration> DELAY =
       new Parameter<>("delay", ValueType.DURATION, Duration.ofMillis(20));
   public static final Parameter<Duration> DURATION =
@@ -40,6 +44,7 @@ public record Parameter<T>(String key, ValueType<T> type, T defaultValue) {
       new Parameter<>("at_call", ValueType.createInteger(0, 1_000_000_000), 0L);
   public static final Parameter<Long> AFTER_EVENTS =
       new Parameter<>("after_events", ValueType.createInteger(0, 1_000_000_000), 0L);
+  public static final Parameter<Boolean> READS = new Parameter<>("reads", ValueType.BOOLEAN, false);
   public static final Parameter<Boolean> SNAPSHOTS =
       new Parameter<>("snapshots", ValueType.BOOLEAN, false);
   public static final Parameter<Boolean> OLDER_COPY =

@@ -38,8 +38,8 @@ public final class Setting<T> {
       new Setting<>(
           "cluster.voters",
           createInteger(1, 9),
-          "3 | 3 3 3 3 4 5 5 | 3 5 5",
-          "Initial voters, named from A.");
+          "3 | 1 2 3 3 3 3 3 3 3 3 4 4 5 5 5 5 | 3 5 5",
+          "Initial voters, named from A. The defaults below 3 need the target's support.");
   public static final Setting<Long> SPARES =
       new Setting<>(
           "cluster.spares", createInteger(0, 9), "2", "Further nodes that a voter change may add.");
@@ -363,6 +363,48 @@ public final class Setting<T> {
           SwitchFilter.TYPE,
           "all",
           "The preemptions that take place. The shrinker writes it into a finding file.");
+
+  public static final Setting<Boolean> ENCODED_MESSAGES =
+      new Setting<>(
+          "network.encoded",
+          BOOLEAN,
+          "false | false false true | false",
+          "Passes each message through the target's `PayloadCodec`, if it has one. Runs with a large size default to true.");
+
+  public static final Setting<Long> DEGENERATE_PERCENT =
+      new Setting<>(
+          "traffic.degenerate_percent",
+          PERCENT,
+          "0 | 0 0 0 0 10 60 | 0",
+          "Share of commands that are empty, one repeated byte, a copy of the previous one, or that empty the state, if the target supports them.");
+
+  public static final Setting<Long> CLOCK_ORIGIN =
+      new Setting<>(
+          "clock.origin_millis",
+          createInteger(-1_000_000_000_000L, 4_000_000_000_000L),
+          "1000000000 | 1000000000 1000000000 -300000 2147183648 4294667296 1800000000000 | 1000000000",
+          "Lowest value of a monotonic clock at the start. The other defaults need the target's support.");
+
+  public static final Setting<Long> LEARNER_CHANGES =
+      new Setting<>(
+          "faults.learner_changes",
+          createInteger(0, 1_000),
+          "0 | 0 0 0 0 0 0 0 1 | 0",
+          "Times that a spare joins as a learner, if the target supports it. It then lags, restarts, is promoted or leaves.");
+
+  public static final Setting<Long> MAJORITY_PERCENT =
+      new Setting<>(
+          "faults.majority_percent",
+          PERCENT,
+          "0 | 20 | 0",
+          "Share of runs that end with `settle_majority`, if the target supports it.");
+
+  public static final Setting<Long> STEADY_STATE_PERCENT =
+      new Setting<>(
+          "faults.steady_state_percent",
+          PERCENT,
+          "0 | 5 | 0",
+          "Share of runs that end with `check_steady_state`, if the target supports it.");
 
   private final int index;
   private final String key;

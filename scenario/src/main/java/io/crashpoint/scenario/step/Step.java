@@ -90,11 +90,24 @@ public sealed interface Step {
   /** See {@link Action#SETTLE_UNDER_LOAD}. */
   record SettleUnderLoad(Nodes voters) implements Step {}
 
+  /** See {@link Action#SETTLE_MAJORITY}. */
+  record SettleMajority(Nodes without) implements Step {}
+
+  /** See {@link Action#CHECK_STEADY_STATE}. */
+  record CheckSteadyState() implements Step {}
+
+  /** See {@link Action#CHANGE_LEARNERS}. */
+  record ChangeLearners(Nodes learners, boolean optional) implements Step {}
+
   /** See {@link Action#BURST}. */
-  record Burst(long count, Nodes nodes) implements Counted, Targeted {
+  record Burst(long count, Nodes nodes, boolean reads) implements Counted, Targeted {
+    public Burst(long count, Nodes nodes) {
+      this(count, nodes, false);
+    }
+
     @Override
     public Burst withCount(long otherCount) {
-      return new Burst(otherCount, nodes);
+      return new Burst(otherCount, nodes, reads);
     }
   }
 
@@ -160,10 +173,14 @@ public sealed interface Step {
   record Heal(Nodes nodes) implements Targeted {}
 
   /** See {@link Action#REDELIVER}. */
-  record Redeliver(Nodes nodes, long count) implements Counted, Targeted {
+  record Redeliver(Nodes nodes, long count, long skipCount) implements Counted, Targeted {
+    public Redeliver(Nodes nodes, long count) {
+      this(nodes, count, 0);
+    }
+
     @Override
     public Redeliver withCount(long otherCount) {
-      return new Redeliver(nodes, otherCount);
+      return new Redeliver(nodes, otherCount, skipCount);
     }
   }
 
@@ -287,6 +304,9 @@ public sealed interface Step {
 
   /** See {@link Action#LIMIT_DESCRIPTORS}. */
   record LimitDescriptors(Nodes nodes, long freeCount, Duration duration) implements Lifecycle {}
+
+  /** See {@link Action#DAMAGE_DISK}. */
+  record DamageDisk(Nodes nodes) implements Lifecycle {}
 
   /** See {@link Action#CALL_IN_RECOVERY}. */
   record CallInRecovery(Nodes nodes, long count) implements Lifecycle {}

@@ -19,8 +19,10 @@ class ImpliedSituationsTest {
 
   @Test
   void thresholdCountsOnlyTheRunsThatAsk() {
-    assertThat(listWithoutInstalls("faults: {installs: [0, 1]}", 399)).isEmpty();
-    assertThat(listWithoutInstalls("faults: {installs: [0, 1]}", 400)).hasSize(1);
+    String text = "cluster: {voters: 3}\nfaults: {installs: [0, 1]}";
+
+    assertThat(listWithoutInstalls(text, 399)).isEmpty();
+    assertThat(listWithoutInstalls(text, 400)).hasSize(1);
   }
 
   @Test

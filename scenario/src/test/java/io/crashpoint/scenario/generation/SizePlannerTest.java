@@ -63,6 +63,29 @@ class SizePlannerTest {
   }
 
   @Test
+  void fewSnapshotsExceed32BitOffsetsAndTheirRunsTakeOnlyOne() {
+    Target unlimited =
+        new TestTarget() {
+          @Override
+          public SizeLimits getSizeLimits() {
+            return new SizeLimits(0, Long.MAX_VALUE, 1 << 20, 0);
+          }
+        };
+
+    assertThat(listScenarios(LARGE, unlimited))
+        .filteredOn(run -> run.settings().getLong(Setting.SNAPSHOT_BYTES) > 1L << 31)
+        .hasSizeBetween(5, 30)
+        .anyMatch(run -> run.settings().getLong(Setting.SNAPSHOT_BYTES) > 1L << 32)
+        .allMatch(run -> run.steps().stream().filter(Step.Snapshot.class::isInstance).count() == 1);
+  }
+
+  @Test
+  void severalCommandsTogetherExceedTheLimit() {
+    assertThat(listSteps(LARGE, TARGET, Step.WriteSized.class))
+        .anyMatch(write -> write.bytes() * write.count() == MAX_COMMAND_BYTES * 5L / 4);
+  }
+
+  @Test
   void givenSettingsAreKept() {
     String text = "traffic: {large_size_percent: 50, value_bytes: 9}\nsnapshot: {bytes: 3KB}";
 

@@ -14,6 +14,7 @@ import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.workload.WorkloadDriver;
 import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +50,7 @@ public final class Cluster {
         IntStream.range(0, context.scenario().settings().getNodeCount())
             .mapToObj(id -> new ClusterNode(this, context, recorder, id))
             .toList();
+    network.getStormDetector().setListener(this::reportStorm);
     faultInjector = new FaultInjector(context.scenario().faults());
     stateMachineFaults = new StateMachineFaults(faultInjector);
     diskFaults = new DiskFaults(context, recorder, faultInjector);
@@ -124,6 +126,14 @@ public final class Cluster {
 
   void reportWorkload(ClusterNode node, WorkloadDriver.Observation observation) {
     workloadListener.accept(node, observation);
+  }
+
+  private void reportStorm(int sender) {
+    String problem = "the messages in flight multiplied without bound";
+    ClusterNode node = getNode(sender);
+    node.withIncarnation(
+        incarnation ->
+            node.handleFailure(Event.FailureKind.STALLED, new FailureCause(problem, problem)));
   }
 
   void reportRestart(int node) {

@@ -146,7 +146,11 @@ public final class ClusterNode implements IncarnationHost {
   }
 
   private void exitProcess(Incarnation stopping, long downtimeMicros) {
-    if (stopping.isAlive()) {
+    String problem = stopping.getPendingRequests().describeOldest();
+    if (stopping.isAlive() && problem != null) {
+      handleFailure(
+          Event.FailureKind.STALLED, new FailureCause(problem + " before its stop ended", problem));
+    } else if (stopping.isAlive()) {
       DiskState state = stopping.endProcess();
       recorder.getStatistics().noteSituation(Situation.CLEAN_STOP, true);
       recordEvent(new Event.Crashed(false));
@@ -315,6 +319,11 @@ public final class ClusterNode implements IncarnationHost {
     }
   }
 
+  /** Returns the current incarnation, or null if the node is down. */
+  public @Nullable Incarnation findIncarnation() {
+    return isRunning() ? incarnation : null;
+  }
+
   /** Calls the library on its protocol executor, if the node is running. */
   public void submitCall(Consumer<TargetNode> call) {
     withIncarnation(current -> current.submitCall(call));
@@ -397,6 +406,10 @@ public final class ClusterNode implements IncarnationHost {
   /** Returns whether a storage call of the latest incarnation failed. */
   public boolean wasIoErrorInjected() {
     return storage.wasIoErrorInjected();
+  }
+
+  public void markCorrupted() {
+    corrupted = true;
   }
 
   public boolean isCorrupted() {

@@ -19,6 +19,7 @@ final class NodeTransport {
   private final Recorder recorder;
   private final ClusterNode node;
   private final boolean upgrading;
+  private final boolean encoded;
 
   NodeTransport(RunContext context, Network network, Recorder recorder, ClusterNode node) {
     this.context = context;
@@ -26,12 +27,14 @@ final class NodeTransport {
     this.recorder = recorder;
     this.node = node;
     upgrading = context.getSetting(Setting.UPGRADE_FROM) != 0;
+    encoded = context.scenario().settings().getValue(Setting.ENCODED_MESSAGES);
   }
 
   void sendMessage(int receiver, Object payload, Message message, long departureMicros) {
     long messageId = network.createMessageId();
     node.recordEvent(new Event.MessageSent(messageId, receiver, message));
-    Object sent = upgrading ? new BuildPayload(node.getRunningTarget(), payload) : payload;
+    Object sent =
+        upgrading || encoded ? new BuildPayload(node.getRunningTarget(), payload) : payload;
     long delayMicros =
         RetryThrottle.computeDelayMicros(context, recorder.getStatistics().getQuietMessageCount());
     network.sendPacket(
@@ -57,7 +60,7 @@ final class NodeTransport {
     if (payload instanceof BuildPayload tagged) {
       Target receiver = node.getRunningTarget();
       recorder.getStatistics().noteSituation(Situation.MIXED_BUILDS, tagged.sender() != receiver);
-      return tagged.convertPayload(receiver);
+      return tagged.convertPayload(receiver, encoded);
     }
     return payload;
   }

@@ -36,6 +36,11 @@ public final class ResourceLimits {
     descriptorLimitEndMicros = 0;
   }
 
+  /** Returns the disk's capacity at this time. */
+  public long getCapacityBytes() {
+    return queue.getNowMicros() < capacityEndMicros ? capacityBytes : Long.MAX_VALUE;
+  }
+
   /** Returns the error of a {@code call} that would exceed a limit, or null. */
   @Nullable IoFault findError(StorageCall call, SimulatedDisk disk) {
     if (queue.getNowMicros() < descriptorLimitEndMicros

@@ -10,6 +10,7 @@ import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.Incarnation;
+import io.crashpoint.simulator.node.PendingRequests;
 import io.crashpoint.simulator.node.StallDiagnosis;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.recording.RunStatistics;
@@ -54,6 +55,7 @@ public final class LivenessCheck {
   private long retryTerm;
   private long retryCount;
   private boolean restartRequired;
+  private Nodes healthyNodes = Nodes.ALL;
 
   public LivenessCheck(RunContext context, Cluster cluster, Clients clients, Recorder recorder) {
     this.context = context;
@@ -87,6 +89,7 @@ public final class LivenessCheck {
       cluster.getNodes().stream()
           .filter(ClusterNode::wasDiskReplaced)
           .forEach(this::requireQuorumWith);
+      cluster.getNodes().forEach(node -> requireCompletion(node, bound));
     }
     cluster.setSettling(false);
     if (restartRequired) {
@@ -95,10 +98,17 @@ public final class LivenessCheck {
   }
 
   void endFaults() {
+    cluster.getNetwork().healNodes(cluster.resolveNodes(Nodes.ALL));
+    endFaults(Nodes.ALL);
+  }
+
+  /** The nodes other than {@code nodes} keep their failed links, and are not restarted. */
+  void endFaults(Nodes nodes) {
+    healthyNodes = nodes;
     cluster.setSettling(true);
     cluster.disarmSteps();
     clients.dropBacklog();
-    cluster.getNetwork().healNodes(cluster.resolveNodes(Nodes.ALL));
+    cluster.getNetwork().connectNodes(cluster.resolveNodes(nodes));
     cluster.getNetwork().getSlowdowns().endAll();
   }
 
@@ -136,7 +146,7 @@ public final class LivenessCheck {
    * Restarts nodes that are down and runs {@code action}, each heartbeat interval. A message storm
    * ends the wait like a timeout, before it exhausts the run's events.
    */
-  private boolean waitUntil(BooleanSupplier condition, Runnable action, long timeoutMicros) {
+  boolean waitUntil(BooleanSupplier condition, Runnable action, long timeoutMicros) {
     RunStatistics statistics = recorder.getStatistics();
     long waitStartMicros = context.queue().getNowMicros();
     long heartbeatMicros = context.getMicros(Setting.HEARTBEAT_INTERVAL);
@@ -156,13 +166,26 @@ public final class LivenessCheck {
         .queue()
         .repeatUntil(
             () -> {
-              cluster.selectNodes(Nodes.ALL).forEach(ClusterNode::start);
+              cluster.selectNodes(healthyNodes).forEach(ClusterNode::start);
               action.run();
             },
             heartbeatMicros,
             () -> condition.getAsBoolean() || storm.getAsBoolean(),
             timeoutMicros);
     return condition.getAsBoolean();
+  }
+
+  private void requireCompletion(ClusterNode node, long timeoutMicros) {
+    node.withIncarnation(
+        incarnation -> {
+          PendingRequests requests = incarnation.getPendingRequests();
+          if (!waitUntil(
+              () -> !incarnation.isAlive() || requests.describeOldest() == null,
+              () -> {},
+              timeoutMicros)) {
+            reportStall(node, Objects.requireNonNull(requests.describeOldest()), timeoutMicros);
+          }
+        });
   }
 
   private void requireRead(long timeoutMicros) {
@@ -230,7 +253,7 @@ public final class LivenessCheck {
    * Retries with exponential backoff for each leader, because a steady stream of writes would keep
    * a slow disk behind for ever.
    */
-  private void addWrite() {
+  void addWrite() {
     ClusterNode leader = cluster.getLeader();
     if (leader == null || isWriteSaved()) {
       return;
@@ -245,7 +268,7 @@ public final class LivenessCheck {
     }
   }
 
-  private boolean isWriteSaved() {
+  boolean isWriteSaved() {
     return clients.getHighestAcknowledgedIndex() > previousIndex;
   }
 

@@ -33,6 +33,7 @@ public final class Network {
   private final long[] blockedReceivers;
   private final LinkCapacity capacity;
   private final Slowdowns slowdowns;
+  private final StormDetector storms;
   private final List<PacketHistory> histories;
   private final List<DroppedPackets> droppedPackets;
   private Predicate<Packet> dropFilter = packet -> false;
@@ -54,12 +55,17 @@ public final class Network {
     slowdowns = new Slowdowns(context.queue(), nodeCount);
     droppedPackets =
         Stream.generate(() -> new DroppedPackets(context.scenario())).limit(nodeCount).toList();
+    storms = new StormDetector(context);
     histories =
         Stream.generate(() -> new PacketHistory(context.scenario())).limit(nodeCount).toList();
   }
 
   public Slowdowns getSlowdowns() {
     return slowdowns;
+  }
+
+  public StormDetector getStormDetector() {
+    return storms;
   }
 
   public long createMessageId() {
@@ -83,17 +89,29 @@ public final class Network {
             + delay / 2
             + random.nextLong(delay)
             + 1;
-    Runnable deliver = () -> deliverPacket(packet);
+
     if (drawFault(random, Setting.REORDER_PERCENT)) {
       arrival += drawLateness(random);
     } else {
       arrival = Math.max(arrival, lastArrivalMicros[link]);
       lastArrivalMicros[link] = arrival;
     }
-    context.queue().scheduleAt(arrival, deliver);
-    if (drawFault(random, Setting.DUPLICATE_PERCENT)) {
-      context.queue().scheduleAt(arrival + drawLateness(random), deliver);
+    scheduleDelivery(packet, arrival);
+    if (!storms.wasCongested() && drawFault(random, Setting.DUPLICATE_PERCENT)) {
+      scheduleDelivery(packet, arrival + drawLateness(random));
     }
+  }
+
+  private void scheduleDelivery(Packet packet, long arrivalMicros) {
+    storms.recordDeparture(packet.sender());
+    context
+        .queue()
+        .scheduleAt(
+            arrivalMicros,
+            () -> {
+              storms.recordArrival();
+              deliverPacket(packet);
+            });
   }
 
   /**
@@ -101,7 +119,12 @@ public final class Network {
    * returns the number of packets.
    */
   public int redeliverPackets(int receiver, long count, Chunks chunks) {
-    List<Packet> packets = histories.get(receiver).listPackets(count, chunks);
+    return redeliverPackets(receiver, count, 0, chunks);
+  }
+
+  /** Leaves out the newest {@code skipCount} of the {@code count} messages. */
+  public int redeliverPackets(int receiver, long count, long skipCount, Chunks chunks) {
+    List<Packet> packets = histories.get(receiver).listPackets(count, skipCount, chunks);
     long delay = 0;
     for (Packet packet : packets) {
       delay +=
@@ -148,6 +171,13 @@ public final class Network {
       if (!NodeSet.contains(isolatedNodes, sender)) {
         blockedReceivers[sender] &= NodeSet.contains(nodes, sender) ? isolatedNodes : ~nodes;
       }
+    }
+  }
+
+  /** Restores the links among {@code nodes}, and no others. */
+  public void connectNodes(long nodes) {
+    for (int sender : NodeSet.toArray(nodes)) {
+      blockedReceivers[sender] &= ~nodes;
     }
   }
 

@@ -54,8 +54,11 @@ final class PacketHistory {
     }
   }
 
-  /** Returns {@code chunks}, then the last {@code count} other messages but heartbeats. */
-  List<Packet> listPackets(long count, Network.Chunks chunks) {
+  /**
+   * Returns {@code chunks}, then the last {@code count} other messages but heartbeats, without the
+   * newest {@code skipCount}.
+   */
+  List<Packet> listPackets(long count, long skipCount, Network.Chunks chunks) {
     List<Packet> packets =
         new ArrayList<>(
             switch (chunks) {
@@ -63,7 +66,10 @@ final class PacketHistory {
               case RECENT -> recentChunks;
               case LAST_TRANSFER -> lastTransfer;
             });
-    messages.stream().skip(Math.max(0, messages.size() - count)).forEach(packets::add);
+    messages.stream()
+        .limit(Math.max(0, messages.size() - skipCount))
+        .skip(Math.max(0, messages.size() - count))
+        .forEach(packets::add);
     return packets;
   }
 

@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +51,10 @@ public final class Incarnation implements NodeEnvironment, NodeObserver {
       new WorkloadDriver(this::observeWorkload, this::reportFailure);
   private final NodeSettings settings;
   private final Scheduler scheduler;
+  private final PendingRequests requests = new PendingRequests();
   private @Nullable TargetNode targetNode;
   private @Nullable String storageRole;
+  private boolean quorumEligible = true;
 
   /** {@code number} counts the node's starts; formatting and probes use 0. */
   public Incarnation(
@@ -306,6 +309,24 @@ public final class Incarnation implements NodeEnvironment, NodeObserver {
   @Override
   public NodeObserver getObserver() {
     return this;
+  }
+
+  @Override
+  public void reportRequest(String name, CompletionStage<?> outcome) {
+    requests.addRequest(name, outcome);
+  }
+
+  public PendingRequests getPendingRequests() {
+    return requests;
+  }
+
+  @Override
+  public void reportQuorumEligibility(boolean eligible) {
+    quorumEligible = eligible;
+  }
+
+  public boolean isQuorumEligible() {
+    return quorumEligible;
   }
 
   @Override

@@ -7,7 +7,7 @@ import io.crashpoint.simulator.run.RunContext;
 
 /** A node's clock: virtual time with an offset and a rate that are the same in each incarnation. */
 record NodeClock(long offsetMillis, long ratePercent) {
-  private static final long ORIGIN_MILLIS = 1_000_000_000;
+
   private static final long MAX_TIMER_MILLIS = 1L << 40;
 
   static NodeClock drawClock(RunContext context, int nodeId) {
@@ -15,7 +15,7 @@ record NodeClock(long offsetMillis, long ratePercent) {
     long skewPercent = context.getSetting(Setting.CLOCK_SKEW_PERCENT);
     long maxOffsetMillis = context.getMicros(Setting.CLOCK_OFFSET) / ValueType.MILLISECOND;
     return new NodeClock(
-        ORIGIN_MILLIS + random.drawBetween(0, maxOffsetMillis),
+        context.getSetting(Setting.CLOCK_ORIGIN) + random.drawBetween(0, maxOffsetMillis),
         100 + random.drawBetween(-skewPercent, skewPercent));
   }
 

@@ -19,6 +19,11 @@ public final class EventQueue {
 
   private static final long TIMEOUT_THRESHOLD_MICROS = 20_000;
 
+  /**
+   * An insertion into {@link #shortDelays} takes linear time, which a burst would make quadratic.
+   */
+  private static final int MAX_SORTED_COUNT = 256;
+
   /** Hundreds of timeouts are pending at once; in a heap of their own they slow no other action. */
   private final PriorityQueue<Entry> timeouts = new PriorityQueue<>();
 
@@ -34,8 +39,19 @@ public final class EventQueue {
   public void scheduleAt(long timeMicros, Runnable action) {
     if (timeMicros - nowMicros < TIMEOUT_THRESHOLD_MICROS) {
       shortDelays.addAction(Math.max(nowMicros, timeMicros), action);
+      if (shortDelays.getSize() > MAX_SORTED_COUNT) {
+        moveShortDelaysToHeap();
+      }
     } else {
       timeouts.add(new Entry(timeMicros, scheduledCount++, action));
+    }
+  }
+
+  private void moveShortDelaysToHeap() {
+    while (shortDelays.getSize() > 0) {
+      timeouts.add(
+          new Entry(
+              shortDelays.getEarliestMicros(), scheduledCount++, shortDelays.removeEarliest()));
     }
   }
 

@@ -37,4 +37,8 @@ final class SortedActions {
     actions[size] = null;
     return action;
   }
+
+  int getSize() {
+    return size;
+  }
 }

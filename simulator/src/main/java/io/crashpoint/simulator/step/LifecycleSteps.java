@@ -1,12 +1,15 @@
 package io.crashpoint.simulator.step;
 
+import io.crashpoint.disk.DiskModel;
 import io.crashpoint.scenario.step.Durations;
 import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.network.Network;
+import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
 import io.crashpoint.target.Capability;
@@ -29,6 +32,7 @@ final class LifecycleSteps {
   private final RunContext context;
   private final Cluster cluster;
   private final Clients clients;
+  private int damageCount;
 
   LifecycleSteps(RunContext context, Cluster cluster, Clients clients) {
     this.context = context;
@@ -40,6 +44,9 @@ final class LifecycleSteps {
   @Nullable String runStep(Step.Lifecycle step) {
     if (step instanceof Step.Stop stop) {
       return stopNodes(stop);
+    }
+    if (step instanceof Step.DamageDisk) {
+      return damageDisks(step.nodes());
     }
     if (step instanceof Step.Upgrade) {
       return upgradeNodes(step.nodes());
@@ -67,6 +74,26 @@ final class LifecycleSteps {
     } else {
       throw new IllegalArgumentException("no case for step " + step.format());
     }
+  }
+
+  /**
+   * Any node may stop afterwards, because a library may leave it to a peer to verify what it sends.
+   */
+  private @Nullable String damageDisks(Nodes selector) {
+    if (context.scenario().settings().getDiskModel() != DiskModel.CORRUPT) {
+      return "disk.model is not corrupt";
+    }
+    RandomStream random = context.createRandom("damage", damageCount++);
+    boolean damaged = false;
+    for (ClusterNode node : cluster.selectNodes(selector)) {
+      Incarnation incarnation = node.findIncarnation();
+      damaged |= incarnation != null && incarnation.getDisk().damageFile(random.nextLong());
+    }
+    if (!damaged) {
+      return "no running node had a synced file";
+    }
+    cluster.getNodes().forEach(ClusterNode::markCorrupted);
+    return null;
   }
 
   /** Includes the spares that have not started. */

@@ -8,6 +8,8 @@ import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.liveness.LivenessCheck;
 import io.crashpoint.simulator.liveness.LoadCheck;
+import io.crashpoint.simulator.liveness.MajorityCheck;
+import io.crashpoint.simulator.liveness.SteadyStateCheck;
 import io.crashpoint.simulator.network.Network;
 import io.crashpoint.simulator.node.Scheduler;
 import io.crashpoint.simulator.recording.Recorder;
@@ -89,6 +91,13 @@ public final class StepRunner {
     } else if (step instanceof Step.SettleUnderLoad settle) {
       new LoadCheck(context, cluster, clients, recorder)
           .checkProgress(voterChangeSteps.selectVoters(settle.voters()));
+    } else if (step instanceof Step.SettleMajority settle) {
+      return new MajorityCheck(context, cluster, clients, recorder)
+          .checkProgress(cluster.resolveNodes(settle.without()));
+    } else if (step instanceof Step.CheckSteadyState) {
+      new SteadyStateCheck(context, cluster, clients, recorder).checkSteadyState();
+    } else if (step instanceof Step.ChangeLearners change) {
+      return voterChangeSteps.changeLearners(cluster.resolveNodes(change.learners()));
     } else if (step instanceof Step.Wait wait) {
       context.queue().advanceTime(Durations.toMicros(wait.duration()));
     } else if (step instanceof Step.ChangeVoters change) {
@@ -121,7 +130,8 @@ public final class StepRunner {
     if (step instanceof Step.Burst burst) {
       selected.forEach(
           node ->
-              LongStream.range(0, burst.count()).forEach(index -> clients.callOnce(node, false)));
+              LongStream.range(0, burst.count())
+                  .forEach(index -> clients.callOnce(node, burst.reads())));
     } else if (step instanceof Step.WaitFor wait) {
       return new TriggerWait(wait, nodes).waitForEvents(recorder, context.queue());
     } else if (step instanceof Step.DeliverLate) {
@@ -152,7 +162,7 @@ public final class StepRunner {
     } else if (step instanceof Step.Heal) {
       cluster.getNetwork().healNodes(nodes);
     } else if (step instanceof Step.Redeliver redeliver) {
-      return redeliverPackets(selected, redeliver.count(), monitor.isScripted(step, stepIndex));
+      return redeliverPackets(selected, redeliver, monitor.isScripted(step, stepIndex));
     } else if (step instanceof Step.Suspending suspension) {
       return suspendNodes(selected, suspension);
     } else if (step instanceof Step.Crash crash) {
@@ -218,11 +228,15 @@ public final class StepRunner {
     return cause == null && noLink ? "it names no link between two nodes" : cause;
   }
 
-  private @Nullable String redeliverPackets(List<ClusterNode> nodes, long count, boolean scripted) {
+  private @Nullable String redeliverPackets(
+      List<ClusterNode> nodes, Step.Redeliver step, boolean scripted) {
     Network.Chunks chunks = scripted ? Network.Chunks.LAST_TRANSFER : Network.Chunks.RECENT;
     int packetCount = 0;
     for (ClusterNode node : nodes) {
-      packetCount += cluster.getNetwork().redeliverPackets(node.getId(), count, chunks);
+      packetCount +=
+          cluster
+              .getNetwork()
+              .redeliverPackets(node.getId(), step.count(), step.skipCount(), chunks);
     }
     return packetCount == 0 ? "there was no message to deliver again" : null;
   }

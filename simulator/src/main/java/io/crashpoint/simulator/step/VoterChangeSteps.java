@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.step;
 
+import io.crashpoint.trace.Configuration;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.ChangeStage;
 import io.crashpoint.scenario.step.Nodes;
@@ -55,6 +56,47 @@ final class VoterChangeSteps {
             + " instead, because the target does not declare REJOIN_AFTER_REMOVAL";
   }
 
+  /** Returns why the learners did not become those of {@code nodes} that are no voters, or null. */
+  @Nullable String changeLearners(long nodes) {
+    if (!context.target().getTarget().getCapabilities().contains(Capability.LEARNERS)) {
+      return "the target does not declare LEARNERS";
+    }
+    long learners = nodes & ~removedNodes;
+    cluster.startNewNodes(learners);
+    return monitor.runAttempts(
+        () ->
+            context
+                    .queue()
+                    .repeatUntil(
+                        () -> requestLearnerChange(learners),
+                        context.getMicros(Setting.HEARTBEAT_INTERVAL),
+                        () -> findLearnerChanges(learners) == 0,
+                        context.getElectionTimeouts(8))
+                ? null
+                : "the saved configuration was still " + validator.getSavedConfiguration());
+  }
+
+  /** Returns the nodes that are still to be added or removed. */
+  private long findLearnerChanges(long learners) {
+    Configuration saved = validator.getSavedConfiguration();
+    return saved.learners() ^ (learners & ~saved.voters() & ~saved.outgoingVoters());
+  }
+
+  private void requestLearnerChange(long learners) {
+    ClusterNode leader = cluster.getLeader();
+    int node = Long.numberOfTrailingZeros(findLearnerChanges(learners));
+    if (leader != null && NodeSet.contains(learners, node)) {
+      leader.submitCall(library -> library.addLearner(node));
+    } else if (leader != null) {
+      removedNodes |= canRejoin() ? 0 : NodeSet.createSingleton(node);
+      leader.submitCall(library -> library.removeLearner(node));
+    }
+  }
+
+  private boolean canRejoin() {
+    return context.target().getTarget().getCapabilities().contains(Capability.REJOIN_AFTER_REMOVAL);
+  }
+
   /** Returns the voters that a change to {@code voters} may name; 0 if it names no node. */
   long selectVoters(Nodes voters) {
     return voters.isEmpty() ? 0 : excludeRemovedNodes(cluster.resolveNodes(voters));
@@ -107,7 +149,7 @@ final class VoterChangeSteps {
    * the change names every node that is still eligible.
    */
   private long excludeRemovedNodes(long voters) {
-    if (context.target().getTarget().getCapabilities().contains(Capability.REJOIN_AFTER_REMOVAL)) {
+    if (canRejoin()) {
       return voters;
     }
     long startedNodes = 0;

@@ -15,7 +15,9 @@ import io.crashpoint.target.workload.Workload;
 import io.crashpoint.target.workload.WorkloadDriver;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ public final class Clients {
   private final Cluster cluster;
   private final RandomStream random;
   private final CommandSizes sizes;
+  private final DegenerateCommands degenerateCommands;
   private final boolean readsSupported;
   private final LeaderDiscovery leaderDiscovery;
   private long callCount;
@@ -49,6 +52,7 @@ public final class Clients {
     this.cluster = cluster;
     random = context.createRandom("clients", 0);
     sizes = new CommandSizes(context, random);
+    degenerateCommands = new DegenerateCommands(context);
     if (context.getSetting(Setting.BOUNDARY_PERCENT) > 0) {
       recorder.addObserver(sizes::observeEvent);
     }
@@ -125,7 +129,9 @@ public final class Clients {
     if (workload != null) {
       command = createWorkloadCommand(workload, node, callId, commandBytes);
     } else if (commandBytes == 0) {
-      command = createCommand(node, callId);
+      command =
+          Objects.requireNonNullElseGet(
+              degenerateCommands.drawCommand(), () -> createCommand(node, callId));
     } else {
       command = createSizedCommand(callId, commandBytes);
     }
@@ -193,12 +199,16 @@ public final class Clients {
   private void submitCall(
       ClusterNode node, long callId, byte @Nullable [] command, Consumer<Boolean> completion) {
     long commandHash = command == null ? 0 : Digests.hashCommand(command);
+    boolean unique =
+        command != null
+            && command.length >= Long.BYTES
+            && ByteBuffer.wrap(command).getLong() == callId;
     node.withIncarnation(
         incarnation ->
             incarnation.submitCall(
                 library -> {
                   incarnation.recordEvent(new Event.ClientCalled(callId, commandHash));
-                  Reply reply = new Reply(incarnation, callId, commandHash, completion);
+                  Reply reply = new Reply(incarnation, callId, commandHash, unique, completion);
                   if (command == null) {
                     library.requestRead(reply);
                   } else {
@@ -212,9 +222,19 @@ public final class Clients {
     private final Incarnation incarnation;
     private final long callId;
     private final long commandHash;
+
+    /** Whether the call has a command that starts with its id, which no other call has. */
+    private final boolean unique;
+
     private final Consumer<Boolean> completion;
 
-    Reply(Incarnation incarnation, long callId, long commandHash, Consumer<Boolean> completion) {
+    Reply(
+        Incarnation incarnation,
+        long callId,
+        long commandHash,
+        boolean unique,
+        Consumer<Boolean> completion) {
+      this.unique = unique;
       this.incarnation = incarnation;
       this.callId = callId;
       this.commandHash = commandHash;
@@ -240,8 +260,18 @@ public final class Clients {
 
     @Override
     public void onFailure() {
+      recordFailure(new Event.ClientFailed(callId));
+    }
+
+    @Override
+    public void onRefusal() {
+      recordFailure(
+          unique ? new Event.WriteRefused(callId, commandHash) : new Event.ClientFailed(callId));
+    }
+
+    private void recordFailure(Event event) {
       if (incarnation.isAlive()) {
-        incarnation.recordEvent(new Event.ClientFailed(callId));
+        incarnation.recordEvent(event);
         completion.accept(false);
       }
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.trace.Event;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class LivenessCheckTest {
@@ -30,5 +31,31 @@ class LivenessCheckTest {
   void pauseDoesNotCountTowardsTheBound() {
     assertThat(runScript("steps: [{write: 1}, {pause: {nodes: A, duration: 10m}}]").verdict())
         .isEqualTo(Verdict.PASS);
+  }
+
+  @Test
+  void requestThatNeverCompletesIsAViolation() {
+    RunOutcome outcome =
+        runScript(
+            "steps: [{write: 1}]",
+            environment ->
+                environment.getObserver().reportRequest("read", new CompletableFuture<>()));
+
+    assertThat(outcome.failureSite()).isEqualTo("the node did not complete a call of read");
+  }
+
+  @Test
+  void requestMayFailLate() {
+    CompletableFuture<Void> request = new CompletableFuture<>();
+    RunOutcome outcome =
+        runScript(
+            "steps: [{write: 1}]",
+            environment -> {
+              environment.getObserver().reportRequest("read", request);
+              environment.getProtocolExecutor().schedule(() -> request.cancel(false), 30_000);
+            });
+
+    assertThat(outcome.verdict()).isEqualTo(Verdict.PASS);
+    assertThat(request).isDone();
   }
 }

@@ -102,6 +102,32 @@ class NetworkTest {
     assertThat(network.getSlowdowns().getDelayMicros(1)).isZero();
   }
 
+  @Test
+  void redeliverySkipsTheNewestMessages() {
+    createNetwork("steps: [settle]");
+    sendPackets(10, Message.Kind.APPEND_REQUEST, 0);
+    takeDeliveredIds();
+
+    network.redeliverPackets(1, 5, 2, Network.Chunks.NONE);
+
+    assertThat(takeDeliveredIds()).isEqualTo(listIds(6, 8));
+  }
+
+  @Test
+  void stormIsGrowthThatTheOperationsDoNotExplain() {
+    assertThat(isStormReported("steps: [{burst: 10}]")).isTrue();
+    assertThat(isStormReported("steps: [{burst: 10000}]")).isFalse();
+  }
+
+  private boolean isStormReported(String yaml) {
+    List<Integer> senders = new ArrayList<>();
+    createNetwork(yaml);
+    network.getStormDetector().setListener(senders::add);
+    sendPackets(120_000, Message.Kind.APPEND_REQUEST, 0);
+    takeDeliveredIds();
+    return !senders.isEmpty();
+  }
+
   private void createNetwork(String yaml) {
     context = FakeRuns.createContext(yaml);
     network = new Network(context, packet -> deliveredIds.add(packet.id()));

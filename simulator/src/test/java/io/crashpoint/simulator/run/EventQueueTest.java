@@ -34,4 +34,18 @@ class EventQueueTest {
     assertThat(queue.runUntil(() -> false, 100)).isFalse();
     assertThat(order).isEmpty();
   }
+
+  @Test
+  void keepsTheSchedulingOrderOfABurst() {
+    List<String> expected = new ArrayList<>();
+    for (int index = 0; index < 1_000; index++) {
+      String name = "action " + index;
+      expected.add(name);
+      queue.scheduleAt(index / 300, () -> order.add(name));
+    }
+
+    queue.advanceTime(100);
+
+    assertThat(order).isEqualTo(expected);
+  }
 }

@@ -9,7 +9,8 @@ import java.util.stream.Stream;
 /** The event records, found from the sealed interface. */
 final class EventTypes {
   /** The types that the first release lacks. A new type goes last, so that no number changes. */
-  private static final List<Class<?>> ADDED_CLASSES = List.of(Event.ConfigurationApplied.class);
+  private static final List<Class<?>> ADDED_CLASSES =
+      List.of(Event.ConfigurationApplied.class, Event.WriteRefused.class);
 
   /** In the order of their numbers in the binary encoding: by name, then {@link #ADDED_CLASSES}. */
   static final List<Class<?>> CLASSES =

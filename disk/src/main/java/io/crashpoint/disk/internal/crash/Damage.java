@@ -7,8 +7,8 @@ import io.crashpoint.disk.internal.state.InodeState;
 import java.nio.ByteBuffer;
 
 /** Damage to synced bytes of one file: an inverted bit, or zeros. */
-record Damage(int inode, Range range, boolean isBitFlip) {
-  static Damage chooseDamage(InodeState file, long seed, boolean isBitFlip) {
+public record Damage(int inode, Range range, boolean isBitFlip) {
+  public static Damage chooseDamage(InodeState file, long seed, boolean isBitFlip) {
     long limit = file.getDamageableSize();
     long offset = Math.floorMod(Hashes.combineHashes(seed, limit), limit);
     long sector = Range.alignDown(offset, Range.SECTOR_SIZE);
@@ -19,7 +19,7 @@ record Damage(int inode, Range range, boolean isBitFlip) {
     return new Damage(file.id(), range, isBitFlip);
   }
 
-  Content applyTo(Content content) {
+  public Content applyTo(Content content) {
     byte[] bytes = new byte[(int) (range.end() - range.start())];
     if (isBitFlip) {
       content.readBytes(range.start(), 1, ByteBuffer.wrap(bytes));

@@ -5,6 +5,7 @@ import io.crashpoint.disk.ResourceUsage;
 import io.crashpoint.disk.internal.content.Hashes;
 import io.crashpoint.disk.internal.content.PageAllocator;
 import io.crashpoint.disk.internal.content.PageWriter;
+import io.crashpoint.disk.internal.crash.Damage;
 import io.crashpoint.disk.internal.state.Attributes;
 import io.crashpoint.disk.internal.state.InodeState;
 import io.crashpoint.disk.internal.state.Journal;
@@ -177,6 +178,29 @@ public final class Volume {
     }
     return new VolumeState(
         journal, states, nextInodeId, Hashes.combineHashes(lineageHash, version));
+  }
+
+  /**
+   * Damages one fully synced, unmapped file, which {@code seed} selects in proportion to size;
+   * returns false if there is none.
+   */
+  public boolean damageFile(long seed) {
+    List<Inode> files =
+        inodes.stream()
+            .filter(inode -> inode.hasName() && inode.mappings.isEmpty())
+            .filter(inode -> !inode.state.isDirty() && inode.state.getDamageableSize() > 0)
+            .toList();
+    long byteCount = files.stream().mapToLong(file -> file.state.getDamageableSize()).sum();
+    long offset = Math.floorMod(seed, Math.max(1, byteCount));
+    for (Inode file : files) {
+      offset -= file.state.getDamageableSize();
+      if (offset < 0) {
+        Damage damage = Damage.chooseDamage(file.state, seed, /* isBitFlip= */ seed >= 0);
+        updateInode(file, file.state.recoverContent(file.id, damage.applyTo(file.state.durable())));
+        return true;
+      }
+    }
+    return false;
   }
 
   public ResourceUsage measureUsage() {

@@ -13,6 +13,7 @@ public final class KeyValueAdapter implements StateMachine {
   private static final byte[] ABSENT = new byte[0];
 
   private final KeyValueStateMachine stateMachine;
+  private long lastIndex;
 
   public KeyValueAdapter(KeyValueStateMachine stateMachine) {
     this.stateMachine = stateMachine;
@@ -31,10 +32,16 @@ public final class KeyValueAdapter implements StateMachine {
   @Override
   public byte[] applyCommand(LogEntry.Command command) {
     boolean successful = stateMachine.applyCommand(command.index(), command.payload());
+    lastIndex = command.index();
     return ByteBuffer.allocate(Long.BYTES + 1)
         .putLong(command.index())
         .put((byte) (successful ? 1 : 0))
         .array();
+  }
+
+  @Override
+  public void skipEntry(LogEntry entry) {
+    lastIndex = entry.index();
   }
 
   /** Returns the value of the key {@code query}; empty if it is absent. */
@@ -44,14 +51,30 @@ public final class KeyValueAdapter implements StateMachine {
         stateMachine.getValue(new String(query, StandardCharsets.UTF_8)), ABSENT);
   }
 
+  /** The first read returns one byte, because a source need not fill the buffer. */
   @Override
   public StateMachine.SnapshotSource captureSnapshot() {
-    return stateMachine.captureSnapshot()::readBytes;
+    io.crashpoint.target.SnapshotSource source = stateMachine.captureSnapshot(lastIndex);
+    return new StateMachine.SnapshotSource() {
+      private boolean started;
+
+      @Override
+      public int readBytes(ByteBuffer buffer) {
+        int limit = buffer.limit();
+        int byteCount =
+            source.readBytes(
+                started ? buffer : buffer.limit(Math.min(limit, buffer.position() + 1)));
+        buffer.limit(limit);
+        started = true;
+        return byteCount;
+      }
+    };
   }
 
   @Override
   public StateMachine.SnapshotSink beginRestore(SnapshotMetadata metadata) {
-    io.crashpoint.target.SnapshotSink sink = stateMachine.beginRestore();
+    io.crashpoint.target.SnapshotSink sink = stateMachine.beginRestore(metadata.index());
+    lastIndex = metadata.index();
     return new StateMachine.SnapshotSink() {
       @Override
       public void writeBytes(ByteBuffer buffer) {

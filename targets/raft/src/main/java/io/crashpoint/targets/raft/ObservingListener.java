@@ -85,6 +85,16 @@ public class ObservingListener implements RaftListener {
   }
 
   @Override
+  public void onStorageConfirmed() {
+    observer.reportQuorumEligibility(true);
+  }
+
+  @Override
+  public void onCatchUpStarted() {
+    observer.reportQuorumEligibility(false);
+  }
+
+  @Override
   public void onFailure(Exception cause) {
     observer.reportFailure(cause);
   }

@@ -41,9 +41,10 @@ public final class RaftTarget implements Target {
   @Override
   public Set<Capability> getCapabilities() {
     Set<Capability> capabilities = EnumSet.allOf(Capability.class);
-    // The quorum rule against rollbacks came with StorageStatus; an earlier library lacks both.
+    // These came with StorageStatus, which an earlier library lacks.
     if (!hasStorageStatus) {
       capabilities.remove(Capability.DISK_ROLLBACK_RECOVERY);
+      capabilities.remove(Capability.RECOVERY_FREES_SPACE_FIRST);
     }
     return capabilities;
   }
@@ -129,6 +130,11 @@ public final class RaftTarget implements Target {
   }
 
   @Override
+  public boolean toleratesPartialPartitions(NodeSettings settings) {
+    return settings.isLibraryEnabled("pre_vote");
+  }
+
+  @Override
   public String getFileRole(String path) {
     int separatorIndex = path.indexOf('/');
     return separatorIndex < 0
@@ -149,6 +155,7 @@ public final class RaftTarget implements Target {
   @Override
   public TargetNode startNode(NodeEnvironment environment) {
     KeyValueStateMachine stateMachine = environment.getStateMachine();
+    environment.getObserver().reportQuorumEligibility(false);
     return new RaftTargetNode(
         RaftNode.startNode(
             environment.getNodeId(),
@@ -156,7 +163,8 @@ public final class RaftTarget implements Target {
             createSettings(environment.getSettings()),
             createEnvironment(environment),
             new KeyValueAdapter(stateMachine),
-            new ObservingListener(environment.getObserver(), stateMachine)));
+            new ObservingListener(environment.getObserver(), stateMachine)),
+        environment.getObserver());
   }
 
   private static RaftSettings createSettings(NodeSettings settings) {

@@ -1,7 +1,9 @@
 package io.crashpoint.targets.raft;
 
 import io.crashpoint.raft.Message;
+import io.crashpoint.raft.RaftException;
 import io.crashpoint.raft.RaftNode;
+import io.crashpoint.target.NodeObserver;
 import io.crashpoint.target.OperationCallback;
 import io.crashpoint.target.TargetNode;
 import java.util.concurrent.CompletionStage;
@@ -11,8 +13,10 @@ final class RaftTargetNode implements TargetNode {
   private static final byte[] EMPTY_QUERY = new byte[0];
 
   private final RaftNode node;
+  private final NodeObserver observer;
 
-  RaftTargetNode(RaftNode node) {
+  RaftTargetNode(RaftNode node, NodeObserver observer) {
+    this.observer = observer;
     this.node = node;
   }
 
@@ -23,30 +27,53 @@ final class RaftTargetNode implements TargetNode {
 
   @Override
   public void proposeCommand(byte[] command, OperationCallback callback) {
-    callback.reportOutcome(node.proposeCommand(command).thenApply(KeyValueAdapter::getResultIndex));
+    CompletionStage<Long> index =
+        node.proposeCommand(command).thenApply(KeyValueAdapter::getResultIndex);
+    observer.reportRequest(
+        "proposeCommand",
+        index.whenComplete(
+            (value, failure) -> {
+              if (failure == null) {
+                callback.onSuccess(value);
+              } else if (failure.getCause() instanceof RaftException cause
+                  && cause.getReason() != RaftException.Reason.OUTCOME_UNKNOWN) {
+                callback.onRefusal();
+              } else {
+                callback.onFailure();
+              }
+            }));
   }
 
   @Override
   public void requestRead(OperationCallback callback) {
-    callback.reportOutcome(node.executeQuery(EMPTY_QUERY).thenApply(value -> 0L));
+    CompletionStage<Long> outcome = node.executeQuery(EMPTY_QUERY).thenApply(value -> 0L);
+    observer.reportRequest("executeQuery", outcome);
+    callback.reportOutcome(outcome);
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // The harness watches the claims and repeats.
   public void changeVoters(long voters) {
-    node.changeVoters(TraceConversions.toNodeSet(voters));
+    observer.reportRequest("changeVoters", node.changeVoters(TraceConversions.toNodeSet(voters)));
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // The request may be ignored.
+  public void addLearner(int learner) {
+    observer.reportRequest("addLearner", node.addLearner(learner));
+  }
+
+  @Override
+  public void removeLearner(int learner) {
+    observer.reportRequest("removeLearner", node.removeLearner(learner));
+  }
+
+  @Override
   public void requestSnapshot() {
-    node.takeSnapshot();
+    observer.reportRequest("takeSnapshot", node.takeSnapshot());
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // The request may be ignored.
   public void transferLeadership(int successor) {
-    node.transferLeadership(successor);
+    observer.reportRequest("transferLeadership", node.transferLeadership(successor));
   }
 
   @Override

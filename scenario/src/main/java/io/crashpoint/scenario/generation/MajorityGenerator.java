@@ -1,0 +1,79 @@
+package io.crashpoint.scenario.generation;
+
+import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Settings;
+import io.crashpoint.scenario.step.Step;
+
+/**
+ * Generates the end of a run in which a minority fails for good, so that no spare copy or vote
+ * hides a stall.
+ */
+final class MajorityGenerator {
+  private final Settings settings;
+  private final RandomStream random;
+  private final StepList steps;
+  private final VoterChangeGenerator voterChanges;
+
+  MajorityGenerator(
+      Settings settings, RandomStream random, StepList steps, VoterChangeGenerator voterChanges) {
+    this.settings = settings;
+    this.random = random;
+    this.steps = steps;
+    this.voterChanges = voterChanges;
+  }
+
+  void addMinorityFailure() {
+    Nodes voters = voterChanges.getVoters();
+    Nodes minority = random.drawNodes(voters, (voters.countNamed() - 1) / 2);
+    if (minority.isEmpty()) {
+      return;
+    }
+    if (random.drawPercent(70)) {
+      steps.addStep(new Step.Heal(Nodes.ALL));
+      steps.addStep(new Step.Elect(minority));
+      steps.addWrites(3, true);
+    }
+    addUnfinishedWork(random.drawNodes(voters.minus(minority), 1));
+    addFailure(minority, voters.minus(minority));
+    // A removed voter may be switched off.
+    Nodes others =
+        Nodes.createRange(settings.getNodeCount()).minus(voters).minus(voterChanges.getVoters());
+    steps.addStepSometimes(others.isEmpty() ? 0 : 50, new Step.Isolate(others));
+    steps.addStep(new Step.SettleMajority(minority.plus(others)));
+  }
+
+  /** Leaves {@code node}, which the majority needs, with another log, term or configuration. */
+  private void addUnfinishedWork(Nodes node) {
+    switch (random.nextInt(6)) {
+      case 0 -> steps.addLag(node);
+      case 1 -> {
+        steps.addStep(new Step.Isolate(node));
+        steps.addWrites(4, true);
+        steps.addStep(new Step.Wait(steps.drawElectionSpan()));
+      }
+      case 2 -> steps.addStep(new Step.Transfer(node));
+      case 3 -> steps.addStep(new Step.Isolate(node));
+      default -> steps.addStep(new Step.Burst(random.drawBetween(1, 8), Nodes.LEADER));
+    }
+    if (settings.getLong(Setting.VOTER_CHANGES) > 0 && random.drawPercent(30)) {
+      voterChanges.addUnfinishedChange(node);
+    }
+    steps.addStep(
+        new Step.Wait(random.drawMicros(settings.getValue(Setting.NETWORK_DELAY).multipliedBy(4))));
+  }
+
+  private void addFailure(Nodes minority, Nodes majority) {
+    switch (random.nextInt(5)) {
+      case 0 -> steps.addStep(new Step.Block(minority, Nodes.ALL));
+      case 1 -> steps.addStep(new Step.Block(Nodes.ALL, minority));
+      case 2 -> {
+        Nodes unreachable = majority.minus(random.drawNodes(majority, 1));
+        steps.addStep(new Step.Block(minority, unreachable));
+        steps.addStep(new Step.Block(unreachable, minority));
+      }
+      default -> steps.addStep(new Step.Isolate(minority));
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package io.crashpoint.simulator.liveness;
+
+import io.crashpoint.simulator.cluster.Cluster;
+import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.run.RunContext;
+
+/**
+ * Tells whether the cluster was free of faults since this object's creation. The search may inject
+ * one at any time.
+ */
+final class FaultMonitor {
+  private final RunContext context;
+  private final Cluster cluster;
+  private final long startMicros;
+  private final int endedCount;
+
+  FaultMonitor(RunContext context, Cluster cluster) {
+    this.context = context;
+    this.cluster = cluster;
+    startMicros = context.queue().getNowMicros();
+    endedCount = countEndedIncarnations();
+  }
+
+  /** An earlier I/O error counts while its incarnation runs, and damage to synced data for good. */
+  boolean isFaultFree() {
+    return !context.queue().isHalted()
+        && countEndedIncarnations() == endedCount
+        && cluster.getSlowCallEndMicros() <= startMicros
+        && !cluster.isAnyNodeCorrupted()
+        && cluster.getNodes().stream()
+            .noneMatch(node -> node.isRunning() && node.wasIoErrorInjected());
+  }
+
+  private int countEndedIncarnations() {
+    int count = 0;
+    for (ClusterNode node : cluster.getNodes()) {
+      count += node.getIncarnationNumber() - (node.isRunning() ? 1 : 0);
+    }
+    return count;
+  }
+}

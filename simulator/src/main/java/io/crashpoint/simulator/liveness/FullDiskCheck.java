@@ -1,0 +1,108 @@
+package io.crashpoint.simulator.liveness;
+
+import io.crashpoint.disk.FileSummary;
+import io.crashpoint.scenario.step.Step;
+import io.crashpoint.simulator.cluster.Cluster;
+import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.node.Incarnation;
+import io.crashpoint.simulator.recording.Recorder;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.Capability;
+import io.crashpoint.trace.Event;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Reports a recovery that failed on a full disk only because it had not yet deleted obsolete files.
+ * The node's next recovery, if it succeeds, shows which files those were and how much it must
+ * write.
+ */
+public final class FullDiskCheck {
+  private static final String PROBLEM =
+      "a recovery failed on a full disk before it deleted obsolete files";
+
+  /** The disk at a failed write; {@code freeBytes} is negative if a crash undid deletions. */
+  private record FailedRecovery(
+      int incarnationNumber, long freeBytes, Map<String, Long> sizesByPath) {}
+
+  private final RunContext context;
+  private final Cluster cluster;
+  private final Map<Integer, FailedRecovery> failures = new HashMap<>();
+  private final long[] writtenBytes;
+
+  private FullDiskCheck(RunContext context, Cluster cluster) {
+    this.context = context;
+    this.cluster = cluster;
+    writtenBytes = new long[cluster.getNodes().size()];
+  }
+
+  /** Observes the run if its target makes the claim. */
+  public static void attachToRun(RunContext context, Cluster cluster, Recorder recorder) {
+    if (context
+            .target()
+            .getTarget()
+            .getCapabilities()
+            .contains(Capability.RECOVERY_FREES_SPACE_FIRST)
+        && context.scenario().steps().stream().anyMatch(Step.LimitDisk.class::isInstance)) {
+      recorder.addObserver(new FullDiskCheck(context, cluster)::observeEvent);
+    }
+  }
+
+  private void observeEvent(int nodeId, Event event) {
+    ClusterNode node = cluster.getNode(nodeId);
+    Incarnation incarnation = node.findIncarnation();
+    if (incarnation == null || node.wasDiskReplaced()) {
+      return;
+    }
+    if (event instanceof Event.Started) {
+      writtenBytes[nodeId] = 0;
+    } else if (event instanceof Event.StorageCalled call
+        && node.isRecovering()
+        && call.call().equals("WRITE")) {
+      writtenBytes[nodeId] += call.length();
+      long freeBytes = node.getLimits().getCapacityBytes() - node.measureUsage().byteCount();
+      if (call.failed() && call.length() > freeBytes) {
+        failures.put(
+            nodeId,
+            new FailedRecovery(node.getIncarnationNumber(), freeBytes, listSizes(incarnation)));
+      }
+    } else if (event instanceof Event.Recovered) {
+      FailedRecovery failure = failures.remove(nodeId);
+      if (failure != null && failure.incarnationNumber() + 1 == node.getIncarnationNumber()) {
+        checkRecovery(node, incarnation, failure);
+      }
+    }
+  }
+
+  private void checkRecovery(ClusterNode node, Incarnation incarnation, FailedRecovery failure) {
+    failure.sizesByPath().keySet().removeAll(listSizes(incarnation).keySet());
+    long obsoleteBytes = failure.sizesByPath().values().stream().mapToLong(Long::longValue).sum();
+    long requiredBytes = writtenBytes[node.getId()];
+    if (failure.freeBytes() + obsoleteBytes >= requiredBytes
+        && obsoleteBytes > requiredBytes
+        && requiredBytes > 0) {
+      FailureCause cause =
+          new FailureCause(
+              PROBLEM + " of " + obsoleteBytes + " bytes; it had to write only " + requiredBytes,
+              PROBLEM);
+      context
+          .queue()
+          .scheduleAfter(
+              0,
+              () -> {
+                if (incarnation.isAlive()) {
+                  node.handleFailure(Event.FailureKind.STALLED, cause);
+                }
+              });
+    }
+  }
+
+  private static Map<String, Long> listSizes(Incarnation incarnation) {
+    Map<String, Long> sizesByPath = new HashMap<>();
+    for (FileSummary file : incarnation.getDisk().captureState().listFiles()) {
+      sizesByPath.put(file.path(), file.size());
+    }
+    return sizesByPath;
+  }
+}

@@ -1,0 +1,119 @@
+package io.crashpoint.simulator.liveness;
+
+import io.crashpoint.model.validation.TraceValidator;
+import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.step.Step;
+import io.crashpoint.simulator.cluster.Cluster;
+import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.node.Incarnation;
+import io.crashpoint.simulator.recording.Recorder;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.simulator.workload.Clients;
+import io.crashpoint.trace.ClaimLevel;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.NodeSet;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Progress without a minority: a connected quorum must save a write and answer a read. */
+public final class MajorityCheck {
+  private final Cluster cluster;
+  private final Clients clients;
+  private final TraceValidator validator;
+  private final LivenessCheck liveness;
+  private final FaultMonitor faults;
+  private long connectedNodes;
+  private final boolean configurationsKnown;
+  private boolean progressRequired = true;
+
+  public MajorityCheck(RunContext context, Cluster cluster, Clients clients, Recorder recorder) {
+    this.cluster = cluster;
+    this.clients = clients;
+    validator = recorder.getValidator();
+    liveness = new LivenessCheck(context, cluster, clients, recorder);
+    faults = new FaultMonitor(context, cluster);
+    configurationsKnown =
+        context.getClaimLevel() == ClaimLevel.LOG
+            || context.scenario().steps().stream().noneMatch(Step.ChangeVoters.class::isInstance);
+  }
+
+  /** Returns why no progress could be required without {@code failedNodes}, or null. */
+  public @Nullable String checkProgress(long failedNodes) {
+    if (!configurationsKnown) {
+      return "below claim level LOG, the quorums after a voter change are unknown";
+    }
+    connectedNodes = cluster.resolveNodes(Nodes.ALL) & ~failedNodes;
+    liveness.endFaults(Nodes.createNamed(connectedNodes));
+    cluster.selectNodes(Nodes.createNamed(failedNodes)).forEach(this::isolateIfDisruptive);
+    requireProgress(liveness::isWriteSaved, liveness::addWrite, "saved no write");
+    long readCount = clients.getAnsweredReadCount();
+    if (clients.areReadsSupported()) {
+      requireProgress(
+          () -> clients.getAnsweredReadCount() > readCount,
+          () -> clients.callLeader(true),
+          "answered no read");
+    }
+    cluster.setSettling(false);
+    return progressRequired ? null : "a fault was active, or the other nodes were no quorum";
+  }
+
+  private void isolateIfDisruptive(ClusterNode node) {
+    Incarnation incarnation = node.findIncarnation();
+    if (incarnation == null
+        || !node.getRunningTarget().toleratesPartialPartitions(incarnation.getSettings())) {
+      cluster.getNetwork().isolateNodes(NodeSet.createSingleton(node.getId()));
+    }
+  }
+
+  private void requireProgress(BooleanSupplier condition, Runnable request, String problem) {
+    long timeoutMicros = liveness.getBoundMicros();
+    Runnable action =
+        () -> {
+          progressRequired &= isProgressRequired();
+          request.run();
+        };
+    if (!liveness.waitUntil(
+            () -> !progressRequired || condition.getAsBoolean(), action, timeoutMicros)
+        && isProgressRequired()) {
+      long voters = connectedNodes & validator.getSavedConfiguration().voters();
+      long leader = voters & cluster.resolveNodes(Nodes.LEADER);
+      liveness.failNode(
+          cluster.getNode(Long.numberOfTrailingZeros(leader == 0 ? voters : leader)),
+          "a connected majority " + problem,
+          LivenessCheck.formatTimeout(timeoutMicros));
+    }
+  }
+
+  /** The configuration of any running node may be the one that an election needs. */
+  private boolean isProgressRequired() {
+    long eligibleNodes = findEligibleNodes();
+    return faults.isFaultFree()
+        && isQuorum(eligibleNodes, validator.getSavedConfiguration())
+        && cluster.getNodes().stream()
+            .filter(node -> node.isRunning() && !node.isRecovering())
+            .allMatch(
+                node ->
+                    isQuorum(eligibleNodes, validator.getNodeView(node.getId()).configuration()));
+  }
+
+  /** A node that lost its disk may need the failed nodes for its catch-up. */
+  private long findEligibleNodes() {
+    long nodes = 0;
+    for (ClusterNode node : cluster.getNodes()) {
+      Incarnation incarnation = node.findIncarnation();
+      if (incarnation != null && incarnation.isQuorumEligible() && !node.wasDiskReplaced()) {
+        nodes |= NodeSet.createSingleton(node.getId());
+      }
+    }
+    return nodes & connectedNodes;
+  }
+
+  private static boolean isQuorum(long nodes, Configuration configuration) {
+    return isMajority(nodes, configuration.voters())
+        && isMajority(nodes, configuration.outgoingVoters());
+  }
+
+  private static boolean isMajority(long nodes, long voters) {
+    return voters == 0 || 2 * Long.bitCount(nodes & voters) > Long.bitCount(voters);
+  }
+}

@@ -1,0 +1,68 @@
+package io.crashpoint.simulator.network;
+
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.simulator.run.RunContext;
+import java.util.function.IntConsumer;
+
+/**
+ * Detects messages that multiply: within one election timeout, the number in flight grows by far
+ * more than the run's operations and snapshot chunks explain. Virtual time then all but stops, so
+ * the run would never reach its liveness check.
+ */
+public final class StormDetector {
+  private static final long MIN_GROWTH_LIMIT = 20_000;
+  private static final long MESSAGES_PER_ITEM = 50;
+
+  private final RunContext context;
+  private IntConsumer listener = sender -> {};
+  private long inFlightCount;
+  private long windowStartCount;
+  private long windowEndMicros;
+  private boolean congested;
+
+  StormDetector(RunContext context) {
+    this.context = context;
+  }
+
+  /** Sets what is called, between two tasks, with a node that sends in a storm. */
+  public void setListener(IntConsumer stormListener) {
+    listener = stormListener;
+  }
+
+  /** A network that was congested duplicates no message, so that a storm is the library's own. */
+  boolean wasCongested() {
+    return congested;
+  }
+
+  void recordDeparture(int sender) {
+    if (++inFlightCount % MIN_GROWTH_LIMIT != 0) {
+      return;
+    }
+    if (context.queue().getNowMicros() >= windowEndMicros) {
+      startWindow();
+    } else if (inFlightCount - windowStartCount > computeGrowthLimit()) {
+      if (congested) {
+        context.queue().scheduleAfter(0, () -> listener.accept(sender));
+      }
+      congested = true;
+      startWindow();
+    }
+  }
+
+  void recordArrival() {
+    inFlightCount--;
+  }
+
+  private void startWindow() {
+    windowStartCount = inFlightCount;
+    windowEndMicros = context.queue().getNowMicros() + context.getElectionTimeouts(1);
+  }
+
+  private long computeGrowthLimit() {
+    long chunkCount =
+        (context.getSetting(Setting.SNAPSHOT_BYTES) + context.getValueBytes())
+            / context.getSetting(Setting.SNAPSHOT_CHUNK_BYTES);
+    return MIN_GROWTH_LIMIT
+        + MESSAGES_PER_ITEM * (context.startedSteps().countOperations() + chunkCount);
+  }
+}

@@ -1,0 +1,25 @@
+package io.crashpoint.simulator.node;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
+
+/** The requests of one incarnation that the library has promised to complete, and has not. */
+public final class PendingRequests {
+  private final Map<Long, String> namesById = new LinkedHashMap<>();
+  private long requestCount;
+
+  void addRequest(String name, CompletionStage<?> outcome) {
+    Long id = requestCount++;
+    namesById.put(id, name);
+    outcome.handle((result, failure) -> namesById.remove(id));
+  }
+
+  /** Describes the oldest pending request as a problem; null if there is none. */
+  public @Nullable String describeOldest() {
+    return namesById.isEmpty()
+        ? null
+        : "the node did not complete a call of " + namesById.values().iterator().next();
+  }
+}
