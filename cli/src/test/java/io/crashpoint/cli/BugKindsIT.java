@@ -45,6 +45,18 @@ class BugKindsIT {
           steps: [{elect: A}, {write: 3}, {isolate: B}, {write: 200}]
           """),
         new Case(
+            "kinds/foreign-file-read-as-segment",
+            "checksum mismatch in 32 bytes",
+            "disk: {foreign_files: true}, steps: [{write: 1}]"),
+        new Case(
+            "kinds/short-file-read-not-continued",
+            "checksum mismatch in the block",
+            "disk: {short_reads: true}, steps: [{write: 3}, {snapshot: B}, {crash: B}]"),
+        new Case(
+            "kinds/snapshot-interval-compared-for-equality",
+            "no snapshot at its interval",
+            "snapshot: {interval: 7}, steps: [{elect: A}, {burst: 60}, check_steady_state]"),
+        new Case(
             "kinds/command-without-bytes-skipped",
             "wrong-apply",
             "traffic: {degenerate_percent: 60}, steps: [{write: 60}]"),

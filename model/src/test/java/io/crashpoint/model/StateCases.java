@@ -116,6 +116,12 @@ final class StateCases {
   private static List<RuleCase> listStateMachineCases() {
     return List.of(
         new RuleCase(
+            Rule.UNSAVED_WRITE_ACKNOWLEDGED,
+            "voters-not-saved",
+            bad ->
+                createSavedWrite()
+                    .emitEvent(A, new Event.VoterChangeAcknowledged(bad ? ABD : ABC))),
+        new RuleCase(
             Rule.WRONG_APPLY,
             "refused-command-applied",
             bad ->

@@ -41,6 +41,10 @@ public enum Capability {
    * A recovery deletes obsolete files before it writes, so that they cannot keep a full disk full.
    */
   RECOVERY_FREES_SPACE_FIRST,
+  /** The library ignores files of other programs in its directories. */
+  FOREIGN_FILES,
+  /** The library continues a file read that returns fewer bytes than it could. */
+  SHORT_READS,
   /** A group may have one or two voters. */
   SMALL_GROUPS,
   /** {@link TargetNode#addLearner} and {@link TargetNode#removeLearner} work. */
@@ -50,8 +54,8 @@ public enum Capability {
   /** A connected majority serves clients, whichever links of the other nodes fail. */
   PROGRESS_WITH_MAJORITY,
   /**
-   * Without faults, a leader stays in office, and a request for a snapshot or a leadership transfer
-   * is carried out if it is repeated.
+   * Without faults, a leader stays in office, the snapshot interval takes effect, and a request for
+   * a snapshot or a leadership transfer is carried out if it is repeated.
    */
   STEADY_STATE
 }

@@ -30,4 +30,9 @@ public interface NodeObserver {
    * Capability#PROGRESS_WITH_MAJORITY} is required only of a majority of such nodes.
    */
   default void reportQuorumEligibility(boolean eligible) {}
+
+  /**
+   * Reports that the library told its caller that the change to {@code voters} has taken effect.
+   */
+  default void reportVoterChange(long voters) {}
 }

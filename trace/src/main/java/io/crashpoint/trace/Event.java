@@ -81,6 +81,11 @@ public sealed interface Event {
   /** Fact: a client was told that its command has no effect. No other call has that command. */
   record WriteRefused(long callId, long commandHash) implements Event {}
 
+  /**
+   * Fact: a client was told that a change to the voters of {@code configuration} has taken effect.
+   */
+  record VoterChangeAcknowledged(Configuration configuration) implements Event {}
+
   /** Fact: the state machine applied a command; {@code stateDigest} is its digest afterwards. */
   record Applied(long index, long commandHash, long stateDigest) implements Event {}
 

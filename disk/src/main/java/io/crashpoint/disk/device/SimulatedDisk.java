@@ -56,6 +56,11 @@ public final class SimulatedDisk {
     volume.setClock(millis);
   }
 
+  /** Makes each read of over 512 bytes return at most half of the requested bytes. */
+  public void setShortReads(boolean enabled) {
+    volume.setShortReads(enabled);
+  }
+
   public Path getRoot() {
     return root;
   }

@@ -4,8 +4,10 @@ import io.crashpoint.model.Rule;
 import io.crashpoint.model.state.Comparison;
 import io.crashpoint.model.state.Defect;
 import io.crashpoint.model.state.Entry;
+import io.crashpoint.model.state.Membership;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
+import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.StateDigest;
 
@@ -48,6 +50,18 @@ public final class ClientRules {
               + " holds something else");
     }
     revealIndex(model, node, write.index());
+  }
+
+  /** A saved joint configuration suffices, because no leader undoes it. */
+  public static void checkVoterChange(Model model, NodeState node, Configuration requested) {
+    Membership saved = model.history.saved.membership;
+    while (saved != null && saved.configuration().voters() != requested.voters()) {
+      saved = saved.previous();
+    }
+    String message = "acknowledged a change to the voters " + requested + ", which no saved configuration has";
+if (saved == null && model.complete) {
+  model.rejectEvent(node, Rule.UNSAVED_WRITE_ACKNOWLEDGED, "voters-not-saved", message);
+ } else if (saved == null) { model.addUndecided(Rule.UNSAVED_WRITE_ACKNOWLEDGED, node.id, node.incarnation, node.sequence, message); }
   }
 
   public static void checkRead(Model model, NodeState node, Event.ReadAnswered read) {

@@ -47,6 +47,8 @@ final class EventDispatcher {
       ClientRules.checkRead(model, node, read);
     } else if (event instanceof Event.ClientFailed failed) {
       node.apply.readBounds.remove(failed.callId());
+    } else if (event instanceof Event.VoterChangeAcknowledged change) {
+      ClientRules.checkVoterChange(model, node, change.configuration());
     } else if (event instanceof Event.BecameLeader leader) {
       LifecycleRules.requireRecovered(model, node, "led");
       ElectionRules.checkElection(model, node, leader.term());

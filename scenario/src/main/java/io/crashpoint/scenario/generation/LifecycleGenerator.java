@@ -26,6 +26,7 @@ final class LifecycleGenerator {
   private final SortedMap<String, List<String>> changeableChoices;
   private final boolean cleanStops;
   private final boolean latentDamage;
+  private final boolean lostFiles;
 
   LifecycleGenerator(
       Settings settings,
@@ -41,6 +42,9 @@ final class LifecycleGenerator {
     cleanStops = profile.target().getCapabilities().contains(Capability.CLEAN_STOP);
     latentDamage =
         settings.getDiskModel() == DiskModel.CORRUPT && profile.isPermitted(Setting.INSTALLS);
+    lostFiles =
+        settings.getDiskModel() == DiskModel.CORRUPT
+            && profile.isPermitted(Setting.DISK_ROLLBACK_PERCENT);
   }
 
   List<Runnable> listTemplates() {
@@ -50,8 +54,9 @@ final class LifecycleGenerator {
     templates.addAll(
         Collections.nCopies(
             settings.getInt(Setting.STATE_MACHINE_ERRORS), this::addStateMachineError));
-    templates.addAll(Collections.nCopies(settings.getInt(Setting.LEARNER_CHANGES), this::addLearnerChange));
-if (!changeableChoices.isEmpty()) {
+    templates.addAll(
+        Collections.nCopies(settings.getInt(Setting.LEARNER_CHANGES), this::addLearnerChange));
+    if (!changeableChoices.isEmpty()) {
       templates.addAll(
           Collections.nCopies(settings.getInt(Setting.RECONFIGURATIONS), this::addReconfiguration));
     }
@@ -69,6 +74,8 @@ if (!changeableChoices.isEmpty()) {
     }
     if (latentDamage && random.nextBoolean()) {
       templates.add(this::addLatentDamage);
+    } else if (lostFiles && random.nextBoolean()) {
+      templates.add(this::addLostFile);
     }
     return templates;
   }
@@ -206,7 +213,7 @@ if (!changeableChoices.isEmpty()) {
     steps.addStep(new Step.CatchUp(node));
   }
 
-    /** Learners that stay are part of the later templates, whose voter changes may promote them. */
+  /** Learners that stay are part of the later templates, whose voter changes may promote them. */
   private void addLearnerChange() {
     Nodes spares = Nodes.createRange(settings.getNodeCount()).minus(voterChanges.getVoters());
     Nodes learners = random.drawNodes(spares, 1 + random.nextInt(2));
@@ -237,7 +244,15 @@ if (!changeableChoices.isEmpty()) {
         30, new Step.ChangeLearners(random.drawNodes(spares, random.nextInt(2)), false));
   }
 
-private void addStateMachineError() {
+  private void addLostFile() {
+    Nodes node = voterChanges.drawVoter();
+    steps.addStepSometimes(50, new Step.Snapshot(node));
+    steps.addWrites(12, true);
+    steps.addStep(new Step.LoseFile(node, false));
+    steps.addStepSometimes(50, new Step.Elect(node));
+  }
+
+  private void addStateMachineError() {
     boolean snapshots = random.nextBoolean();
     steps.addStep(
         new Step.FailStateMachine(

@@ -41,8 +41,10 @@ record ResolvedProfile(
   private static final int SOUND_MODEL_WEIGHT = 4;
 
   /** The capabilities without which a setting defaults to its simplest value. */
-  private static final Map<Setting<Long>, Set<Capability>> REQUIRED_CAPABILITIES =
+  private static final Map<Setting<?>, Set<Capability>> REQUIRED_CAPABILITIES =
       Map.ofEntries(
+          Map.entry(Setting.FOREIGN_FILES, Set.of(Capability.FOREIGN_FILES)),
+          Map.entry(Setting.SHORT_READS, Set.of(Capability.SHORT_READS)),
           Map.entry(Setting.IO_ERRORS, Set.of(Capability.IO_ERROR_HANDLING)),
           Map.entry(Setting.RESOURCE_LIMITS, Set.of(Capability.IO_ERROR_HANDLING)),
           Map.entry(Setting.LOST_DISK_PERCENT, Set.of(Capability.LOST_DISK_RECOVERY)),

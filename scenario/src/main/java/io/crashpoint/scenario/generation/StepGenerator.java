@@ -77,7 +77,7 @@ final class StepGenerator {
           new RaceGenerator(plan, random, steps, voterChanges, lifecycle, profile);
       templates.addAll(Collections.nCopies(raceCount, races::addRace));
     }
-    
+
     if (plan.entryCount() > 0) {
       templates.add(loads::addLargeWrites);
     }

@@ -138,6 +138,11 @@ public enum Action {
       NODES,
       OLDER_COPY,
       Parameter.OPTIONAL),
+  LOSE_FILE(
+      Step.LoseFile.class,
+      "Restarts the first of `nodes` without one of its files. The node may refuse to start. It counts as the run's lost disk.",
+      NODES,
+      Parameter.OPTIONAL),
   STOP(
       Step.Stop.class,
       "Asks `nodes` for a clean stop, and restarts each `downtime` after its exit. Waits for the exits unless `wait` is false.",

@@ -406,6 +406,20 @@ public final class Setting<T> {
           "0 | 5 | 0",
           "Share of runs that end with `check_steady_state`, if the target supports it.");
 
+  public static final Setting<Boolean> FOREIGN_FILES =
+      new Setting<>(
+          "disk.foreign_files",
+          BOOLEAN,
+          "false | false false false false false false false true | false",
+          "Adds `lost+found` and a hidden file to each directory of a formatted disk, if the target supports it.");
+
+  public static final Setting<Boolean> SHORT_READS =
+      new Setting<>(
+          "disk.short_reads",
+          BOOLEAN,
+          "false | false false false false false false false true | false",
+          "A read of over 512 bytes returns only half of them, as a network file system may, if the target supports it.");
+
   private final int index;
   private final String key;
   private final ValueType<T> type;

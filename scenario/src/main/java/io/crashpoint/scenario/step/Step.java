@@ -260,6 +260,14 @@ public sealed interface Step {
     }
   }
 
+  /** See {@link Action#LOSE_FILE}. */
+  record LoseFile(Nodes nodes, boolean optional) implements Injecting {
+    @Override
+    public LoseFile withOptionalFault() {
+      return new LoseFile(nodes, true);
+    }
+  }
+
   /** See {@link Action#COPY_DISK}. */
   record CopyDisk(Nodes nodes, long afterEvents, boolean optional) implements Injecting {
     public CopyDisk(Nodes nodes, long afterEvents) {

@@ -95,7 +95,9 @@ public final class ClusterNode implements IncarnationHost {
       return;
     }
     if (incarnationNumber == 0) {
-      disk.setFormattedImage(IsolatedNode.formatDisk(deployment.getContext(), id));
+      DiskImage formatted = IsolatedNode.formatDisk(deployment.getContext(), id);
+      boolean foreignFiles = context.scenario().settings().getValue(Setting.FOREIGN_FILES);
+      disk.setFormattedImage(foreignFiles ? DiskEdits.addForeignFiles(formatted) : formatted);
     }
     releaseResources();
     incarnationNumber++;
@@ -374,7 +376,10 @@ public final class ClusterNode implements IncarnationHost {
     return runningTarget;
   }
 
-  public boolean isRecovering() {
+  /** Returns whether the node is running, with settings for which its target makes that claim. */
+public boolean toleratesPartialPartitions() { Incarnation running = findIncarnation(); return running != null && runningTarget.toleratesPartialPartitions(running.getSettings()); }
+
+public boolean isRecovering() {
     return isRunning() && !phases.isRecovered();
   }
 

@@ -49,6 +49,21 @@ public final class DiskFaults {
     }
   }
 
+  /**
+   * Like a rollback, the loss may be invisible to the node; like damage, it may stop the node for
+   * good.
+   */
+  public void loseFile(ClusterNode node, Step.LoseFile step, int stepIndex) {
+if (recorder.getValidator().getSavedIndex() == 0) { injector.recordSkippedStep(step, stepIndex, "no entry was saved yet"); } else if (reserveLoss(step, stepIndex)) {
+      node.copyDisk();
+      node.replaceDisk(
+          DiskEdits.deleteRandomFile(
+              node.getDisk().getLatestCopy(), context.createRandom("lost-file", 0)),
+          Event.DiskOrigin.ROLLED_BACK);
+      node.markCorrupted();
+    }
+  }
+
   public void rollBackDisk(ClusterNode node, Step.RollBackDisk step, int stepIndex) {
     if (!reserveLoss(step, stepIndex)) {
       return;

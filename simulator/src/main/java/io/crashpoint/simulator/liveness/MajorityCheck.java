@@ -58,9 +58,7 @@ public final class MajorityCheck {
   }
 
   private void isolateIfDisruptive(ClusterNode node) {
-    Incarnation incarnation = node.findIncarnation();
-    if (incarnation == null
-        || !node.getRunningTarget().toleratesPartialPartitions(incarnation.getSettings())) {
+    if (!node.toleratesPartialPartitions()) {
       cluster.getNetwork().isolateNodes(NodeSet.createSingleton(node.getId()));
     }
   }

@@ -2,9 +2,9 @@ package io.crashpoint.simulator.liveness;
 
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.Nodes;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
@@ -13,28 +13,33 @@ import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.NodeSet;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 
 /**
  * What a cluster owes once it has recovered from all faults: elections and installs end, and the
  * operator's requests for snapshots and for a leadership transfer are carried out.
  */
 public final class SteadyStateCheck {
-  private static final int QUIET_ELECTION_TIMEOUTS = 12;
+  /** A longer snapshot interval would take too many writes to check. */
+  private static final int MAX_SNAPSHOT_INTERVAL = 100;
+
+private static final int MAX_DISRUPTION_COUNT = 5;
 
   private final RunContext context;
   private final Cluster cluster;
-  private final Recorder recorder;
+  private final Clients clients;
+  private final QuietPeriod quietPeriod;
   private final TraceValidator validator;
   private final LivenessCheck liveness;
-  private long activityCount = -1;
-  private long quietEndMicros = Long.MAX_VALUE;
+
   private long nextRequestMicros;
   private boolean faultFree = true;
 
   public SteadyStateCheck(RunContext context, Cluster cluster, Clients clients, Recorder recorder) {
     this.context = context;
     this.cluster = cluster;
-    this.recorder = recorder;
+    this.clients = clients;
+    quietPeriod = new QuietPeriod(context, cluster, recorder);
     validator = recorder.getValidator();
     liveness = new LivenessCheck(context, cluster, clients, recorder);
   }
@@ -45,14 +50,20 @@ public final class SteadyStateCheck {
       return;
     }
     cluster.setSettling(true);
-    if (areHeartbeatsTimely()) {
-      requireCondition(
-          cluster.getNode(Long.numberOfTrailingZeros(cluster.getSavedVoters())),
-          () -> context.queue().getNowMicros() >= quietEndMicros,
-          this::restartQuietPeriodIfActive,
-          "elections or installs in the idle cluster did not end");
+
+    requireCondition(
+        cluster.getNode(Long.numberOfTrailingZeros(cluster.getSavedVoters())),
+        quietPeriod::isComplete,
+        quietPeriod::restartIfActive,
+        "elections or installs in the idle cluster did not end");
+    requireUndisturbedLeader();
+cluster.getNodes().forEach(this::requireAutomaticSnapshot);
+    for (ClusterNode node : cluster.getNodes()) {
+      requireSnapshot(
+          node,
+          () -> node.submitCall(TargetNode::requestSnapshot),
+          "the node took no requested snapshot");
     }
-    cluster.getNodes().forEach(this::requireSnapshot);
     long followers = cluster.getSavedVoters() & ~cluster.resolveNodes(Nodes.LEADER);
     if (followers != 0
         && context
@@ -68,36 +79,52 @@ public final class SteadyStateCheck {
     cluster.setSettling(false);
   }
 
-  /**
-   * Returns whether a heartbeat of the slowest clock is answered before a timeout of the fastest.
-   */
-  private boolean areHeartbeatsTimely() {
-    long skewPercent = context.getSetting(Setting.CLOCK_SKEW_PERCENT);
-    return context.getMicros(Setting.HEARTBEAT_INTERVAL) * 100 / (100 - skewPercent)
-            + 4
-                * (context.getMicros(Setting.NETWORK_DELAY)
-                    + context.getMicros(Setting.DISK_LATENCY))
-        < context.getElectionTimeouts(100) / (100 + skewPercent);
+  /** A follower that cannot reach the leader for a while must not depose it, then or on its return. */
+private void requireUndisturbedLeader() {
+ FaultMonitor faults = new FaultMonitor(context, cluster);
+ for (int count = 1; faultFree && quietPeriod.areHeartbeatsTimely() && cluster.waitForLeader(); count++) {
+  long leader = cluster.resolveNodes(Nodes.LEADER);
+  long followers = cluster.getSavedVoters() & ~leader;
+  if (Long.bitCount(cluster.getSavedVoters()) < 3) { return; }
+  ClusterNode follower = cluster.getNode(Long.numberOfTrailingZeros(followers));
+  if (!follower.toleratesPartialPartitions() || !causesElection(leader, Long.lowestOneBit(followers)) || !faults.isFaultFree()) { return; }
+  if (count == MAX_DISRUPTION_COUNT) {
+   liveness.failNode(follower, "a follower that lost only its link to the leader caused an election", ", " + count + " times in a row");
+   return;
   }
+ }
+}
 
-  private void restartQuietPeriodIfActive() {
-    long count = cluster.getHighestLeaderTerm() + recorder.getStatistics().getInstallCount();
-    if (count != activityCount || cluster.getLeader() == null) {
-      activityCount = count;
-      quietEndMicros =
-          context.queue().getNowMicros() + context.getElectionTimeouts(QUIET_ELECTION_TIMEOUTS);
+private boolean causesElection(long leader, long follower) {
+ long term = cluster.getHighestLeaderTerm();
+ cluster.getNetwork().blockLinks(leader, follower);
+ cluster.getNetwork().blockLinks(follower, leader);
+ context.queue().advanceTime(context.getElectionTimeouts(4));
+ cluster.getNetwork().connectNodes(leader | follower);
+ context.queue().advanceTime(context.getElectionTimeouts(4));
+ return cluster.getHighestLeaderTerm() != term;
+}
+
+private void requireAutomaticSnapshot(ClusterNode node) {
+    Incarnation incarnation = node.findIncarnation();
+    long interval = incarnation == null ? 0 : incarnation.getSettings().snapshotIntervalEntries();
+    if (interval > 0 && interval <= MAX_SNAPSHOT_INTERVAL) {
+      requireSnapshot(
+          node,
+          () -> LongStream.rangeClosed(0, interval / 4).forEach(index -> clients.callLeader(false)),
+          "the node took no snapshot at its interval");
     }
   }
 
-  private void requireSnapshot(ClusterNode node) {
+  private void requireSnapshot(ClusterNode node, Runnable request, String problem) {
     long appliedIndex = node.getAppliedCommandIndex();
     requireCondition(
         node,
         () ->
             !NodeSet.contains(LivenessCheck.getMembers(validator), node.getId())
                 || validator.getNodeView(node.getId()).snapshotIndex() >= appliedIndex,
-        () -> node.submitCall(TargetNode::requestSnapshot),
-        "the node took no requested snapshot");
+        request,
+        problem);
   }
 
   private void requireTransfer(ClusterNode successor) {

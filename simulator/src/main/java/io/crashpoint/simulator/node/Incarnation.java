@@ -69,6 +69,7 @@ public final class Incarnation implements NodeEnvironment, NodeObserver {
     clock = NodeClock.drawClock(context, nodeId);
     disk = new SimulatedDisk(image, this::interceptCall, context.pagePool());
     disk.setClock(() -> ClockCalls.getWallMillis(this));
+    disk.setShortReads(context.scenario().settings().getValue(Setting.SHORT_READS));
     stateMachine =
         new KeyValueStateMachine(
             context.getSetting(Setting.SNAPSHOT_BYTES),
@@ -314,6 +315,11 @@ public final class Incarnation implements NodeEnvironment, NodeObserver {
   @Override
   public void reportRequest(String name, CompletionStage<?> outcome) {
     requests.addRequest(name, outcome);
+  }
+
+  @Override
+  public void reportVoterChange(long voters) {
+    recordEvent(new Event.VoterChangeAcknowledged(new Configuration(voters, 0, 0)));
   }
 
   public PendingRequests getPendingRequests() {

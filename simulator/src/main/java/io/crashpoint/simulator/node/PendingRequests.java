@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.node;
 
+import java.util.function.BooleanSupplier;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
@@ -22,4 +23,10 @@ public final class PendingRequests {
         ? null
         : "the node did not complete a call of " + namesById.values().iterator().next();
   }
+
+/** Returns a condition that holds once all requests so far are complete. */
+public BooleanSupplier createCompletionCondition() {
+ long endId = requestCount;
+ return () -> namesById.isEmpty() || namesById.keySet().iterator().next() >= endId;
+}
 }

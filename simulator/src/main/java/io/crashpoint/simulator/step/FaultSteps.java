@@ -39,6 +39,8 @@ final class FaultSteps {
       cluster.getStateMachineFaults().armStep(nodes.get(0).getId(), failure, stepIndex);
     } else if (step instanceof Step.CopyDisk copy) {
       faults.copyDisk(nodes.get(0), copy, stepIndex);
+    } else if (step instanceof Step.LoseFile loss) {
+      faults.loseFile(nodes.get(0), loss, stepIndex);
     } else if (step instanceof Step.LoseDisk loss) {
       faults.loseDisk(nodes.get(0), loss, stepIndex);
     } else if (step instanceof Step.RollBackDisk rollback) {

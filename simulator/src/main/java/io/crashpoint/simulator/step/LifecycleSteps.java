@@ -83,7 +83,8 @@ final class LifecycleSteps {
     if (context.scenario().settings().getDiskModel() != DiskModel.CORRUPT) {
       return "disk.model is not corrupt";
     }
-    RandomStream random = context.createRandom("damage", damageCount++);
+    if (clients.getHighestAcknowledgedIndex() == 0) { return "no write was saved yet"; }
+RandomStream random = context.createRandom("damage", damageCount++);
     boolean damaged = false;
     for (ClusterNode node : cluster.selectNodes(selector)) {
       Incarnation incarnation = node.findIncarnation();

@@ -1,6 +1,5 @@
 package io.crashpoint.simulator.step;
 
-import io.crashpoint.trace.Configuration;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.ChangeStage;
 import io.crashpoint.scenario.step.Nodes;
@@ -11,6 +10,7 @@ import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
 import io.crashpoint.trace.ClaimLevel;
+import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.NodeSet;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;

@@ -10,7 +10,10 @@ import java.util.stream.Stream;
 final class EventTypes {
   /** The types that the first release lacks. A new type goes last, so that no number changes. */
   private static final List<Class<?>> ADDED_CLASSES =
-      List.of(Event.ConfigurationApplied.class, Event.WriteRefused.class);
+      List.of(
+          Event.ConfigurationApplied.class,
+          Event.WriteRefused.class,
+          Event.VoterChangeAcknowledged.class);
 
   /** In the order of their numbers in the binary encoding: by name, then {@link #ADDED_CLASSES}. */
   static final List<Class<?>> CLASSES =

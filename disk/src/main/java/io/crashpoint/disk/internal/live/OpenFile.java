@@ -56,6 +56,11 @@ public final class OpenFile {
 
   /** Reads at most {@code length} bytes; returns their count, or -1 at the end of the file. */
   public long readBytes(long offset, ByteBuffer[] targets, long length) throws IOException {
+    return readRange(
+        offset, targets, volume.shortReads && length > Range.SECTOR_SIZE ? length / 2 : length);
+  }
+
+  private long readRange(long offset, ByteBuffer[] targets, long length) throws IOException {
     gate.admitCall(new StorageCall(CallKind.READ, inode.path, null, offset, length));
     if (inode.isDirectory()) {
       throw new IOException("Is a directory");
@@ -70,7 +75,9 @@ public final class OpenFile {
     }
     long position = offset;
     for (ByteBuffer target : targets) {
-      int count = (int) Math.min(target.remaining(), content.getSize() - position);
+      int count =
+          (int)
+              Math.min(target.remaining(), Math.min(offset + length, content.getSize()) - position);
       content.readBytes(position, count, target);
       position += count;
       if (target.isDirect()) {
@@ -135,7 +142,7 @@ public final class OpenFile {
   public ByteBuffer mapRange(FileChannel.MapMode mode, long offset, int size) throws IOException {
     ByteBuffer memory = ByteBuffer.allocateDirect(size);
     if (size > 0) {
-      readBytes(offset, new ByteBuffer[] {memory.duplicate()}, size);
+      readRange(offset, new ByteBuffer[] {memory.duplicate()}, size);
     }
     if (mode == FileChannel.MapMode.PRIVATE) {
       return memory;

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class Volume {
   final Inode root;
 
+  /** Whether a large read returns only half of the requested bytes. */
+  boolean shortReads;
+
   /** Every inode that has a name, could regain one in a crash, or is open; sorted by id. */
   final List<Inode> inodes = new ArrayList<>();
 
@@ -118,6 +121,10 @@ public final class Volume {
     }
     inode.state = state;
     version++;
+  }
+
+  public void setShortReads(boolean enabled) {
+    shortReads = enabled;
   }
 
   public void setClock(LongSupplier millis) {

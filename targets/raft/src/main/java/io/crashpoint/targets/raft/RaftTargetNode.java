@@ -53,7 +53,10 @@ final class RaftTargetNode implements TargetNode {
 
   @Override
   public void changeVoters(long voters) {
-    observer.reportRequest("changeVoters", node.changeVoters(TraceConversions.toNodeSet(voters)));
+    observer.reportRequest(
+        "changeVoters",
+        node.changeVoters(TraceConversions.toNodeSet(voters))
+            .thenRun(() -> observer.reportVoterChange(voters)));
   }
 
   @Override

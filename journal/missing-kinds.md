@@ -1,0 +1,58 @@
+# Kinds of bug that no run could show
+
+## Problem
+
+A second set of 20 mutants from public reports was scored at commit b1ccd5b, before anyone who worked on the checker had
+read them: 15 were found, 14 of those within 42 CPU seconds. The other five survived 600 seconds, about 26,000 runs. As with
+the first set, no miss was a matter of search. Each needed a fault or a rule that did not exist.
+
+## Method
+
+While that score ran, I listed what the library promises and no run exercised, and built it. That list covered one of the
+five misses (the unanswered read) and half of another (messages were never encoded). So reading the checker for gaps finds
+real ones, but is no substitute for other people's bugs: expect a third set to have misses too.
+
+| Miss | Kind | Change |
+|---|---|---|
+| `pending-reads-dropped-at-step-down` | A future never completes | `reportRequest`, for every method that returns one |
+| `append-batch-limited-by-count-only` | The wire format; a backlog above the limit of one command | `network.encoded`; commands that exceed the limit together |
+| `read-joins-round-in-flight` | Responses that outlast a leadership | A template with `deliver_late` and bursts of reads |
+| `sender-checksums-damaged-snapshot-block` | Damage without a restart | `damage_disk` |
+| `recovery-writes-before-freeing-space` | A full disk that only the node's own garbage keeps full | `FullDiskCheck` |
+| `empty-snapshot-keeps-previous-state` | Empty content | `traffic.degenerate_percent` |
+| `entry-above-batch-limit-never-sent` | Messages that multiply | `StormDetector`; the event queue was also quadratic in a burst |
+| `snapshot-remainder-overflows-int` | Offsets above 32 bits | A short run with one such snapshot |
+| Two guards on votes of other incarnations | A node forgets an election that it won | A template; `skip_count`, so that older messages arrive without the newer |
+
+`mutants/kinds` has one example for each further kind on the list. KINDS_BASE
+
+The library cannot reach `install-keeps-suffix`: it skips a snapshot whose last entry its log contains, checks that again
+when it freezes the log, and otherwise discards the whole log.
+
+## Decisions
+
+**A snapshot of zero bytes** cannot carry the index and digest by which a restore is judged. Keeping them in the run fails for
+probes, which have only a disk. Resetting the index to 0 breaks every rule that needs it to grow. So one command resets the
+digest, and the adapter passes the snapshot's index.
+
+**The full disk** could stay full until the node starts, but the checker does not know which files are obsolete, and a correct
+node may need more space than they hold. The next recovery that succeeds shows both numbers.
+
+**A bare majority.** The first version let every failed node keep any links. The good library then stalled in 4 of 25,000 runs:
+without pre-vote, a voter with a fast clock that sends but does not receive starts each election first. That is Raft's known
+limit and the purpose of the setting, so a target now states for which settings it claims more than isolation.
+
+**Unanswered requests** were first awaited in an idle cluster. `legal/snapshots-deferred-during-transfer` resumes a deferred request at
+its next commit, and raised an alarm in run 125. The wait now makes a write in every 64 heartbeats.
+
+**Dropped:** requiring a stable leader during a partial partition. My example for it, `pre-vote-granted-despite-leader`, passed
+4,000 runs: it deposes one leader, whose log is then too old to win again. The check that replaced it allows no such election.
+
+**Wrong guess:** that a uniform choice of file would do for `damage_disk`. With the template only in runs that have an install,
+12,000 runs missed the mutant. With the choice by size and the template in half of all `corrupt` runs, 151 found it.
+
+## Still out of reach
+
+Terms above a few hundred, indexes above 70,000, node ids above 8, values that imitate the library's own records, other
+locales, a monotonic clock that restarts with the machine, damaged messages, the library's own transport, memory growth, a
+snapshot request that is acknowledged early, and the start modes `RESTORED` and `TRUSTED`.

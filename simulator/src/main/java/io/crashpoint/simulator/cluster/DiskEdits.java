@@ -1,0 +1,65 @@
+package io.crashpoint.simulator.cluster;
+
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.disk.device.SimulatedDisk;
+import io.crashpoint.scenario.step.RandomStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** What other programs, or an operator, do to the disk of a node that is down. */
+final class DiskEdits {
+  private interface Edit {
+    void editTree(List<Path> paths) throws IOException;
+  }
+
+  private DiskEdits() {}
+
+  static DiskImage addForeignFiles(DiskImage image) {
+    return editImage(
+        image,
+        paths -> {
+          for (Path directory : paths.stream().filter(Files::isDirectory).toList()) {
+            Files.createDirectory(directory.resolve("lost+found"));
+            Files.createFile(directory.resolve(".DS_Store"));
+            syncDirectory(directory);
+          }
+        });
+  }
+
+  static DiskImage deleteRandomFile(DiskImage image, RandomStream random) {
+    return editImage(
+        image,
+        paths -> {
+          List<Path> files = paths.stream().filter(Files::isRegularFile).toList();
+          if (!files.isEmpty()) {
+            Path file = random.drawElement(files);
+            Files.delete(file);
+            syncDirectory(Objects.requireNonNull(file.getParent()));
+          }
+        });
+  }
+
+  private static DiskImage editImage(DiskImage image, Edit edit) {
+    SimulatedDisk disk = new SimulatedDisk(image, call -> null);
+    try (Stream<Path> paths = Files.walk(disk.getRoot())) {
+      edit.editTree(paths.sorted().toList());
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return disk.captureState().createImage(DiskModel.PROCESS, Loss.NONE);
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+}
