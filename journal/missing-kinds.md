@@ -36,7 +36,9 @@ probes, which have only a disk. Resetting the index to 0 breaks every rule that 
 digest, and the adapter passes the snapshot's index.
 
 **The full disk** could stay full until the node starts, but the checker does not know which files are obsolete, and a correct
-node may need more space than they hold. The next recovery that succeeds shows both numbers.
+node may need more space than they hold. The next recovery that succeeds shows both numbers. As a claim about every write, this
+rejected `legal/alternating-hard-state-files`, which rewrites its hard state first. The library documents the order only for its log, so the
+claim names files.
 
 **A bare majority.** The first version let every failed node keep any links. The good library then stalled in 4 of 25,000 runs:
 without pre-vote, a voter with a fast clock that sends but does not receive starts each election first. That is Raft's known

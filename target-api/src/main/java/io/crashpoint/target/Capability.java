@@ -37,10 +37,7 @@ public enum Capability {
    * The monotonic clock may have any value, as {@link System#nanoTime} may: also a negative one.
    */
   ANY_CLOCK_ORIGIN,
-  /**
-   * A recovery deletes obsolete files before it writes, so that they cannot keep a full disk full.
-   */
-  RECOVERY_FREES_SPACE_FIRST,
+
   /** The library ignores files of other programs in its directories. */
   FOREIGN_FILES,
   /** The library continues a file read that returns fewer bytes than it could. */

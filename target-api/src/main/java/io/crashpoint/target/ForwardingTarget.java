@@ -79,6 +79,11 @@ public abstract class ForwardingTarget implements Target {
   }
 
   @Override
+  public boolean freesSpaceBeforeWriting(String path) {
+    return delegate.freesSpaceBeforeWriting(path);
+  }
+
+  @Override
   public String getFileRole(String path) {
     return delegate.getFileRole(path);
   }

@@ -84,6 +84,14 @@ public interface Target {
   }
 
   /**
+   * Returns whether a recovery deletes obsolete files before it writes to {@code path}, so that
+   * they cannot make that write fail on a full disk.
+   */
+  default boolean freesSpaceBeforeWriting(String path) {
+    return false;
+  }
+
+  /**
    * Returns the settings that may differ between nodes and change between starts: names of library
    * settings, {@code snapshot.chunk_bytes} and {@code snapshot.interval}.
    */

@@ -377,9 +377,12 @@ public final class ClusterNode implements IncarnationHost {
   }
 
   /** Returns whether the node is running, with settings for which its target makes that claim. */
-public boolean toleratesPartialPartitions() { Incarnation running = findIncarnation(); return running != null && runningTarget.toleratesPartialPartitions(running.getSettings()); }
+  public boolean toleratesPartialPartitions() {
+    Incarnation running = findIncarnation();
+    return running != null && runningTarget.toleratesPartialPartitions(running.getSettings());
+  }
 
-public boolean isRecovering() {
+  public boolean isRecovering() {
     return isRunning() && !phases.isRecovered();
   }
 

@@ -54,7 +54,9 @@ public final class DiskFaults {
    * good.
    */
   public void loseFile(ClusterNode node, Step.LoseFile step, int stepIndex) {
-if (recorder.getValidator().getSavedIndex() == 0) { injector.recordSkippedStep(step, stepIndex, "no entry was saved yet"); } else if (reserveLoss(step, stepIndex)) {
+    if (recorder.getValidator().getSavedIndex() == 0) {
+      injector.recordSkippedStep(step, stepIndex, "no entry was saved yet");
+    } else if (reserveLoss(step, stepIndex)) {
       node.copyDisk();
       node.replaceDisk(
           DiskEdits.deleteRandomFile(

@@ -8,7 +8,6 @@ import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
-import io.crashpoint.target.Capability;
 import io.crashpoint.trace.Event;
 import java.util.HashMap;
 import java.util.Map;
@@ -37,14 +36,9 @@ public final class FullDiskCheck {
     writtenBytes = new long[cluster.getNodes().size()];
   }
 
-  /** Observes the run if its target makes the claim. */
+  /** Observes the run if a step limits a disk. */
   public static void attachToRun(RunContext context, Cluster cluster, Recorder recorder) {
-    if (context
-            .target()
-            .getTarget()
-            .getCapabilities()
-            .contains(Capability.RECOVERY_FREES_SPACE_FIRST)
-        && context.scenario().steps().stream().anyMatch(Step.LimitDisk.class::isInstance)) {
+    if (context.scenario().steps().stream().anyMatch(Step.LimitDisk.class::isInstance)) {
       recorder.addObserver(new FullDiskCheck(context, cluster)::observeEvent);
     }
   }
@@ -62,7 +56,9 @@ public final class FullDiskCheck {
         && call.call().equals("WRITE")) {
       writtenBytes[nodeId] += call.length();
       long freeBytes = node.getLimits().getCapacityBytes() - node.measureUsage().byteCount();
-      if (call.failed() && call.length() > freeBytes) {
+      if (call.failed()
+          && call.length() > freeBytes
+          && node.getRunningTarget().freesSpaceBeforeWriting(call.path())) {
         failures.put(
             nodeId,
             new FailedRecovery(node.getIncarnationNumber(), freeBytes, listSizes(incarnation)));

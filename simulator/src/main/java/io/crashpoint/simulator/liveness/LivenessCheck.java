@@ -179,10 +179,11 @@ public final class LivenessCheck {
     node.withIncarnation(
         incarnation -> {
           PendingRequests requests = incarnation.getPendingRequests();
-BooleanSupplier completed = requests.createCompletionCondition();
-retryCount = 0;
+          BooleanSupplier completed = requests.createCompletionCondition();
+          retryCount = 0;
           if (!waitUntil(
-              () -> !incarnation.isAlive() || completed.getAsBoolean(), this::addRareWrite,
+              () -> !incarnation.isAlive() || completed.getAsBoolean(),
+              this::addRareWrite,
               timeoutMicros)) {
             reportStall(node, Objects.requireNonNull(requests.describeOldest()), timeoutMicros);
           }
@@ -190,9 +191,13 @@ retryCount = 0;
   }
 
   /** A library may defer a request until its next commit. */
-private void addRareWrite() { if (++retryCount % MAX_RETRY_INTERVAL_HEARTBEATS == 0) { clients.callLeader(false); } }
+  private void addRareWrite() {
+    if (++retryCount % MAX_RETRY_INTERVAL_HEARTBEATS == 0) {
+      clients.callLeader(false);
+    }
+  }
 
-private void requireRead(long timeoutMicros) {
+  private void requireRead(long timeoutMicros) {
     long previousCount = clients.getAnsweredReadCount();
     if (clients.areReadsSupported()
         && !waitUntil(

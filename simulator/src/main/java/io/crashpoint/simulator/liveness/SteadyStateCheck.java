@@ -23,7 +23,7 @@ public final class SteadyStateCheck {
   /** A longer snapshot interval would take too many writes to check. */
   private static final int MAX_SNAPSHOT_INTERVAL = 100;
 
-private static final int MAX_DISRUPTION_COUNT = 5;
+  private static final int MAX_DISRUPTION_COUNT = 5;
 
   private final RunContext context;
   private final Cluster cluster;
@@ -57,7 +57,7 @@ private static final int MAX_DISRUPTION_COUNT = 5;
         quietPeriod::restartIfActive,
         "elections or installs in the idle cluster did not end");
     requireUndisturbedLeader();
-cluster.getNodes().forEach(this::requireAutomaticSnapshot);
+    cluster.getNodes().forEach(this::requireAutomaticSnapshot);
     for (ClusterNode node : cluster.getNodes()) {
       requireSnapshot(
           node,
@@ -79,33 +79,46 @@ cluster.getNodes().forEach(this::requireAutomaticSnapshot);
     cluster.setSettling(false);
   }
 
-  /** A follower that cannot reach the leader for a while must not depose it, then or on its return. */
-private void requireUndisturbedLeader() {
- FaultMonitor faults = new FaultMonitor(context, cluster);
- for (int count = 1; faultFree && quietPeriod.areHeartbeatsTimely() && cluster.waitForLeader(); count++) {
-  long leader = cluster.resolveNodes(Nodes.LEADER);
-  long followers = cluster.getSavedVoters() & ~leader;
-  if (Long.bitCount(cluster.getSavedVoters()) < 3) { return; }
-  ClusterNode follower = cluster.getNode(Long.numberOfTrailingZeros(followers));
-  if (!follower.toleratesPartialPartitions() || !causesElection(leader, Long.lowestOneBit(followers)) || !faults.isFaultFree()) { return; }
-  if (count == MAX_DISRUPTION_COUNT) {
-   liveness.failNode(follower, "a follower that lost only its link to the leader caused an election", ", " + count + " times in a row");
-   return;
+  /**
+   * A follower that cannot reach the leader for a while must not depose it, then or on its return.
+   */
+  private void requireUndisturbedLeader() {
+    FaultMonitor faults = new FaultMonitor(context, cluster);
+    for (int count = 1;
+        faultFree && quietPeriod.areHeartbeatsTimely() && cluster.waitForLeader();
+        count++) {
+      long leader = cluster.resolveNodes(Nodes.LEADER);
+      long followers = cluster.getSavedVoters() & ~leader;
+      if (Long.bitCount(cluster.getSavedVoters()) < 3) {
+        return;
+      }
+      ClusterNode follower = cluster.getNode(Long.numberOfTrailingZeros(followers));
+      if (!follower.toleratesPartialPartitions()
+          || !causesElection(leader, Long.lowestOneBit(followers))
+          || !faults.isFaultFree()) {
+        return;
+      }
+      if (count == MAX_DISRUPTION_COUNT) {
+        liveness.failNode(
+            follower,
+            "a follower that lost only its link to the leader caused an election",
+            ", " + count + " times in a row");
+        return;
+      }
+    }
   }
- }
-}
 
-private boolean causesElection(long leader, long follower) {
- long term = cluster.getHighestLeaderTerm();
- cluster.getNetwork().blockLinks(leader, follower);
- cluster.getNetwork().blockLinks(follower, leader);
- context.queue().advanceTime(context.getElectionTimeouts(4));
- cluster.getNetwork().connectNodes(leader | follower);
- context.queue().advanceTime(context.getElectionTimeouts(4));
- return cluster.getHighestLeaderTerm() != term;
-}
+  private boolean causesElection(long leader, long follower) {
+    long term = cluster.getHighestLeaderTerm();
+    cluster.getNetwork().blockLinks(leader, follower);
+    cluster.getNetwork().blockLinks(follower, leader);
+    context.queue().advanceTime(context.getElectionTimeouts(4));
+    cluster.getNetwork().connectNodes(leader | follower);
+    context.queue().advanceTime(context.getElectionTimeouts(4));
+    return cluster.getHighestLeaderTerm() != term;
+  }
 
-private void requireAutomaticSnapshot(ClusterNode node) {
+  private void requireAutomaticSnapshot(ClusterNode node) {
     Incarnation incarnation = node.findIncarnation();
     long interval = incarnation == null ? 0 : incarnation.getSettings().snapshotIntervalEntries();
     if (interval > 0 && interval <= MAX_SNAPSHOT_INTERVAL) {

@@ -1,9 +1,9 @@
 package io.crashpoint.simulator.node;
 
-import java.util.function.BooleanSupplier;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The requests of one incarnation that the library has promised to complete, and has not. */
@@ -24,9 +24,9 @@ public final class PendingRequests {
         : "the node did not complete a call of " + namesById.values().iterator().next();
   }
 
-/** Returns a condition that holds once all requests so far are complete. */
-public BooleanSupplier createCompletionCondition() {
- long endId = requestCount;
- return () -> namesById.isEmpty() || namesById.keySet().iterator().next() >= endId;
-}
+  /** Returns a condition that holds once all requests so far are complete. */
+  public BooleanSupplier createCompletionCondition() {
+    long endId = requestCount;
+    return () -> namesById.isEmpty() || namesById.keySet().iterator().next() >= endId;
+  }
 }

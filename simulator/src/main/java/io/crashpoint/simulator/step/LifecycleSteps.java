@@ -83,8 +83,10 @@ final class LifecycleSteps {
     if (context.scenario().settings().getDiskModel() != DiskModel.CORRUPT) {
       return "disk.model is not corrupt";
     }
-    if (clients.getHighestAcknowledgedIndex() == 0) { return "no write was saved yet"; }
-RandomStream random = context.createRandom("damage", damageCount++);
+    if (clients.getHighestAcknowledgedIndex() == 0) {
+      return "no write was saved yet";
+    }
+    RandomStream random = context.createRandom("damage", damageCount++);
     boolean damaged = false;
     for (ClusterNode node : cluster.selectNodes(selector)) {
       Incarnation incarnation = node.findIncarnation();

@@ -41,10 +41,9 @@ public final class RaftTarget implements Target {
   @Override
   public Set<Capability> getCapabilities() {
     Set<Capability> capabilities = EnumSet.allOf(Capability.class);
-    // These came with StorageStatus, which an earlier library lacks.
+    // The quorum rule against rollbacks came with StorageStatus; an earlier library lacks both.
     if (!hasStorageStatus) {
       capabilities.remove(Capability.DISK_ROLLBACK_RECOVERY);
-      capabilities.remove(Capability.RECOVERY_FREES_SPACE_FIRST);
     }
     return capabilities;
   }
@@ -132,6 +131,12 @@ public final class RaftTarget implements Target {
   @Override
   public boolean toleratesPartialPartitions(NodeSettings settings) {
     return settings.isLibraryEnabled("pre_vote");
+  }
+
+  /** A library without StorageStatus still repairs the log first. */
+  @Override
+  public boolean freesSpaceBeforeWriting(String path) {
+    return hasStorageStatus && path.startsWith(DIRECTORY_NAME + "/log/");
   }
 
   @Override
