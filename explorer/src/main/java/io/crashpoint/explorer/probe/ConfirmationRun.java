@@ -122,8 +122,11 @@ public final class ConfirmationRun implements RunListener {
     CallAddress address = point.address();
     if (secondCrash == null
         || address.node() != first.node()
-        || address.incarnation() <= first.incarnation()) { return null; }
-// If the recovered node makes no further call, the crash is due at the first call of its next start.
+        || address.incarnation() <= first.incarnation()) {
+      return null;
+    }
+    // If the recovered node makes no further call, the crash is due at the first call of its next
+    // start.
 
     boolean isMutation = address.call().isMutation();
     boolean isDue =

@@ -16,6 +16,7 @@ import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.recording.RunStatistics;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
+import io.crashpoint.target.Capability;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
@@ -183,17 +184,22 @@ public final class LivenessCheck {
           retryCount = 0;
           if (!waitUntil(
               () -> !incarnation.isAlive() || completed.getAsBoolean(),
-              this::addRareWrite,
+              () -> triggerDeferredRequests(node),
               timeoutMicros)) {
             reportStall(node, Objects.requireNonNull(requests.describeOldest()), timeoutMicros);
           }
         });
   }
 
-  /** A library may defer a request until its next commit. */
-  private void addRareWrite() {
-    if (++retryCount % MAX_RETRY_INTERVAL_HEARTBEATS == 0) {
+  /** A node may defer a request until its next commit or, once it is removed, until its stop. */
+  private void triggerDeferredRequests(ClusterNode node) {
+    if (++retryCount % MAX_RETRY_INTERVAL_HEARTBEATS != 0) {
+      return;
+    }
+    if (NodeSet.contains(getMembers(validator), node.getId())) {
       clients.callLeader(false);
+    } else if (node.getRunningTarget().getCapabilities().contains(Capability.CLEAN_STOP)) {
+      node.requestStop(0);
     }
   }
 
