@@ -16,10 +16,11 @@ import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -147,7 +148,14 @@ final class ContextFilter {
     for (int index = contexts.size() - 1; index > 0; index--) {
       Collections.swap(contexts, index, random.nextInt(index + 1));
     }
-    contexts.sort(Comparator.comparingInt(context -> context.getRank(sequenceCounts)));
+    SortedMap<Integer, List<Context>> contextsByRank = new TreeMap<>();
+    for (Context context : contexts) {
+      contextsByRank
+          .computeIfAbsent(context.getRank(sequenceCounts), rank -> new ArrayList<>())
+          .add(context);
+    }
+    contexts.clear();
+    contextsByRank.values().forEach(contexts::addAll);
     return contexts;
   }
 }

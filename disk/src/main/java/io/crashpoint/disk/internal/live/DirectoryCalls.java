@@ -143,7 +143,7 @@ public final class DirectoryCalls {
     }
     StorageCall call = gate.admitCall(kind, location.getPath());
     Inode inode = volume.createInode(kind == CallKind.CREATE_DIRECTORY, permissions);
-    location.directory().addChild(location.name(), inode);
+    location.directory().addChild(location.name(), inode, call.path());
     volume.updateModificationTime(inode);
     volume.updateModificationTime(location.directory());
     long transaction = volume.getNextTransaction();
@@ -193,10 +193,11 @@ public final class DirectoryCalls {
     if (error != null) {
       throw new FileSystemException(source.text(), target.text(), error);
     }
+    String targetPath = target.getPath();
     StorageCall call =
-        gate.admitCall(new StorageCall(CallKind.RENAME, inode.path, target.getPath(), 0, 0));
+        gate.admitCall(new StorageCall(CallKind.RENAME, inode.path, targetPath, 0, 0));
     source.directory().children.remove(source.name());
-    target.directory().addChild(target.name(), inode);
+    target.directory().addChild(target.name(), inode, targetPath);
     volume.updateModificationTime(source.directory());
     volume.updateModificationTime(target.directory());
     if (replaced != null) {

@@ -87,10 +87,7 @@ public final class Inode {
     return children.keySet();
   }
 
-  void addChild(String name, Inode child) {
-    addChild(name, child, Namespace.joinPath(path, name));
-  }
-
+  /** Calls on {@code child} pass this instance of {@code childPath}, which is hashed only once. */
   void addChild(String name, Inode child, String childPath) {
     children.put(name, child);
     child.parent = this;
