@@ -1,5 +1,6 @@
 package io.crashpoint.campaign;
 
+import io.crashpoint.campaign.corpus.CorpusFile;
 import io.crashpoint.campaign.reference.ReferenceBuilds;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.RunResult;
@@ -20,6 +21,7 @@ import java.util.function.BiConsumer;
 /** Takes one campaign from its inputs to its report. An instance runs once. */
 public final class CampaignPipeline {
   private final long startNanos = System.nanoTime();
+  private final Build build;
   private final CampaignRequest request;
   private final Campaign campaign;
   private final RunExecutor executor;
@@ -35,13 +37,14 @@ public final class CampaignPipeline {
    */
   public CampaignPipeline(Build build, CampaignRequest request)
       throws IOException, InterruptedException {
+    this.build = build;
     this.request = request;
     CampaignConfig config = request.config();
     Path baselineDirectory = request.baselineDirectory();
     if (baselineDirectory != null) {
       ScenarioFactory factory =
           new RunExecutor(build.createCampaign(config), build.target()).getScenarioFactory();
-      config = CorpusFile.addCorpus(config, baselineDirectory, factory);
+      config = CorpusFile.addCorpus(config, baselineDirectory, build.bundle(), factory);
     }
     provenance =
         new Provenance(
@@ -90,7 +93,7 @@ public final class CampaignPipeline {
   /** Writes {@code report} and all that makes {@code output} the baseline of a later campaign. */
   public void writeReports(OutputDirectory output, CampaignReport report) throws IOException {
     baseline.saveReferences(output, report);
-    output.writeReports(report);
+    output.writeReports(report, build);
   }
 
   /** Runs the campaign in this process, and stores no result. */

@@ -1,6 +1,8 @@
 package io.crashpoint.campaign;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crashpoint.campaign.corpus.ChangedCode;
+import io.crashpoint.campaign.corpus.CorpusFile;
 import io.crashpoint.campaign.reference.ReferenceBuilds;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.report.CampaignReport;
@@ -144,10 +146,14 @@ public final class OutputDirectory implements Closeable {
             ReferenceBuilds.readReferences(path.resolve(PREVIOUS), path)));
   }
 
-  void writeReports(CampaignReport report) throws IOException {
+  void writeReports(CampaignReport report, Build build) throws IOException {
     writeFile(HTML, HtmlReport.renderReport(report));
     writeFile(JUNIT, JUnitWriter.formatReport(report));
     writeFile(CorpusFile.NAME, CorpusFile.formatSeeds(report.totals().getCorpus().listSeeds()));
+    // A campaign that stopped at its first finding does not read the whole library.
+    if (report.coverageGaps() != null) {
+      writeFile(ChangedCode.FILE_NAME, ChangedCode.formatLines(build.bundle()));
+    }
     writeFile(SUMMARY, SummaryWriter.formatSummary(report));
   }
 
@@ -160,7 +166,14 @@ public final class OutputDirectory implements Closeable {
   private List<Path> listEarlierReports(@Nullable Path inputFile) throws IOException {
     List<Path> reports =
         new ArrayList<>(
-            Stream.of(SUMMARY, RUNS, CorpusFile.NAME, ReferenceBuilds.INDEX, HTML, JUNIT)
+            Stream.of(
+                    SUMMARY,
+                    RUNS,
+                    CorpusFile.NAME,
+                    ChangedCode.FILE_NAME,
+                    ReferenceBuilds.INDEX,
+                    HTML,
+                    JUNIT)
                 .map(path::resolve)
                 .filter(Files::exists)
                 .toList());

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.seed.SeedToken;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -75,5 +77,31 @@ class NightIT {
       assertThat(SeedToken.parse(seed).schedule())
           .isEqualTo(SeedToken.parse(corpus.get(index)).schedule().withOptionalFaults());
     }
+  }
+
+  @Test
+  void theNextNightRepeatsTheScenariosThatExecuteChangedLines() throws IOException {
+    String config = "runs: 100\nseed: 2\nsearch: {probes: 0}";
+    checkCampaign("runs: 4", "first");
+    checkCampaign(config, "same", "--baseline", "first");
+    String library = Launcher.buildMutant("legal/leader-syncs-before-sending").toString();
+    checkCampaign(config, "changed", "--baseline", "first", "--library", library);
+
+    long seed = listSchedules("first").get(0).seed();
+    assertThat(listSchedules("same"))
+        .allMatch(schedule -> schedule.seed() == schedule.getGeneratorSeed());
+    assertThat(listSchedules("changed"))
+        .filteredOn(schedule -> schedule.seed() != schedule.getGeneratorSeed())
+        .hasSizeGreaterThan(40)
+        .allMatch(schedule -> schedule.getGeneratorSeed() == seed);
+  }
+
+  private List<Schedule> listSchedules(String outputName) throws IOException {
+    List<Schedule> schedules = new ArrayList<>();
+    for (String line : Files.readAllLines(directory.resolve(outputName).resolve("runs.ndjson"))) {
+      schedules.add(
+          SeedToken.parse(new ObjectMapper().readTree(line).get("seed").asText()).schedule());
+    }
+    return schedules;
   }
 }

@@ -72,7 +72,7 @@ public final class LibraryCoverage {
     return writer.toByteArray();
   }
 
-  private static ClassNode readClass(byte[] classFile) {
+  static ClassNode readClass(byte[] classFile) {
     ClassNode owner = new ClassNode();
     new ClassReader(classFile).accept(owner, 0);
     return owner;

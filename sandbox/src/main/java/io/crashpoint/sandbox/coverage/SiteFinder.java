@@ -38,11 +38,15 @@ final class SiteFinder {
 
   private SiteFinder() {}
 
+  static boolean canHoldProbes(MethodNode method) {
+    return !method.name.equals("<clinit>") && method.instructions.size() <= MAX_INSTRUCTION_COUNT;
+  }
+
   /** Returns the sites of {@code method} in code order, by the instruction that each precedes. */
   static Map<AbstractInsnNode, CoverageSite> findSites(
       ClassNode owner, MethodNode method, CoverageLevel level) {
     Map<AbstractInsnNode, CoverageSite> sites = new LinkedHashMap<>();
-    if (method.name.equals("<clinit>") || method.instructions.size() > MAX_INSTRUCTION_COUNT) {
+    if (!canHoldProbes(method)) {
       return sites;
     }
     Map<LabelNode, String> caughtTypes = new HashMap<>();

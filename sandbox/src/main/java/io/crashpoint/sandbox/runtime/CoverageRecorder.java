@@ -1,6 +1,7 @@
 package io.crashpoint.sandbox.runtime;
 
 import java.util.BitSet;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ public final class CoverageRecorder {
   private final BitSet seenOutcomes = new BitSet();
   private @Nullable Listener listener;
   private boolean reportsEveryHit;
+  private @Nullable LongConsumer lineListener;
   private int storageSiteIndex = NO_SITE;
 
   CoverageRecorder() {}
@@ -49,6 +51,18 @@ public final class CoverageRecorder {
   /** Returns the index of the site whose storage call is in progress, or -1. */
   public int getStorageSiteIndex() {
     return storageSiteIndex;
+  }
+
+  /** Sets what receives the hash of a line that has a probe, at each of its executions. */
+  public void setLineListener(@Nullable LongConsumer newListener) {
+    lineListener = newListener;
+  }
+
+  public static void recordLine(long hash) {
+    LongConsumer listener = getCurrent().lineListener;
+    if (listener != null) {
+      listener.accept(hash);
+    }
   }
 
   public static void recordInts(int left, int right, int siteIndex) {

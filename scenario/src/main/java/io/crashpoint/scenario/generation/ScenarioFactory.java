@@ -80,7 +80,8 @@ public final class ScenarioFactory {
   public Scenario createScenario(Schedule schedule) {
     ResolvedProfile withoutUpgrade = profiles.get(schedule.profileIndex());
     Profile profile = withoutUpgrade.profile();
-    long seed = Objects.requireNonNullElse(profile.scenarioSeed(), schedule.seed());
+    long timingSeed = Objects.requireNonNullElse(profile.scenarioSeed(), schedule.seed());
+    long seed = profile.isGenerated() ? schedule.getGeneratorSeed() : timingSeed;
     long buildNumber =
         (Long)
             new RandomStream(seed, "upgrade", 0)
@@ -149,7 +150,7 @@ public final class ScenarioFactory {
             && !ScriptResolver.hasRandomFaults(profile);
     Scenario scenario =
         new Scenario(
-            seed, settings, plan.library(), steps, new Script(scriptedCount, strict), faults);
+            timingSeed, settings, plan.library(), steps, new Script(scriptedCount, strict), faults);
     return (schedule.reduction() == null
             ? scenario
             : reduceScenario(scenario, schedule.reduction()))

@@ -1,5 +1,6 @@
 package io.crashpoint.scenario.seed;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.Mask;
 import java.util.List;
@@ -28,6 +29,9 @@ public record Schedule(
     boolean faultsOptional,
     List<Mask> masks) {
 
+  /** The bits of a generated run's seed from this one on choose only its timing variant. */
+  private static final int VARIANT_SHIFT = 50;
+
   /** A schedule that release 0.1.0 stored has no {@code masks}. */
   public Schedule {
     masks = Objects.requireNonNullElse(masks, List.of());
@@ -36,6 +40,20 @@ public record Schedule(
   /** Returns the schedule of a fresh seed. */
   public static Schedule createFresh(int profileIndex, long seed) {
     return new Schedule(profileIndex, seed, List.of(), List.of(), null, false, false, List.of());
+  }
+
+  /** Returns the part of a generated run's seed that draws its settings and steps. */
+  @JsonIgnore
+  public long getGeneratorSeed() {
+    return seed & ((1L << VARIANT_SHIFT) - 1);
+  }
+
+  /**
+   * Returns a fresh schedule with the same generated settings and steps, whose delays and values
+   * depend on {@code number}.
+   */
+  public Schedule createTimingVariant(long number) {
+    return createFresh(profileIndex, getGeneratorSeed() | number << VARIANT_SHIFT);
   }
 
   /**

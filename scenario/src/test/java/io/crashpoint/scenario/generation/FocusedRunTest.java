@@ -73,6 +73,17 @@ class FocusedRunTest {
   }
 
   @Test
+  void aTimingVariantDiffersOnlyInItsSeed() {
+    ScenarioFactory factory = createFactory("seed: 1", TARGET);
+    Schedule schedule = Schedule.createFresh(0, 5 | Swarm.SEED_BIT | FocusedRun.SEED_BIT);
+    Scenario original = factory.createScenario(schedule);
+    Scenario variant = factory.createScenario(schedule.createTimingVariant(3));
+    assertThat(variant.steps()).isEqualTo(original.steps());
+    assertThat(variant.library()).isEqualTo(original.library());
+    assertThat(variant.seed()).isNotEqualTo(original.seed());
+  }
+
+  @Test
   void givenSettingsAreKept() {
     assertThat(listScenarios("cluster: {voters: 7}\nfaults: {installs: 2}", TARGET))
         .allMatch(scenario -> scenario.settings().getLong(Setting.VOTERS) == 7)

@@ -1,11 +1,13 @@
-package io.crashpoint.campaign;
+package io.crashpoint.campaign.corpus;
 
 import io.crashpoint.explorer.plan.Corpus;
+import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Strategy;
 import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.seed.SeedToken;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -19,36 +21,55 @@ import java.util.stream.Stream;
  * The file in which a campaign leaves its {@link Corpus} to the next: a header with the version,
  * and one seed a line.
  */
-final class CorpusFile {
-  static final String NAME = "corpus.txt";
+public final class CorpusFile {
+  public static final String NAME = "corpus.txt";
   private static final String HEADER = "crashpoint corpus, version 1";
+
+  /** The samples of {@link ChangedCode} run on one thread, so there is one for this many runs. */
+  private static final long RUNS_PER_SAMPLE = 100;
+
+  private static final long MAX_SAMPLE_COUNT = 1_000;
 
   private CorpusFile() {}
 
-  static String formatSeeds(List<String> seeds) {
+  public static String formatSeeds(List<String> seeds) {
     return Stream.concat(Stream.of(HEADER), seeds.stream())
         .collect(Collectors.joining("\n", "", "\n"));
   }
 
   /**
    * Returns {@code config} with the seeds in {@code baselineDirectory} that suit {@code factory},
-   * for at most half of its runs. A campaign can find a corpus again, so it needs no such file, and
-   * skips the seeds of another release or profile.
+   * and then their variants for changed code, for at most half of its runs. A campaign can find a
+   * corpus again, so it needs no such file, and skips the seeds of another release or profile.
    */
-  static CampaignConfig addCorpus(
-      CampaignConfig config, Path baselineDirectory, ScenarioFactory factory) throws IOException {
+  public static CampaignConfig addCorpus(
+      CampaignConfig config, Path baselineDirectory, TargetBundle bundle, ScenarioFactory factory)
+      throws IOException {
     Path file = baselineDirectory.resolve(NAME);
     if (config.getStrategy() != Strategy.RECOVERED_STATE || !Files.isRegularFile(file)) {
       return config;
     }
+    List<String> seeds;
     try (Stream<String> lines = Files.lines(file, StandardCharsets.ISO_8859_1)) {
-      return config.withCorpus(
+      seeds =
           lines
               .map(String::strip)
               .filter(seed -> isUsable(seed, factory))
-              .limit(Math.min(Corpus.MAX_SEED_COUNT, config.getLong(Option.RUNS) / 2))
-              .toList());
+              .limit(Corpus.MAX_SEED_COUNT)
+              .toList();
     }
+    long requiredRunCount = config.getLong(config.isOpenEnded() ? Option.MIN_RUNS : Option.RUNS);
+    List<Schedule> samples =
+        seeds.stream()
+            .map(seed -> SeedToken.parse(seed).schedule().createTimingVariant(0))
+            .distinct()
+            .limit(Math.min(MAX_SAMPLE_COUNT, requiredRunCount / RUNS_PER_SAMPLE))
+            .toList();
+    Stream<String> variants =
+        ChangedCode.chooseVariants(bundle, baselineDirectory, factory, samples).stream()
+            .map(factory::formatSeed);
+    return config.withCorpus(
+        Stream.concat(seeds.stream(), variants).limit(config.getLong(Option.RUNS) / 2).toList());
   }
 
   private static boolean isUsable(String seed, ScenarioFactory factory) {

@@ -1,0 +1,152 @@
+package io.crashpoint.campaign.corpus;
+
+import io.crashpoint.explorer.WatchedTask;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.sandbox.coverage.LibraryLines;
+import io.crashpoint.sandbox.runtime.CoverageRecorder;
+import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Favours the library's lines that changed since the baseline. Some of the baseline's scenarios run
+ * on a copy of the library that counts the executions of those lines; the scenarios that execute
+ * them most are then repeated with other timings.
+ *
+ * <p>The copy has a class loader of its own and its runs are sequential, so the choice depends only
+ * on the campaign's inputs, even if the library has static caches.
+ */
+public final class ChangedCode {
+  public static final String FILE_NAME = "lines.txt";
+  private static final String HEADER = "crashpoint line hashes, version 1";
+  private static final Pattern HASH = Pattern.compile("[0-9a-f]{16}");
+
+  /** One in this many scenarios is repeated. */
+  private static final int SELECTION_DIVISOR = 4;
+
+  private static final int VARIANT_COUNT = 50;
+
+  /** {@code counts} has the executions of each changed line, by its hash. */
+  private record Sample(Schedule schedule, Map<Long, Long> counts, long eventCount) {}
+
+  private ChangedCode() {}
+
+  /** Returns the content of the file from which a later campaign learns what has changed. */
+  public static String formatLines(TargetBundle bundle) throws IOException {
+    return LibraryLines.hashLines(bundle.libraryJars()).stream()
+        .map(hash -> HexFormat.of().toHexDigits(hash))
+        .collect(Collectors.joining("\n", HEADER + "\n", "\n"));
+  }
+
+  /** Returns timing variants of those of {@code schedules} that execute changed lines most. */
+  static List<Schedule> chooseVariants(
+      TargetBundle bundle,
+      Path baselineDirectory,
+      ScenarioFactory factory,
+      List<Schedule> schedules)
+      throws IOException {
+    Path file = baselineDirectory.resolve(FILE_NAME);
+    if (schedules.isEmpty() || !Files.isRegularFile(file)) {
+      return List.of();
+    }
+    Path jar = Files.createTempFile("crashpoint-changed-classes", ".jar");
+    try {
+      if (!LibraryLines.writeChangedClasses(bundle.libraryJars(), readHashes(file), jar)) {
+        return List.of();
+      }
+      // The first jar that has a class provides it.
+      List<Path> jars = Stream.concat(Stream.of(jar), bundle.libraryJars().stream()).toList();
+      try (LoadedTarget target =
+          LoadedTarget.load(
+              new TargetBundle(
+                  bundle.name(),
+                  bundle.adapterJars(),
+                  jars,
+                  bundle.dependencyJars(),
+                  bundle.earlierJars()))) {
+        return listVariants(runSamples(target, factory, schedules));
+      }
+    } finally {
+      Files.delete(jar);
+    }
+  }
+
+  private static Set<Long> readHashes(Path file) throws IOException {
+    try (Stream<String> lines = Files.lines(file, StandardCharsets.ISO_8859_1)) {
+      return lines
+          .filter(HASH.asMatchPredicate())
+          .map(HexFormat::fromHexDigitsToLong)
+          .collect(Collectors.toSet());
+    }
+  }
+
+  private static List<Sample> runSamples(
+      LoadedTarget target, ScenarioFactory factory, List<Schedule> schedules) {
+    List<Sample> samples = new ArrayList<>();
+    for (Schedule schedule : schedules) {
+      samples.add(
+          WatchedTask.callWatched(
+              "the run of seed " + factory.formatSeed(schedule),
+              () -> runSample(target, factory, schedule)));
+    }
+    return samples;
+  }
+
+  private static Sample runSample(LoadedTarget target, ScenarioFactory factory, Schedule schedule) {
+    Map<Long, Long> counts = new HashMap<>();
+    CoverageRecorder.getCurrent().setLineListener(hash -> counts.merge(hash, 1L, Long::sum));
+    try {
+      long eventCount =
+          Simulation.runScenario(target, factory.createScenario(schedule), RunListener.NONE)
+              .statistics()
+              .getEventCount();
+      return new Sample(schedule, counts, eventCount);
+    } finally {
+      CoverageRecorder.getCurrent().setLineListener(null);
+    }
+  }
+
+  /** Each line has the same weight, so a rare one counts as much as one that runs all the time. */
+  private static List<Schedule> listVariants(List<Sample> samples) {
+    Map<Long, Long> totals = new HashMap<>();
+    samples.forEach(
+        sample -> sample.counts().forEach((hash, count) -> totals.merge(hash, count, Long::sum)));
+    List<Sample> selected =
+        samples.stream()
+            .filter(sample -> !sample.counts().isEmpty())
+            .sorted(
+                Comparator.comparingDouble(
+                    sample -> -computeShare(sample, totals) / sample.eventCount()))
+            .limit((samples.size() + SELECTION_DIVISOR - 1) / SELECTION_DIVISOR)
+            .toList();
+    List<Schedule> variants = new ArrayList<>();
+    for (int number = 1; number <= VARIANT_COUNT; number++) {
+      for (Sample sample : selected) {
+        variants.add(sample.schedule().createTimingVariant(number));
+      }
+    }
+    return variants;
+  }
+
+  private static double computeShare(Sample sample, Map<Long, Long> totals) {
+    return sample.counts().entrySet().stream()
+        .mapToDouble(count -> (double) count.getValue() / totals.getOrDefault(count.getKey(), 1L))
+        .sum();
+  }
+}
