@@ -118,21 +118,11 @@ public interface Target {
   /**
    * Returns the role of the file or directory at {@code path}, relative to the data directory.
    * Files of one role are interchangeable to the explorer, so a role holds no index, term or random
-   * name.
+   * name. Finding ids depend on roles, so a random part that remains defeats mutes and baselines.
+   * The default replaces each UUID with "ID" and each run of digits with "N".
    */
   default String getFileRole(String path) {
-    // Replaces each run of digits; a regular expression took 2% of a campaign's time.
-    StringBuilder role = new StringBuilder(path.length());
-    boolean previousIsDigit = false;
-    for (int index = 0; index < path.length(); index++) {
-      char character = path.charAt(index);
-      boolean isDigit = character >= '0' && character <= '9';
-      if (!isDigit || !previousIsDigit) {
-        role.append(isDigit ? 'N' : character);
-      }
-      previousIsDigit = isDigit;
-    }
-    return role.toString();
+    return DefaultFileRole.computeRole(path);
   }
 
   /**

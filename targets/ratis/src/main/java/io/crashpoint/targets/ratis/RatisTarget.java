@@ -98,12 +98,6 @@ public final class RatisTarget implements Target {
         : null;
   }
 
-  /** Leaves out the group's directory, and the random name of a download's. */
-  @Override
-  public String getFileRole(String path) {
-    return Target.super.getFileRole(path.replaceAll("\\p{XDigit}{8}-[-\\p{XDigit}]{27}", "ID"));
-  }
-
   @Override
   public TargetNode startNode(NodeEnvironment environment) throws IOException {
     NodeSettings settings = environment.getSettings();
