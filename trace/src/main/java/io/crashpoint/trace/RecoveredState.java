@@ -6,6 +6,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Everything that is read back from a node when its recovery has finished.
  *
+ * <p>No rule judges a configuration below {@link ClaimLevel#VOTERS}, nor {@code term} and {@code
+ * votedFor} below {@link ClaimLevel#MESSAGES}. Below {@link ClaimLevel#LOG}, {@code logStartIndex}
+ * may be the index after the snapshot.
+ *
  * @param votedFor the candidate voted for in {@code term}, or {@link NodeSet#NO_NODE}
  * @param snapshot the snapshot in use, or null
  * @param logStartIndex the first index that the library claims its log holds, or would hold if it

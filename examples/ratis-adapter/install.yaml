@@ -1,0 +1,12 @@
+# B installs a snapshot and then loses power.
+version: 1
+runs: 5
+steps:
+  - elect: A
+  - isolate: B
+  - write_sized: {bytes: 3KB, count: 4}
+  - snapshot: A
+  - wait: 1s
+  - heal: B
+  - catch_up: B
+  - crash: B
