@@ -2,6 +2,7 @@ package io.crashpoint.campaign;
 
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.finding.FindingId;
+import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.ConfigReader;
@@ -86,7 +87,7 @@ record CampaignInputs(
       Build build, CampaignRequest request, String fileName, CampaignConfig config) {
     if (request.home() != null
         && config.target() != null
-        && !config.target().equalsIgnoreCase(build.bundle().name())) {
+        && !TargetBundle.isSameTarget(config.target(), build.bundle().name())) {
       throw new ConfigException(
           fileName
               + ": the file is for target '"

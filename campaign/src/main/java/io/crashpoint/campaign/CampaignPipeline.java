@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Takes one campaign from its inputs to its report. An instance runs once. */
 public final class CampaignPipeline {
@@ -99,16 +100,21 @@ public final class CampaignPipeline {
   /** Runs the campaign in this process, and stores no result. */
   public CampaignReport runCampaign() throws IOException, InterruptedException {
     return runCampaign(
-        new InMemoryRunner(campaign, executor, request.threadCount()), (totals, results) -> {});
+        new InMemoryRunner(campaign, executor, request.threadCount()),
+        (totals, results) -> {},
+        totals -> {});
   }
 
   /**
    * Runs the search on {@code runner}, and then every check in this process.
    *
    * @param roundListener receives the totals so far and the results of each closed round
+   * @param searchEndListener receives the final totals, before their findings are shrunk
    */
   public CampaignReport runCampaign(
-      CampaignRunner runner, BiConsumer<CampaignTotals, List<RunResult>> roundListener)
+      CampaignRunner runner,
+      BiConsumer<CampaignTotals, List<RunResult>> roundListener,
+      Consumer<CampaignTotals> searchEndListener)
       throws IOException, InterruptedException {
     double startCpuSeconds = ProcessClock.getCpuSeconds();
     CampaignTotals totals =
@@ -116,10 +122,11 @@ public final class CampaignPipeline {
             request.timeLimit(),
             (current, round, results) -> {
               roundListener.accept(current, results);
-              review.addResults(results);
+              review.addResults(current, results);
               return review.shouldContinue(current);
             });
     double searchCpuSeconds = ProcessClock.getCpuSeconds() - startCpuSeconds;
+    searchEndListener.accept(totals);
     try {
       review.reviewTotals(totals, executor);
     } finally {

@@ -18,6 +18,9 @@ import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.report.TotalsChecks;
 import io.crashpoint.report.Usage;
 import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.Policy;
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.trace.ClaimLevel;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -69,7 +72,8 @@ final class CampaignReview {
     sample = new DeterminismSample(campaign.config().policy().repeatedRunCount());
   }
 
-  void addResults(List<RunResult> results) {
+  void addResults(CampaignTotals totals, List<RunResult> results) {
+    exemptSituations(totals);
     sample.addResults(results);
     violatingRuns.addResults(results);
   }
@@ -104,6 +108,16 @@ final class CampaignReview {
       }
     }
     if (!isStopped()) {
+      campaign.config().policy().mutes().stream()
+          .map(Policy.Mute::id)
+          .filter(id -> !seenIds.contains(id))
+          .forEach(
+              id ->
+                  checks.add(
+                      new Check(
+                          "mute of " + id,
+                          Verdict.PASS,
+                          "no finding of this campaign has that id")));
       sample.repeatRuns(executor, totals.getCompletedCount(), threadCount).ifPresent(checks::add);
       if (inputs.canary() != null) {
         checks.add(inputs.canary().checkCampaign(campaign.config(), threadCount));
@@ -142,6 +156,7 @@ final class CampaignReview {
 
   private void runInclude(String name, CampaignConfig config) throws InterruptedException {
     CampaignTotals totals = build.runLocally(config, threadCount, this::shouldContinue);
+    exemptSituations(totals);
     checks.addAll(
         TotalsChecks.listChecks(config, totals).stream()
             .map(check -> new Check(check.name() + " of " + name, check.verdict(), check.detail()))
@@ -235,6 +250,13 @@ final class CampaignReview {
               Verdict.ERROR,
               String.valueOf(exception.getMessage())));
       return List.of(pending);
+    }
+  }
+
+  /** The planner does not load the target, so it cannot know what the claim level rules out. */
+  private void exemptSituations(CampaignTotals totals) {
+    if (!build.target().getTarget().getProtocolProfile().claimLevel().includes(ClaimLevel.VOTERS)) {
+      totals.exemptSituation(Situation.VOTERS_CHANGED);
     }
   }
 

@@ -3,6 +3,7 @@ package io.crashpoint.campaign;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crashpoint.report.SummaryWriter;
+import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.ConfigReader;
@@ -51,7 +52,7 @@ record FindingFile(Path path, String id, CampaignConfig config) {
               + " is not a summary of version "
               + SummaryWriter.FORMAT_VERSION);
     }
-    if (!summary.path("target").asText().equals(target)) {
+    if (!TargetBundle.isSameTarget(summary.path("target").asText(), target)) {
       throw new ConfigException(
           "--baseline: "
               + baseline

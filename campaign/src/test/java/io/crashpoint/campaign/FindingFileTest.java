@@ -49,6 +49,13 @@ class FindingFileTest {
   }
 
   @Test
+  void acceptsAnotherSpellingOfTheTargetDirectory() throws IOException {
+    writeFinding("findings/listed.yaml", "listed");
+    writeSummary(SummaryWriter.FORMAT_VERSION);
+    assertThat(FindingFile.readBaseline(directory, "./raft/")).hasSize(1);
+  }
+
+  @Test
   void rejectsABaselineOfAnotherTargetOrVersion() throws IOException {
     writeSummary(SummaryWriter.FORMAT_VERSION);
     assertThatThrownBy(() -> FindingFile.readBaseline(directory, "kafka"))

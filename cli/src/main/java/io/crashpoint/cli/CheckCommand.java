@@ -110,7 +110,8 @@ final class CheckCommand implements Callable<Integer> {
                   (totals, results) -> {
                     output.appendRuns(results);
                     progress.showTotals(totals);
-                  });
+                  },
+                  progress::showSearchEnd);
         }
         pipeline.writeReports(output, report);
         if (runner instanceof RemoteRunner remote) {

@@ -12,6 +12,9 @@ final class ExitStatus {
   /** Tells git bisect to skip the commit. It reads 2 and 3 as bad. */
   static final int BISECT_SKIP = 125;
 
+  /** Tells git bisect to abort, since bad usage would give every commit the same answer. */
+  static final int BISECT_ABORT = 128;
+
   private ExitStatus() {}
 
   static int convertVerdict(Verdict verdict) {

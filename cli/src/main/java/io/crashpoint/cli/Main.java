@@ -23,9 +23,6 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     exitCodeOnExecutionException = ExitStatus.UNDECIDED,
-    footerHeading =
-        "  server    Runs one node of the key-value service.%n"
-            + "  cluster   Creates, runs and tests a cluster of the key-value service.%n",
     footer =
         "%nExit status: 0 pass, 1 violation, 2 bad usage or input, 3 inconclusive, incomplete or error.")
 public final class Main {
@@ -73,6 +70,12 @@ public final class Main {
       case "replay" -> root.addSubcommand(ReplayCommand.class);
       default -> SUBCOMMANDS.forEach(root::addSubcommand);
     }
+    // The launcher runs these two. In the annotation, every subcommand would inherit the lines.
+    root.getCommandSpec()
+        .usageMessage()
+        .footerHeading(
+            "  server               Runs one node of the key-value service.%n"
+                + "  cluster              Creates, runs and tests a cluster of that service.%n");
     CommandLine.IParameterExceptionHandler usageHandler = root.getParameterExceptionHandler();
     return root.setExpandAtFiles(false)
         // A usage error quotes arguments, and a database URL among them may hold a password.
@@ -81,11 +84,14 @@ public final class Main {
               String message = String.valueOf(exception.getMessage());
               String redacted =
                   message.replaceFirst("(?is)(jdbc:|postgres(ql)?://|password=).*", "$1...");
-              return usageHandler.handleParseException(
-                  redacted.equals(message)
-                      ? exception
-                      : new CommandLine.ParameterException(exception.getCommandLine(), redacted),
-                  allArguments);
+              int status =
+                  usageHandler.handleParseException(
+                      redacted.equals(message)
+                          ? exception
+                          : new CommandLine.ParameterException(
+                              exception.getCommandLine(), redacted),
+                      allArguments);
+              return List.of(allArguments).contains("--bisect") ? ExitStatus.BISECT_ABORT : status;
             })
         .setExecutionExceptionHandler(
             (exception, commandLine, parseResult) -> {

@@ -7,6 +7,7 @@ import io.crashpoint.campaign.Build;
 import io.crashpoint.campaign.DiskExport;
 import io.crashpoint.campaign.LibrarySettingTrial;
 import io.crashpoint.campaign.ProcessClock;
+import io.crashpoint.campaign.reference.ReferenceBuilds;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.explorer.finding.FindingId;
@@ -112,12 +113,16 @@ final class ReplayCommand implements Callable<Integer> {
   }
 
   private int judgeBuild() {
-    BisectCheck.Result result;
+    CampaignConfig finding;
     try {
-      CampaignConfig finding = ConfigReader.read(Path.of(source));
-      try (Build build = targetOptions.loadBuild(finding)) {
-        result = BisectCheck.checkBuild(build, finding);
-      }
+      finding = ConfigReader.read(Path.of(source));
+    } catch (ConfigException exception) {
+      specification.commandLine().getErr().println("error: " + exception.getMessage());
+      return ExitStatus.BISECT_ABORT;
+    }
+    BisectCheck.Result result;
+    try (Build build = targetOptions.loadBuild(finding)) {
+      result = BisectCheck.checkBuild(build, finding);
     } catch (RuntimeException | LinkageError exception) {
       result =
           new BisectCheck.Result(BisectCheck.Answer.SKIP, String.valueOf(exception.getMessage()));
@@ -143,7 +148,11 @@ final class ReplayCommand implements Callable<Integer> {
           source
               + " holds a campaign, not one scenario; run it with check, or replay one of its seeds with --config");
     }
-    try (Build build = targetOptions.loadBuild(config)) {
+    String buildHint =
+        ReferenceBuilds.findSavedBuild(Path.of(source), config)
+            .map(directory -> "; for the finding's own build, pass --target " + directory)
+            .orElse("");
+    try (Build build = loadBuild(config, buildHint)) {
       LibrarySettingTrial.checkValues(config, build.target());
       String buildId = build.id();
       ScenarioFactory factory =
@@ -162,7 +171,8 @@ final class ReplayCommand implements Callable<Integer> {
             .commandLine()
             .getErr()
             .println(
-                "note: this was recorded with another build of the target, so the trace may differ");
+                "note: this was recorded with another build of the target, so the trace may differ"
+                    + buildHint);
       }
       if (snapshotBytes != null) {
         scenario =
@@ -214,6 +224,14 @@ final class ReplayCommand implements Callable<Integer> {
                 "note: the finding did not recur in this one run; check --baseline or saved_findings also tries the neighbouring crash points");
       }
       return ExitStatus.convertVerdict(evidence.outcome().verdict());
+    }
+  }
+
+  private Build loadBuild(CampaignConfig config, String buildHint) {
+    try {
+      return targetOptions.loadBuild(config);
+    } catch (IllegalArgumentException exception) {
+      throw new IllegalArgumentException(exception.getMessage() + buildHint, exception);
     }
   }
 

@@ -25,7 +25,9 @@ final class TargetOptions {
   @Option(
       names = "--library",
       paramLabel = "JAR",
-      description = "Replaces the target's library jar. May be repeated.")
+      description =
+          "A jar, or a directory of jars, that replaces all of the target's library jars. May be"
+              + " repeated.")
   private List<Path> libraries = new ArrayList<>();
 
   @Option(

@@ -28,6 +28,7 @@ class ExitStatusIT {
       value = {
         "frobnicate | Unmatched argument",
         "check missing.yaml | missing.yaml: no such file",
+        "check empty | empty: expected a YAML file, but found a directory",
         "check typo.yaml | typo.yaml:2: cluster.votres: unknown key",
         "check canary.yaml | require.canary: none of",
         "check empty.yaml | saved_findings: the directory empty holds no finding file",

@@ -76,6 +76,23 @@ class HandoverIT {
   }
 
   @Test
+  void bisectAbortsOnBadUsage() {
+    launcher.runCommand("replay", finding, "--bisect", "--libary", mutant).assertStatus(128);
+    launcher.runCommand("replay", "absent.yaml", "--bisect").assertStatus(128);
+  }
+
+  @Test
+  void namesTheSavedBuildIfTheTargetIsMissing() {
+    String errors =
+        launcher.runCommand("replay", finding, "--target", "absent").assertStatus(2).errors();
+    String savedBuild = errors.replaceFirst("(?s).*pass --target ", "").strip();
+
+    assertThat(
+            launcher.runCommand("replay", finding, "--target", savedBuild).assertStatus(1).errors())
+        .doesNotContain("another build");
+  }
+
+  @Test
   void writesTheDiskThatTheCrashLeft() throws IOException {
     Path script =
         launcher.writeFile(

@@ -40,7 +40,8 @@ public record TargetBundle(
    * Finds the jars in {@code home/targets/NAME/{adapter,library,dependencies}}.
    *
    * @param name a built-in target, or the path of a directory with the same layout
-   * @param libraryOverrides if not empty, replaces every jar in {@code library}
+   * @param libraryOverrides if not empty, replaces every jar in {@code library}; a directory stands
+   *     for its jars
    * @throws IllegalArgumentException if the target is unknown or a jar is unusable
    */
   public static TargetBundle locate(Path home, String name, List<Path> libraryOverrides) {
@@ -63,7 +64,27 @@ public record TargetBundle(
             listJars(directory.resolve("adapter")),
             listJars(directory.resolve("library")),
             listJars(directory.resolve("dependencies")));
-    return libraryOverrides.isEmpty() ? bundle : bundle.withLibraryJars(libraryOverrides);
+    return libraryOverrides.isEmpty()
+        ? bundle
+        : bundle.withLibraryJars(
+            libraryOverrides.stream().flatMap(path -> expandDirectory(path).stream()).toList());
+  }
+
+  /** Returns whether two target names are one built-in name, or spell one path. */
+  public static boolean isSameTarget(String first, String second) {
+    return first.equalsIgnoreCase(second)
+        || Path.of(first)
+            .toAbsolutePath()
+            .normalize()
+            .equals(Path.of(second).toAbsolutePath().normalize());
+  }
+
+  private static List<Path> expandDirectory(Path path) {
+    List<Path> jars = Files.isDirectory(path) ? listJars(path) : List.of(path);
+    if (jars.isEmpty()) {
+      throw new IllegalArgumentException("the library directory " + path + " contains no jar");
+    }
+    return jars;
   }
 
   /**

@@ -41,6 +41,15 @@ class TargetBundleTest {
   }
 
   @Test
+  void expandsALibraryDirectoryToItsJars() {
+    List<Path> directories = List.of(home.resolve("targets/fixture/library"));
+    assertThat(TargetBundle.locate(home, "fixture", directories).libraryJars())
+        .isEqualTo(bundle.libraryJars());
+    assertThatThrownBy(() -> TargetBundle.locate(home, "fixture", List.of(home)))
+        .hasMessageContaining("contains no jar");
+  }
+
+  @Test
   void listsTheKnownTargetsForAnUnknownOne() {
     assertThatThrownBy(() -> TargetBundle.locate(home, "kafak", List.of()))
         .isInstanceOf(IllegalArgumentException.class)

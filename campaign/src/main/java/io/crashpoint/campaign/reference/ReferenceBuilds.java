@@ -2,6 +2,7 @@ package io.crashpoint.campaign.reference;
 
 import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -130,6 +132,17 @@ public final class ReferenceBuilds {
               directory.resolve(EARLIER_PREFIX + index).resolve(jarName).toString()));
     }
     return new ReplayCommands("crashpoint", null, arguments);
+  }
+
+  /**
+   * Returns the build of {@code finding}, if the output directory around {@code findingFile} holds
+   * it.
+   */
+  public static Optional<Path> findSavedBuild(Path findingFile, CampaignConfig finding) {
+    return Optional.ofNullable(finding.finding().get("build"))
+        .filter(buildId -> buildId.matches(BUILD_ID))
+        .map(buildId -> findingFile.resolveSibling(Path.of("..", DIRECTORY, buildId)).normalize())
+        .filter(Files::isDirectory);
   }
 
   private static boolean isInstalled(List<Path> jars, @Nullable Path home) {

@@ -14,9 +14,11 @@ import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.trace.Digests;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The totals of a campaign's closed rounds. Every count derives from results, in run id order. */
@@ -42,6 +44,7 @@ public final class CampaignTotals {
   private final List<RunResult> errorExamples = new ArrayList<>();
   private final List<RunResult> inconclusiveExamples = new ArrayList<>();
   private final List<GrowthPoint> growth = new ArrayList<>();
+  private final Set<Situation> exemptSituations = EnumSet.noneOf(Situation.class);
   private final List<String> addedGaps = new ArrayList<>();
   private CrashPointCounts crashPoints = CrashPointCounts.ZERO;
   private long digest;
@@ -117,6 +120,11 @@ public final class CampaignTotals {
     addedGaps.add(reason);
   }
 
+  /** Keeps the settings from requiring {@code situation}; {@code require.situations} still can. */
+  public void exemptSituation(Situation situation) {
+    exemptSituations.add(situation);
+  }
+
   /** Returns the reasons why the campaign does not count as fully run; empty if it does. */
   public List<String> listGaps() {
     List<String> gaps = new ArrayList<>(addedGaps);
@@ -137,7 +145,9 @@ public final class CampaignTotals {
     double freshShare = 1 - (double) guidedCount / Math.max(1, completedCount);
     gaps.addAll(
         ImpliedSituations.listMissingSituations(
-            config, index -> freshShare * profileRunCounts[index], this::getReachCount));
+            config,
+            index -> freshShare * profileRunCounts[index],
+            situation -> exemptSituations.contains(situation) ? 1 : getReachCount(situation)));
     return gaps;
   }
 

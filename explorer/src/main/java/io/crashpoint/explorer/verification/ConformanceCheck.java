@@ -88,7 +88,8 @@ record ConformanceCheck(
             expectMessage(Kind.SNAPSHOT_CHUNK),
             expectEvent(
                 Event.SnapshotRestored.class,
-                "load a peer's snapshot with KeyValueStateMachine.beginRestore"),
+                "configure the library to compact 200 entries behind a snapshot, and load a peer's"
+                    + " snapshot with KeyValueStateMachine.beginRestore"),
             expectEvent(
                 Event.InstallStarted.class,
                 "report it before a recovery could return the peer's snapshot"),

@@ -55,12 +55,13 @@ final class ReadBackRules {
     defect = defect == null ? findWrongState() : defect;
     defect = defect == null ? findLostEntry() : defect;
     String actual = RecoveryRules.formatData(state);
+    long owedIndex = obligation.acknowledgement.index();
     Comparison data =
         defect == null
             ? Comparison.createCorrect(actual)
             : Comparison.createIncorrect(
-                "a saved state, and a history without holes through at least index "
-                    + obligation.acknowledgement.index(),
+                "a saved state, and a history without holes"
+                    + (owedIndex == 0 ? "" : " through at least index " + owedIndex),
                 actual);
     Comparison voters = compareVoters();
     if (defect == null && voters.answer() == Answer.INCORRECT) {

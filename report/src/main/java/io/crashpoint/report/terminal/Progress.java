@@ -52,6 +52,16 @@ public final class Progress implements AutoCloseable {
     }
   }
 
+  /** Announces the shrinking, which can take longer than the search. */
+  public void showSearchEnd(CampaignTotals totals) {
+    if (!totals.getFindingGroups().isEmpty()) {
+      close();
+      System.err.println(
+          "shrinking and confirming the findings of "
+              + Formats.formatCount(totals.getCompletedCount(), "run"));
+    }
+  }
+
   private boolean isTotalKnown() {
     return !config.isSweep() && !config.isOpenEnded();
   }

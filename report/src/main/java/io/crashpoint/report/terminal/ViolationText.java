@@ -29,6 +29,7 @@ public final class ViolationText {
   private static final int MAX_SUSPECT_COUNT = 3;
   private static final int MAX_FRAME_COUNT = 20;
   private static final int MAX_STEP_COUNT = 30;
+  private static final int MAX_SWITCH_COUNT = 10;
 
   private final StringBuilder text = new StringBuilder();
 
@@ -126,7 +127,7 @@ public final class ViolationText {
         evidence.outcome().statistics().getThreadSwitches().stream()
             .map(ThreadSwitch::formatSwitch)
             .toList(),
-        MAX_STEP_COUNT);
+        MAX_SWITCH_COUNT);
     result.appendAnswer("data", violation.data(), violation.expectedData(), violation.actualData());
     result.appendAnswer(
         "voters", violation.voters(), violation.expectedVoters(), violation.actualVoters());

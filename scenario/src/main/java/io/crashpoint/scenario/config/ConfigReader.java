@@ -41,6 +41,10 @@ public final class ConfigReader {
   }
 
   public static CampaignConfig read(Path file) {
+    if (Files.isDirectory(file)) {
+      throw new ConfigException(
+          file + ": expected a YAML file, but found a directory; pass a bundle with --target");
+    }
     try {
       if (Files.size(file) > MAX_FILE_BYTES) {
         throw new ConfigException(

@@ -98,6 +98,9 @@ final class PolicyReader {
   }
 
   private void readMute(YamlValue element) {
+    if (!element.isMapping()) {
+      throw element.createError("expected {id: ID, reason: TEXT, until: YYYY-MM-DD}");
+    }
     Map<String, YamlValue> fields = new HashMap<>();
     for (YamlValue field : element.getEntries("")) {
       if (!MUTE_KEYS.contains(field.key())) {

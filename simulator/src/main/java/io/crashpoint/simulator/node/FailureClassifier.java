@@ -142,6 +142,13 @@ final class FailureClassifier {
         .collect(Collectors.joining("; "));
   }
 
+  /** Returns whether the JVM throws such an {@code exception} without a throw statement. */
+  static boolean isImplicit(Throwable exception) {
+    return exception instanceof NullPointerException
+        || exception instanceof IndexOutOfBoundsException
+        || exception instanceof ClassCastException;
+  }
+
   static Throwable findRootCause(Throwable exception) {
     List<Throwable> causes = listCauses(exception);
     return causes.get(causes.size() - 1);
@@ -188,11 +195,9 @@ final class FailureClassifier {
    */
   private static String extractWords(Throwable exception, StackTraceElement libraryFrame) {
     String message = exception.getMessage();
-    boolean implicit =
-        exception instanceof NullPointerException
-            || exception instanceof IndexOutOfBoundsException
-            || exception instanceof ClassCastException;
-    if (message == null || implicit || !exception.getStackTrace()[0].equals(libraryFrame)) {
+    if (message == null
+        || isImplicit(exception)
+        || !exception.getStackTrace()[0].equals(libraryFrame)) {
       return "";
     }
     return Arrays.stream(message.split(" ", -1))

@@ -102,11 +102,30 @@ final class RecentExceptions {
 
   /** The adapter's own exceptions, such as a timeout of its transport, name no cause. */
   private boolean isThrownByLibrary(FailureCause cause) {
-    return cause.stack().stream()
-        .map(StackTraceElement::getClassName)
-        .filter(name -> !PLATFORM_CLASSES.matcher(name).matches())
-        .findFirst()
-        .filter(context.target()::isLibraryClass)
+    return findThrowingFrame(cause)
+        .filter(frame -> context.target().isLibraryClass(frame.getClassName()))
         .isPresent();
+  }
+
+  /**
+   * Names the line of a {@code failure} that the library did not throw, since reports show only the
+   * library's frames.
+   */
+  FailureCause addAdapterFrame(FailureCause failure) {
+    return findThrowingFrame(failure)
+        .filter(frame -> !isThrownByLibrary(failure))
+        .map(
+            frame ->
+                failure.reason()
+                    + "; thrown outside the library, at "
+                    + FailureCause.formatFrame(frame))
+        .map(reason -> new FailureCause(reason, failure.site(), failure.stack()))
+        .orElse(failure);
+  }
+
+  private static Optional<StackTraceElement> findThrowingFrame(FailureCause cause) {
+    return cause.stack().stream()
+        .filter(frame -> !PLATFORM_CLASSES.matcher(frame.getClassName()).matches())
+        .findFirst();
   }
 }

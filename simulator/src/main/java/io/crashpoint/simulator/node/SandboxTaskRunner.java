@@ -141,7 +141,11 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
     } else if (alive) {
       FailureClassifier.Failure failure =
           FailureClassifier.classifyException(kind, exception, context);
-      host.handleFailure(failure.kind(), exceptions.explainFailure(failure.cause()));
+      host.handleFailure(
+          failure.kind(),
+          FailureClassifier.isImplicit(FailureClassifier.findRootCause(exception))
+              ? exceptions.addAdapterFrame(failure.cause())
+              : exceptions.explainFailure(failure.cause()));
     }
   }
 

@@ -87,6 +87,14 @@ public final class ThreadedLibrary {
     startThread("retry", () -> retryAppend(Integer.MAX_VALUE));
   }
 
+  public static void catchOwnException(Path directory, Consumer<Object> log) {
+    try {
+      throw new IllegalArgumentException("unknown type");
+    } catch (IllegalArgumentException exception) {
+      log.accept(exception.getMessage());
+    }
+  }
+
   public static void retryTwice(Path directory, Consumer<Object> log) {
     startThread("retry", () -> retryAppend(2));
   }

@@ -29,6 +29,7 @@ class NodeThreadsTest {
 
   private final List<Object> log = new ArrayList<>();
   private Consumer<Object> logger = log::add;
+  private Runnable afterProgram = () -> {};
   private final StringBuilder consoleText = new StringBuilder();
 
   @Test
@@ -225,6 +226,18 @@ class NodeThreadsTest {
   }
 
   @Test
+  void nullPointerOfTheAdapterIsNotExplainedByAnExceptionThatTheLibraryCaught() {
+    afterProgram =
+        () -> {
+          throw new NullPointerException("entry");
+        };
+
+    assertThat(runProgram(SIMULATED, "catchOwnException", WAIT).violation().message())
+        .contains("thrown outside the library, at NodeThreadsTest.")
+        .doesNotContain("its last exception");
+  }
+
+  @Test
   void firstExecutionOfAMethodSometimesOutlastsTwoElectionTimeouts() {
     for (int seed = 0; seed < 400 && !log.contains(true); seed++) {
       runProgram(
@@ -262,6 +275,7 @@ class NodeThreadsTest {
               } catch (ReflectiveOperationException exception) {
                 log.add(exception.getCause());
               }
+              afterProgram.run();
             },
             capabilities);
     return Simulation.runScenario(
