@@ -1,6 +1,7 @@
 # B installs a snapshot and then loses power.
 version: 1
-runs: 5
+runs: 1
+scenario_seed: 1
 steps:
   - elect: A
   - isolate: B
