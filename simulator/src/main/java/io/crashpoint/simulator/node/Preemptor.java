@@ -24,6 +24,9 @@ public final class Preemptor implements PreemptionPolicy {
   /** Without threads of its own, one task in so many runs on a stack that can be suspended. */
   private static final int TASKS_PER_PREEMPTIBLE_TASK = 1024;
 
+  /** After about this many, such tasks become rarer, as the switches within them do. */
+  private static final int EARLY_PREEMPTIBLE_TASK_COUNT = 32;
+
   /** A contended object makes this many of the node's next tasks preemptible. */
   private static final int TASKS_PER_CONTENTION = 16;
 
@@ -118,7 +121,8 @@ public final class Preemptor implements PreemptionPolicy {
       preemptibleTaskCount--;
       return true;
     }
-    return drawNumber(node, ++taskCount) % TASKS_PER_PREEMPTIBLE_TASK == 0;
+    long period = Math.max(TASKS_PER_PREEMPTIBLE_TASK, ++taskCount / EARLY_PREEMPTIBLE_TASK_COUNT);
+    return drawNumber(node, taskCount) % period == 0;
   }
 
   @Override
