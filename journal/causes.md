@@ -41,10 +41,46 @@ Keys were kept apart wherever merging them could hide a bug: sub-cases of one ru
 seen in a recovery, and calls made by formatting, whose stacks are not recorded. Kafka's K3 gave 13 ids while each failed call was
 part of the key; an error in a recovery that leads to a removal is now keyed by the removal alone.
 
+## The second dump
+
+Up to 20 violations of each of 79 mutants were attributed again after each change. The first design gave 154 findings, and seven ids
+that two or three mutants shared. Wrong guess: that a missing sync needs no code hash; `ack-before-log-sync` and
+`full-segment-not-synced-at-rollover` lose the same write. The changes below, made together, gave 125 findings and no shared id.
+
+| Defect | Change |
+|---|---|
+| A clean stop made no checkpoint, and the model `corrupt` excused every trial, so the cause fell back to its symptom | Both are attributed |
+| A node that had promised nothing failed in every recovery, and the run ended as a stall | The stall is attributed to the first failed recovery |
+| A probe found a wrong snapshot just before the node would have reported it | A replay without the crash |
+| Any earlier I/O error was blamed | Replays without the errors |
+| The claim that "requested" a removal was often stale | Only an install in progress counts |
+| Sub-cases that say only which message showed the state | Left out |
+| The bug was in the caller of the offending method | The hash covers direct callers |
+
+Leaving out the sub-case of `incoherent-recovery` too made three mutants share an id on the next seed, and was reverted. The remaining
+splits are different damage by one bug: other files, other rules. Every merge that was considered for them also merges two mutants.
+
+## The baseline's build
+
+An id alone cannot both survive every edit and differ for every new bug: the same signature with an edited class is either. The old
+build can tell. A finding keeps the build of its first report; advancing it each night would absorb a rare second bug that one night missed.
+
+"Passes on the old build" is weak by itself. With `leader-syncs-before-sending`, 17 of 21 runs of one known finding passed there.
+
+| Control | Result |
+|---|---|
+| Shrink while the old build passes, then compare the failure counts of variants on both builds (f6e4ba4) | After six legal edits, 5 of 15 findings with a known signature were called new. The condition selects schedules that only the new timing has |
+| Shrink freely, and require that no variant fails on the old build | In a dump of 19 builds, one legal edit met the condition, and so did each second bug with a tested run of its own. Chosen |
+
+Free shrinking can slip from the new bug to the old one, so three runs are tried.
+
+## Preemptions
+
+Undoing the preemptions of every violating run would need about 13 more replays for its control, and 98% of Ratis's runs violate.
+It is done for the shrunk run only. So a race still has one finding for each kind of damage: eight for the shared checksum.
+
 ## Masks
 
 A mask could have been an edit of the schedule, with no new format: drop the fault, or the step. A reduced schedule cannot take the
 follow-up steps of a probe, and K20 needs no fault at all. So masks are a component of the schedule. Each run starts unmasked, which
 keeps the counts of muted findings true and costs one prefix and one attribution for each mask.
-
-Not built: replaying a violation on the baseline's build. The output directory does not hold that build.

@@ -19,9 +19,32 @@ The second formula was kept. A method that occurs in the stacks of four or more 
 skipped. The stacks of the last write before a missing sync, and of the last change of history before `wrong-voters`, were added
 afterwards, and the weight of an exception that only detects a lost write was lowered.
 
+## Recency instead of coverage
+
+That ranking scored 8 of 20 blind. The search probes only the branches of recovery code, so protocol code had no spectrum; and nearly
+every run executes nearly every method, so "executed or not" says little. A second copy of the library now has a probe at every branch and
+method entry. The measure is how many events ago a branch ran, at the events of the cause, against the same kind of event in passing runs.
+
+Features of 90 findings of 79 mutants were dumped once. A softmax model was fitted by forward selection, and scored by eight-fold
+cross-validation over mutants; the selection saw all of them.
+
+| Features, cumulative | Storage, of 38 | Other, of 41 |
+|---|---|---|
+| Recency | 24 | 18 |
+| Size of the method | 20 | 27 |
+| Rarity in ordinary runs | 22 | 27 |
+| Class on a stack | 25 | 24 |
+| Syncs a file, for a storage cause | 26 | 24 |
+| Stack of the failed call | 25 | 25 |
+| Recency of a callee | 26 | 27 |
+| Recency on the violating node | 27 | 28 |
+| All of about 90 candidates | 22 | 24 |
+
+Two weights are not fitted. The stack of an unsynced call has 8: values from 1 to 8 give the same hits on the dump, and with 1.2 Ratis's
+election code outranked its unsynced rename. A preemption that the run needs comes first.
+
 ## Why the rest is missed
 
-- The patch removes code, and what remains has no branch, so coverage has no site in it.
-- The faulty method queued a task, and no stack holds it.
+- The patch removes a call from a method that is on no stack and runs in every recovery or every term.
 - The bug wrote wrong bytes long before, in code that every run executes.
-- Often only one run fails, so many rare branches tie.
+- The methods of one rare operation, such as an install, all have the same recency.
