@@ -14,6 +14,7 @@ import java.io.InputStream;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
@@ -103,6 +104,7 @@ public final class Relocation extends Remapper {
     if (node.name.equals(PREFIX + "java/util/concurrent/locks/StampedLock")) {
       extendSynchronizer(node);
     }
+    hideParallelRuns(node);
     for (MethodNode method : node.methods) {
       for (AbstractInsnNode instruction : method.instructions) {
         if (instruction instanceof MethodInsnNode call
@@ -115,6 +117,26 @@ public final class Relocation extends Remapper {
     ClassWriter writer = new ClassWriter(0);
     node.accept(writer);
     return writer.toByteArray();
+  }
+
+  /** Keeps a run from noticing that a parallel run is initializing an object that both share. */
+  private static void hideParallelRuns(ClassNode node) {
+    for (MethodNode method : node.methods) {
+      switch (node.name + "." + method.name) {
+        // No node switches threads here, so the yield waits for another run. It must take no
+        // virtual time.
+        case PREFIX + "java/util/concurrent/ConcurrentHashMap.initTable" ->
+            Stream.of(method.instructions.toArray())
+                .filter(
+                    instruction ->
+                        instruction instanceof MethodInsnNode call && call.name.equals("yield"))
+                .forEach(method.instructions::remove);
+        // Until its provider is bound, it returns loggers that share one blocking queue.
+        case "org/slf4j/LoggerFactory.getILoggerFactory" ->
+            method.access |= Opcodes.ACC_SYNCHRONIZED;
+        default -> {}
+      }
+    }
   }
 
   /** Gives {@code lock} the superclass through which the scheduler learns of every other lock. */
