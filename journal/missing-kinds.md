@@ -48,7 +48,12 @@ limit and the purpose of the setting, so a target now states for which settings 
 its next commit, and raised an alarm in run 125. The wait now makes a write in every 64 heartbeats, or stops a node that was removed.
 
 **Dropped:** requiring a stable leader during a partial partition. My example for it, `pre-vote-granted-despite-leader`, passed
-4,000 runs: it deposes one leader, whose log is then too old to win again. The check that replaced it allows no such election.
+4,000 runs: it deposes one leader, whose log is then too old to win again. The check that replaced it allows no such election. It first
+asked for pre-vote only on that follower, and raised a false alarm once in about 60,000 default runs: a removed node without pre-vote had raised the
+follower's term. Now all nodes need it.
+
+**Real defects** in what counted as correct: 0.1.0 stalls when one of two voters loses its disk, so it does not claim `SMALL_GROUPS`; and
+`legal/snapshots-deferred-during-transfer` never took a snapshot on an only voter whose learner had installed one. Its deferral is now bounded.
 
 **Wrong guess:** that a uniform choice of file would do for `damage_disk`. With the template only in runs that have an install,
 12,000 runs missed the mutant. With the choice by size and the template in half of all `corrupt` runs, 151 found it.

@@ -37,7 +37,8 @@ class PreemptionIT {
 
     assertThat(output).contains("preempted", "us at Encoding.computeChecksum(Encoding.java:");
     assertThat(finding.get("repair").asText())
-        .startsWith("no preemption at Encoding.computeChecksum");
+        .startsWith("no preemption at ")
+        .contains("Encoding.computeChecksum");
     assertThat(finding.at("/suspected_locations").valueStream().limit(3))
         .anyMatch(location -> location.get("method").asText().equals("computeChecksum"));
     assertThat(directory.resolve(file)).content().containsPattern("kept_switches: \"?s[0-9a-f]+");

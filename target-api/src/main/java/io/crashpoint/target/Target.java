@@ -75,9 +75,10 @@ public interface Target {
   }
 
   /**
-   * Returns whether a node with {@code settings} leaves a majority undisturbed while only some of
-   * its links fail, which takes pre-vote and a leader that steps down without a quorum. Otherwise
-   * {@link Capability#PROGRESS_WITH_MAJORITY} is checked with that node isolated.
+   * Returns whether, if all nodes have such {@code settings}, a node that loses only some of its
+   * links leaves the majority undisturbed. That takes pre-vote, and a leader that steps down
+   * without a quorum. Otherwise {@link Capability#PROGRESS_WITH_MAJORITY} is checked with the
+   * minority isolated.
    */
   default boolean toleratesPartialPartitions(NodeSettings settings) {
     return false;

@@ -122,7 +122,8 @@ public final class ConfirmationRun implements RunListener {
     CallAddress address = point.address();
     if (secondCrash == null
         || address.node() != first.node()
-        || address.incarnation() <= first.incarnation()) {
+        || address.incarnation() <= first.incarnation()
+        || (address.incarnation() > first.incarnation() + 1 && !crashesAtReads)) {
       return null;
     }
     // If the recovered node makes no further call, the crash is due at the first call of its next

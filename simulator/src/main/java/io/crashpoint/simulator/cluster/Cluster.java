@@ -216,6 +216,15 @@ public final class Cluster {
     return context.queue().runUntil(() -> leader != null, context.getElectionTimeouts(6));
   }
 
+  /**
+   * One node without pre-vote, even a removed one, can raise the term of a node that has no leader.
+   */
+  public boolean toleratesPartialPartitions() {
+    return nodes.stream()
+        .filter(ClusterNode::wasStarted)
+        .allMatch(ClusterNode::toleratesPartialPartitions);
+  }
+
   public boolean isAnyNodeCorrupted() {
     return nodes.stream().anyMatch(ClusterNode::isCorrupted);
   }

@@ -377,7 +377,7 @@ public final class ClusterNode implements IncarnationHost {
   }
 
   /** Returns whether the node is running, with settings for which its target makes that claim. */
-  public boolean toleratesPartialPartitions() {
+  boolean toleratesPartialPartitions() {
     Incarnation running = findIncarnation();
     return running != null && runningTarget.toleratesPartialPartitions(running.getSettings());
   }

@@ -44,7 +44,9 @@ public final class MajorityCheck {
     }
     connectedNodes = cluster.resolveNodes(Nodes.ALL) & ~failedNodes;
     liveness.endFaults(Nodes.createNamed(connectedNodes));
-    cluster.selectNodes(Nodes.createNamed(failedNodes)).forEach(this::isolateIfDisruptive);
+    if (!cluster.toleratesPartialPartitions()) {
+      cluster.getNetwork().isolateNodes(failedNodes);
+    }
     requireProgress(liveness::isWriteSaved, liveness::addWrite, "saved no write");
     long readCount = clients.getAnsweredReadCount();
     if (clients.areReadsSupported()) {
@@ -55,12 +57,6 @@ public final class MajorityCheck {
     }
     cluster.setSettling(false);
     return progressRequired ? null : "a fault was active, or the other nodes were no quorum";
-  }
-
-  private void isolateIfDisruptive(ClusterNode node) {
-    if (!node.toleratesPartialPartitions()) {
-      cluster.getNetwork().isolateNodes(NodeSet.createSingleton(node.getId()));
-    }
   }
 
   private void requireProgress(BooleanSupplier condition, Runnable request, String problem) {

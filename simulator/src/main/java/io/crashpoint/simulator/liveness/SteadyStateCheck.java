@@ -93,7 +93,7 @@ public final class SteadyStateCheck {
         return;
       }
       ClusterNode follower = cluster.getNode(Long.numberOfTrailingZeros(followers));
-      if (!follower.toleratesPartialPartitions()
+      if (!cluster.toleratesPartialPartitions()
           || !causesElection(leader, Long.lowestOneBit(followers))
           || !faults.isFaultFree()) {
         return;

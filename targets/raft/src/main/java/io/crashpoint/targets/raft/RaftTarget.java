@@ -44,6 +44,7 @@ public final class RaftTarget implements Target {
     // The quorum rule against rollbacks came with StorageStatus; an earlier library lacks both.
     if (!hasStorageStatus) {
       capabilities.remove(Capability.DISK_ROLLBACK_RECOVERY);
+      capabilities.remove(Capability.SMALL_GROUPS); // Two voters did not survive a lost disk.
     }
     return capabilities;
   }
