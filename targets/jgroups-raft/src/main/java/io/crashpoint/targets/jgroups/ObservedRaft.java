@@ -1,5 +1,6 @@
 package io.crashpoint.targets.jgroups;
 
+import java.util.Collections;
 import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.SnapshotSink;
@@ -200,7 +201,7 @@ final class ObservedRaft extends RAFT implements StateMachine {
     return new RecoveredState(
         currentTerm(),
         candidate instanceof ExtendedUUID address
-            ? NodeSet.parseNode(Util.bytesToString(address.get(raft_id_key)))
+            ? findNode(Util.bytesToString(address.get(raft_id_key)))
             : NodeSet.NO_NODE,
         snapshot,
         startIndex,
@@ -218,14 +219,28 @@ final class ObservedRaft extends RAFT implements StateMachine {
   }
 
   /** Returns {@code voters} after the serialized {@link InternalCommand}. */
-  private static long changeMembers(long voters, byte[] command) throws IOException {
+  private long changeMembers(long voters, byte[] command) throws IOException {
     ByteArrayDataInputStream input = new ByteArrayDataInputStream(command);
     boolean addition = input.readByte() == InternalCommand.Type.addServer.ordinal();
-    long member = toNodeSet(List.of(Bits.readString(input)));
+    long member = toNodeSet(Collections.singleton(Bits.readString(input)));
     return addition ? voters | member : voters & ~member;
   }
 
-  private static long toNodeSet(Collection<String> names) {
-    return names.stream().mapToLong(name -> NodeSet.createSingleton(NodeSet.parseNode(name))).sum();
+  private long toNodeSet(Collection<String> names) {
+    return names.stream()
+        .mapToInt(this::findNode)
+        .filter(node -> node != NodeSet.NO_NODE)
+        .mapToLong(NodeSet::createSingleton)
+        .sum();
+  }
+
+  /** The library accepts a name that a torn write has damaged. It names no node. */
+  private int findNode(@Nullable String name) {
+    for (int node : environment.getNodeIds()) {
+      if (NodeSet.formatNode(node).equals(name)) {
+        return node;
+      }
+    }
+    return NodeSet.NO_NODE;
   }
 }
