@@ -7,10 +7,13 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds cycles of threads in which each waits, without a timeout, for a lock of the next. */
+/** Finds cycles of threads in which each waits, without a timeout, for a lock of the next, and locks that a finished task of a pool never released. */
 final class Deadlocks {
   /** A cycle that an interrupt could break must last this long. */
   private static final long CONFIRMATION_MICROS = 10_000_000;
+
+  /** A lock is abandoned if a thread has waited this long for it, and its owner is an idle worker. */
+  private static final long ABANDONED_LOCK_MICROS = 1_000_000;
 
   private static final int MAX_WAITER_COUNT = 4;
   private static final int MAX_FRAME_COUNT = 8;
@@ -19,8 +22,11 @@ final class Deadlocks {
 
   private final ThreadScheduler scheduler;
   private final ThreadHost host;
+  private final Collection<ScheduledThread> liveThreads;
+  private boolean ownerCheckScheduled;
 
-  Deadlocks(ThreadScheduler scheduler, ThreadHost host) {
+  Deadlocks(ThreadScheduler scheduler, ThreadHost host, Collection<ScheduledThread> liveThreads) {
+    this.liveThreads = liveThreads;
     this.scheduler = scheduler;
     this.host = host;
   }
@@ -30,6 +36,33 @@ final class Deadlocks {
     if (!findCycle(thread).isEmpty()) {
       long waitCount = thread.waitCount;
       host.scheduleAt(host.getNowMicros(), () -> confirmCycle(thread, waitCount, false));
+    }
+    scheduleOwnerCheck(thread);
+  }
+
+  private void scheduleOwnerCheck(ScheduledThread waiter) {
+    if (!ownerCheckScheduled && findLockOwner(waiter) != null) {
+      ownerCheckScheduled = true;
+      host.scheduleAt(host.getNowMicros() + ABANDONED_LOCK_MICROS, this::checkLockOwners);
+    }
+  }
+
+  private void checkLockOwners() {
+    ownerCheckScheduled = false;
+    for (ScheduledThread waiter : List.copyOf(liveThreads)) {
+      if (!host.isAlive()) {
+        return;
+      }
+      ScheduledThread owner = findLockOwner(waiter);
+      if (owner != null
+          && owner.waitKind != null
+          && waiter.waitStartMicros <= host.getNowMicros() - ABANDONED_LOCK_MICROS
+          && scheduler.isIdle()
+          && scheduler.captureStacks(List.of(owner, waiter))
+          && owner.waitsForTask) {
+        host.reportDeadlock(describeThreads(List.of(waiter, owner)));
+      }
+      scheduleOwnerCheck(waiter);
     }
   }
 
@@ -49,9 +82,9 @@ final class Deadlocks {
   }
 
   /** See {@link ThreadScheduler#listLockWaiters}. */
-  List<BlockedThread> listLockWaiters(Collection<ScheduledThread> threads, long sinceMicros) {
+  List<BlockedThread> listLockWaiters(long sinceMicros) {
     List<ScheduledThread> involved =
-        threads.stream()
+        liveThreads.stream()
             .filter(thread -> isWaitingForLock(thread) && thread.waitStartMicros <= sinceMicros)
             .flatMap(
                 thread ->
@@ -102,6 +135,13 @@ final class Deadlocks {
     thread.waitsInterruptibly =
         STACK_WALKER.walk(
             frames -> frames.anyMatch(frame -> frame.getMethodName().endsWith("Interruptibly")));
+    thread.waitsForTask =
+        STACK_WALKER.walk(
+            frames ->
+                frames.anyMatch(
+                    frame ->
+                        frame.getMethodName().equals("getTask")
+                            && frame.getClassName().endsWith("concurrent.ThreadPoolExecutor")));
     thread.capturedFrames =
         STACK_WALKER.walk(
             frames ->

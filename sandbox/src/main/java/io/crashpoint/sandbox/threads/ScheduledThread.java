@@ -39,6 +39,7 @@ public final class ScheduledThread {
   long spinMicros;
   boolean stackRequested;
   boolean waitsInterruptibly;
+  boolean waitsForTask;
   List<StackTraceElement> capturedFrames = List.of();
   private boolean permit;
   private boolean interrupted;

@@ -54,7 +54,7 @@ public final class ThreadScheduler implements NodeProcess {
     this.host = host;
     this.mode = mode;
     engine = HAS_CONTINUATIONS ? new ContinuationEngine(this) : new PlatformEngine(this);
-    deadlocks = new Deadlocks(this, host);
+    deadlocks = new Deadlocks(this, host, liveThreads);
   }
 
   /** Returns the running node's scheduler; null between tasks and in a shared initializer. */
@@ -273,7 +273,11 @@ public final class ThreadScheduler implements NodeProcess {
 
   /** Returns the threads that wait for a lock since {@code sinceMicros}, each after its owner. */
   public List<BlockedThread> listLockWaiters(long sinceMicros) {
-    return deadlocks.listLockWaiters(liveThreads, sinceMicros);
+    return deadlocks.listLockWaiters(sinceMicros);
+  }
+
+  boolean isIdle() {
+    return runnableThreads.isEmpty();
   }
 
   private void requestDispatch() {

@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.fake;
 
+import java.util.concurrent.locks.LockSupport;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -339,6 +340,18 @@ public final class ThreadedLibrary {
             new Exception(name).printStackTrace();
           });
     }
+  }
+
+  public static void abandonLock(Path directory, Consumer<Object> log) {
+    ReentrantLock lock = new ReentrantLock();
+    Executors.newSingleThreadExecutor()
+        .execute(
+            () -> {
+              lock.lock();
+              LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(5));
+              log.accept("task ends");
+            });
+    startThread("waiter", () -> lock.lock());
   }
 
   public static void iterateUnderLock(Path directory, Consumer<Object> log) {

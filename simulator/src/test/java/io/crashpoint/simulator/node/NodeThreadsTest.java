@@ -185,6 +185,14 @@ class NodeThreadsTest {
   }
 
   @Test
+  void waitForALockIsAViolationOnlyAfterItsOwnersTaskHasEnded() {
+    RunOutcome outcome = runProgram(SIMULATED, "abandonLock", WAIT);
+
+    assertThat(log).containsExactly("task ends");
+    assertThat(outcome.violation().toString()).contains("deadlock: thread 'waiter' at ThreadedLibrary");
+  }
+
+  @Test
   void deadlockIsAViolationWithBothStacks() {
     RunOutcome outcome = runProgram(SIMULATED, "lockInCycle", "steps: [{wait: 10ms}]");
 
