@@ -7,12 +7,17 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds cycles of threads in which each waits, without a timeout, for a lock of the next, and locks that a finished task of a pool never released. */
+/**
+ * Finds cycles of threads in which each waits, without a timeout, for a lock of the next, and locks
+ * that a finished task of a pool never released.
+ */
 final class Deadlocks {
   /** A cycle that an interrupt could break must last this long. */
   private static final long CONFIRMATION_MICROS = 10_000_000;
 
-  /** A lock is abandoned if a thread has waited this long for it, and its owner is an idle worker. */
+  /**
+   * A lock is abandoned if a thread has waited this long for it, and its owner is an idle worker.
+   */
   private static final long ABANDONED_LOCK_MICROS = 1_000_000;
 
   private static final int MAX_WAITER_COUNT = 4;

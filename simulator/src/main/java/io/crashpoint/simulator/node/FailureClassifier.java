@@ -138,7 +138,11 @@ final class FailureClassifier {
             thread ->
                 thread.frames().stream()
                     .map(FailureCause::formatFrame)
-                    .collect(Collectors.joining(" < ", "thread '" + thread.name() + "' at ", thread.frames().isEmpty() ? "no frame of the library" : "")))
+                    .collect(
+                        Collectors.joining(
+                            " < ",
+                            "thread '" + thread.name() + "' at ",
+                            thread.frames().isEmpty() ? "no frame of the library" : "")))
         .collect(Collectors.joining("; "));
   }
 

@@ -1,6 +1,5 @@
 package io.crashpoint.simulator.fake;
 
-import java.util.concurrent.locks.LockSupport;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;

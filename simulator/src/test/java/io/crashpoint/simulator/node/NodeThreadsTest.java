@@ -189,7 +189,8 @@ class NodeThreadsTest {
     RunOutcome outcome = runProgram(SIMULATED, "abandonLock", WAIT);
 
     assertThat(log).containsExactly("task ends");
-    assertThat(outcome.violation().toString()).contains("deadlock: thread 'waiter' at ThreadedLibrary");
+    assertThat(outcome.violation().toString())
+        .contains("deadlock: thread 'waiter' at ThreadedLibrary");
   }
 
   @Test
