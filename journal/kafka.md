@@ -62,3 +62,15 @@ their bug every time; K10 and K13 do in 9, K6 in 14 and K12 in 16.
 
 K1's consequence lies after its first violation, where a run stops. That is why `replay` has
 `--keep-going`.
+
+## Life-cycle, size and load faults
+
+14,793 default runs gave 62 findings. All but one kind were K1 to K21 again, many of them named after an unrelated I/O error.
+The exception was K22, which looks like K2 and survives K2's fix. One run was inconclusive: a full disk stopped the recovery that
+its probe had run undisturbed.
+
+K8 did not appear. It appeared twice in the first 104 runs under load, which keep Kafka's default retention: cleaning after each
+snapshot had been deleting the older segment that K8 needs. A quarter of the runs now have that retention.
+
+With `threads=executors` and preemption in each of 1,037 runs, the only new symptom was a `NoSuchElementException` without a frame
+of the library. The mode also changes the trace of a run without preemption, so stored findings would stop replaying. It stays off.

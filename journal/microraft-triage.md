@@ -49,3 +49,13 @@ effects are judged. `replay --log` shows the exceptions.
 
 The aim was 500 lines. The adapter has about 800 without comments and imports. Serialization, which the SQLite
 store requires of every user, the model store and the journaling wrapper are 370 of them.
+
+## Size and load faults
+
+The library logs the exceptions behind most stalls, so the target now bundles a logger. The 56 stalls of 15,000 default runs
+were matched to M5, M6, M9 and M11 by those lines, and four without any to M8 by their terms and logs.
+
+Declaring `PROGRESS_UNDER_LOAD` was a mistake, and was undone. 16 of about 2,000 runs stalled under load, with M12's symptom. Then one
+exhausted a 3 GB heap, because the store's journal keeps each of the hundreds of snapshots of such a stall.
+
+A snapshot of 63,000 chunks on the SQLite store held a campaign for over seven minutes, so `SizeLimits` has a chunk count.
