@@ -53,11 +53,13 @@ public final class Main {
     try {
       status = createCommandLine(arguments).execute(arguments);
     } catch (Error error) {
-      // The JVM's own status for an uncaught error is 1, which would read as a violation.
       System.getLogger(Main.class.getName())
           .log(System.Logger.Level.ERROR, "crashpoint failed", error);
+    } finally {
+      // The JVM's own status for an uncaught error is 1, which would read as a violation. Without
+      // memory, the logger throws too.
+      System.exit(status);
     }
-    System.exit(status);
   }
 
   /**
