@@ -1,5 +1,6 @@
 package io.crashpoint.disk;
 
+import java.nio.file.Files;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -47,6 +48,21 @@ class MappedFileTest {
     assertThat(disk.collectListedOutcomes(DiskModel.PROCESS)).containsOnly("f=Xa*4095+Ya*4095");
     assertThat(disk.collectAllOutcomes(DiskModel.LINUX)).contains("f=a*8192", "f=a*4096+Ya*4095");
     assertThat(disk.disk.getVersion()).isEqualTo(version);
+  }
+
+  @Test
+  void nextMappingReleasesTheReadOnlyMappingsOfADeletedFile() throws IOException {
+    disk.runScript("append g b*100");
+    ByteBuffer readOnly;
+    try (FileChannel channel = FileChannel.open(disk.getPath("g"), READ)) {
+      readOnly = channel.map(FileChannel.MapMode.READ_ONLY, 0, 100);
+    }
+    Files.delete(disk.getPath("g"));
+    assertThat(disk.disk.measureUsage().byteCount()).isEqualTo(2 * PAGE_SIZE + 100);
+    mapFile(0, 1);
+    assertThat(disk.disk.measureUsage().byteCount()).isEqualTo(2 * PAGE_SIZE);
+    assertThat(readOnly.get(99)).isEqualTo((byte) 'b');
+    assertThat(mappedBuffers.unmapBuffer(readOnly)).isTrue();
   }
 
   @Test

@@ -39,6 +39,14 @@ final class Mapping {
     return buffer.slice((int) (part.start() - range.start()), (int) (part.end() - part.start()));
   }
 
+  /** Returns whether the file has no name, no descriptor and no writable mapping. */
+  boolean isImmutable() {
+    Inode inode = file.getInode();
+    return inode.parent == null
+        && inode.openCount == inode.mappings.size()
+        && inode.mappings.stream().allMatch(mapping -> mapping.fileBytes == null);
+  }
+
   void allowStores() {
     if (fileBytes == null) {
       fileBytes = ByteBuffer.allocate(memory.capacity()).put(0, memory, 0, memory.capacity());

@@ -27,6 +27,8 @@ public final class MappingTable implements MappedBuffers {
    * its memory.
    */
   ByteBuffer addMapping(OpenFile file, long start, ByteBuffer memory, boolean isWritable) {
+    // A library may leave the unmapping to the garbage collector, which can then free these.
+    mappings.stream().filter(Mapping::isImmutable).toList().forEach(this::removeMapping);
     Range range = new Range(start, start + memory.capacity());
     Mapping mapping =
         file.getInode().mappings.stream()
@@ -109,13 +111,17 @@ public final class MappingTable implements MappedBuffers {
   public boolean unmapBuffer(ByteBuffer buffer) {
     View view = findView(buffer);
     if (view != null && !gate.isFenced() && --view.mapping.referenceCount == 0) {
-      Mapping mapping = view.mapping;
-      flushStores(mapping, mapping.range);
-      mappings.remove(mapping);
-      mapping.file.getInode().mappings.remove(mapping);
-      mapping.file.closeFile();
+      removeMapping(view.mapping);
     }
-    return view != null;
+    // A read-only buffer may be of an immutable mapping that has been removed.
+    return view != null || buffer.isReadOnly();
+  }
+
+  private void removeMapping(Mapping mapping) {
+    flushStores(mapping, mapping.range);
+    mappings.remove(mapping);
+    mapping.file.getInode().mappings.remove(mapping);
+    mapping.file.closeFile();
   }
 
   /** Writes the stores of every mapping to its file, without a storage call. */
