@@ -50,7 +50,7 @@ public final class ConfirmationRun implements RunListener {
    * an earlier step armed can interrupt the recovery that the probe ran undisturbed, so a run
    * without a violation is repeated with no armed fault after the first crash. A probe is also
    * judged by entries that were saved after its crash point, so further runs keep the node down
-   * longer.
+   * longer, at last under the steps of the original run.
    */
   public static Result confirmViolation(
       LoadedTarget target,
@@ -59,9 +59,15 @@ public final class ConfirmationRun implements RunListener {
       Schedule schedule) {
     ConfirmationRun first = new ConfirmationRun(violation, /* crashesAtReads= */ false);
     Result result = first.runSchedule(target, factory, schedule);
-    if (result.outcome().violation() != null) {
-      return result;
+    for (Schedule base : List.of(schedule, schedule.withoutLastBranch())) {
+      if (result.outcome().violation() == null) {
+        result = first.repeatDisarmed(target, factory, base);
+      }
     }
+    return result;
+  }
+
+  private Result repeatDisarmed(LoadedTarget target, ScenarioFactory factory, Schedule schedule) {
     Scenario scenario = factory.createScenario(schedule);
     Reduction identity = Reduction.createIdentity(scenario);
     List<Reduction.KeptStep> steps =
@@ -70,10 +76,10 @@ public final class ConfirmationRun implements RunListener {
             .toList();
     Schedule disarmed =
         schedule
-            .withFaults(first.earlierArmedFaults)
+            .withFaults(earlierArmedFaults)
             .withAddedFaults(schedule.faults())
             .withReduction(identity.withKeptSteps(steps));
-    result =
+    Result result =
         new ConfirmationRun(violation, /* crashesAtReads= */ true)
             .runSchedule(target, factory, disarmed);
     Duration electionTimeout = scenario.settings().getValue(Setting.ELECTION_TIMEOUT);

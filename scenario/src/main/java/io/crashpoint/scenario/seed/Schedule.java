@@ -64,6 +64,12 @@ public record Schedule(
     return (branch == null ? this : withBranch(branch)).withAddedFaults(List.of(fault));
   }
 
+  public Schedule withoutLastBranch() {
+    List<Branch> earlier = branches.subList(0, Math.max(0, branches.size() - 1));
+    return new Schedule(
+        profileIndex, seed, earlier, faults, reduction, enlarged, faultsOptional, masks);
+  }
+
   public Schedule withBranch(Branch branch) {
     List<Branch> allBranches = Stream.concat(branches.stream(), Stream.of(branch)).toList();
     return new Schedule(
