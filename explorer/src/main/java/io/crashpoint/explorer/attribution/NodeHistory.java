@@ -18,6 +18,7 @@ import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import java.util.ArrayDeque;
@@ -194,10 +195,15 @@ final class NodeHistory implements RunListener {
         lastHistoryChange = null;
       }
       addCheckpoint(action, point.disk().captureState(), null);
-      if (event instanceof Event.SnapshotSaved || event instanceof Event.InstallFinished) {
-        snapshotCheckpoints.add(checkpoints.getLast());
-        dropOldCheckpoints();
-      }
+    }
+    boolean addsSnapshot =
+        point.validator().getClaimLevel() == ClaimLevel.LOG
+            ? event instanceof Event.SnapshotSaved || event instanceof Event.InstallFinished
+            : event instanceof Event.SnapshotCaptured
+                || (event instanceof Event.SnapshotRestored && recovered);
+    if (addsSnapshot && !checkpoints.isEmpty()) {
+      snapshotCheckpoints.add(checkpoints.getLast());
+      dropOldCheckpoints();
     }
   }
 
@@ -242,7 +248,8 @@ final class NodeHistory implements RunListener {
   private void dropOldCheckpoints() {
     while (checkpoints.size() > MAX_CHECKPOINT_COUNT
         || snapshotCheckpoints.size() > maxSnapshotCount) {
-      if (checkpoints.remove() == snapshotCheckpoints.peek()) {
+      Checkpoint dropped = checkpoints.remove();
+      while (dropped == snapshotCheckpoints.peek()) {
         snapshotCheckpoints.remove();
       }
     }
@@ -291,6 +298,7 @@ final class NodeHistory implements RunListener {
     // A renamed directory takes its files along.
     for (Map.Entry<String, NodeAction> write : firstWrites.entrySet()) {
       if (write.getKey().startsWith(call.path() + "/")) {
+        setFirstWrite(write.getKey(), null);
         setFirstWrite(
             targetPath + write.getKey().substring(call.path().length()), write.getValue());
       }
