@@ -24,7 +24,8 @@ real ones, but is no substitute for other people's bugs: expect a third set to h
 | `snapshot-remainder-overflows-int` | Offsets above 32 bits | A short run with one such snapshot |
 | Two guards on votes of other incarnations | A node forgets an election that it won | A template; `skip_count`, so that older messages arrive without the newer |
 
-`mutants/kinds` has one example for each further kind on the list. KINDS_BASE
+`mutants/kinds` has one example for each further kind on the list. I did not score these one by one on the earlier commit. A build with 17 of the 18 first failed there
+after about 1,100 runs. With the new faults and checks, 16 were found within 300 runs, and the others after 815 and 3,231.
 
 The library cannot reach `install-keeps-suffix`: it skips a snapshot whose last entry its log contains, checks that again
 when it freezes the log, and otherwise discards the whole log.
