@@ -4,8 +4,10 @@ import io.crashpoint.target.DeclaredStore;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -23,15 +25,21 @@ final class JournaledDatabase extends RocksDB {
     DELETE_RANGE
   }
 
-  private final RocksDB database;
+  private final MemoryDatabase memory;
   private final DeclaredStore<Call> journal;
   private @Nullable IOException journalError;
 
-  JournaledDatabase(RocksDB database, DeclaredStore<Call> journal) {
-    super(database.getNativeHandle());
+  JournaledDatabase(MemoryDatabase memory, DeclaredStore<Call> journal) {
+    super(memory.database.getNativeHandle());
     disOwnNativeHandle();
-    this.database = database;
+    this.memory = memory;
     this.journal = journal;
+  }
+
+  /** RocksDB's binding never frees the iterator of a view that does not own the native handle. */
+  @Override
+  public RocksIterator newIterator(ColumnFamilyHandle family, ReadOptions options) {
+    return memory.openIterator(family, options);
   }
 
   @Override
@@ -69,7 +77,7 @@ final class JournaledDatabase extends RocksDB {
   private synchronized void writeBatch(Call call, WriteOptions options, WriteBatch batch)
       throws RocksDBException {
     byte[] payload = batch.data();
-    database.write(options, batch);
+    memory.database.write(options, batch);
     recordCall(call, payload, options.sync());
   }
 

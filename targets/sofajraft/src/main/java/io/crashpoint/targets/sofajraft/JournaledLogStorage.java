@@ -43,7 +43,7 @@ final class JournaledLogStorage extends RocksDBLogStorage {
       members.writeField("defaultHandle", memory.entryFamily);
       members.writeField("writeOptions", memory.writeOptions.setSync(isSync()));
       members.writeField("totalOrderReadOptions", memory.readOptions);
-      database = new JournaledDatabase(memory.database, replayJournal(memory));
+      database = new JournaledDatabase(memory, replayJournal(memory));
       // RocksDB makes what it recovered from its write-ahead log durable when it opens.
       database.recordCall(Call.OPEN, new byte[0], true);
     } catch (RocksDBException | IOException exception) {

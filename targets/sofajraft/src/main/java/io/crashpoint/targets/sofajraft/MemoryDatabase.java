@@ -15,6 +15,7 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.rocksdb.RocksMemEnv;
 import org.rocksdb.WriteOptions;
 
@@ -40,6 +41,7 @@ final class MemoryDatabase {
   final ReadOptions readOptions = new ReadOptions().setTotalOrderSeek(true);
 
   private final Env memory = new RocksMemEnv(Env.getDefault());
+  private final List<RocksIterator> iterators = new ArrayList<>();
   private int useCount;
 
   private MemoryDatabase() throws RocksDBException {
@@ -83,7 +85,16 @@ final class MemoryDatabase {
     }
   }
 
+  /** An iterator pins the database's memory, and a killed thread does not close its own. */
+  RocksIterator openIterator(ColumnFamilyHandle family, ReadOptions options) {
+    iterators.removeIf(iterator -> !iterator.isOwningHandle());
+    RocksIterator iterator = database.newIterator(family, options);
+    iterators.add(iterator);
+    return iterator;
+  }
+
   void releaseDatabase() {
+    iterators.forEach(RocksIterator::close);
     if (prepareReuse()) {
       IDLE_DATABASES.push(this);
       return;
