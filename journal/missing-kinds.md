@@ -46,7 +46,7 @@ without pre-vote, a voter with a fast clock that sends but does not receive star
 limit and the purpose of the setting, so a target now states for which settings it claims more than isolation.
 
 **Unanswered requests** were first awaited in an idle cluster. `legal/snapshots-deferred-during-transfer` resumes a deferred request at
-its next commit, and raised an alarm in run 125. The wait now makes a write in every 64 heartbeats, or stops a node that was removed.
+its next commit, and raised an alarm in run 125. The wait now makes about 300 writes (19 were too few), or stops a node that was removed.
 
 **Dropped:** requiring a stable leader during a partial partition. My example for it, `pre-vote-granted-despite-leader`, passed
 4,000 runs: it deposes one leader, whose log is then too old to win again. The check that replaced it allows no such election. It first

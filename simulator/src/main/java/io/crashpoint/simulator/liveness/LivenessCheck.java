@@ -37,6 +37,7 @@ public final class LivenessCheck {
 
   private static final int SYNCS_PER_ENTRY = 10;
   private static final int MAX_RETRY_INTERVAL_HEARTBEATS = 64;
+  private static final int TRIGGER_INTERVAL_HEARTBEATS = 4;
 
   /**
    * A wait ends early, as a livelock, after this many events beyond the allowance for heartbeats.
@@ -191,9 +192,10 @@ public final class LivenessCheck {
         });
   }
 
-  /** A node may defer a request until its next commit or, once it is removed, until its stop. */
+  /** A node may defer a request until a later commit or, once it is removed, until its stop. */
   private void triggerDeferredRequests(ClusterNode node) {
-    if (++retryCount % MAX_RETRY_INTERVAL_HEARTBEATS != 0) {
+    if (++retryCount < MAX_RETRY_INTERVAL_HEARTBEATS
+        || retryCount % TRIGGER_INTERVAL_HEARTBEATS != 0) {
       return;
     }
     if (NodeSet.contains(getMembers(validator), node.getId())) {
