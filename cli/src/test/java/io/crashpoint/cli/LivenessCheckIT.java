@@ -52,6 +52,28 @@ steps:
   }
 
   @Test
+  void theBoundAllowsForAReconfiguredChunkSize() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path script =
+        launcher.writeFile(
+            "script.yaml",
+            """
+            snapshot: {bytes: 1MB, chunk_bytes: 1MB}
+            network: {delay: 10ms}
+            library: {retained_entries: 0, segment_bytes: 256}
+            steps:
+              - reconfigure: {nodes: all, setting: snapshot.chunk_bytes, value: 64}
+              - stop: all
+              - elect: A
+              - isolate: B
+              - write: 20
+              - snapshot: [A, C]
+            """);
+
+    launcher.runCommand("replay", script).assertStatus(0);
+  }
+
+  @Test
   void aMessageStormIsAStallAndNotInconclusive() throws IOException {
     Launcher launcher = new Launcher(directory);
     Path script =

@@ -37,7 +37,7 @@ public final class RunCost {
         && settings.getInt(Setting.VOTERS) >= 3
         && settings.getDiskModel() != DiskModel.CORRUPT
         && settings.getLong(Setting.SNAPSHOT_INTERVAL) == 0
-        && settings.getLong(Setting.RECONFIGURATIONS) == 0
+        && scenario.steps().stream().noneMatch(Step.Reconfigure.class::isInstance)
         && settings.getLong(Setting.VALUE_BYTES) <= MAX_ENLARGED_VALUE_BYTES
         && settings.getSnapshotChunkCount() <= MAX_ENLARGED_CHUNK_COUNT
         && statistics.getSavedSnapshotCount() + statistics.getInstallCount()

@@ -156,8 +156,7 @@ public final class LivenessCheck {
         statistics.getEventCount()
             + MAX_EVENT_COUNT
             + EVENTS_PER_OPERATION
-                * (context.startedSteps().countOperations()
-                    + context.scenario().settings().getSnapshotChunkCount());
+                * (context.startedSteps().countOperations() + context.countSnapshotChunks());
     BooleanSupplier storm =
         () ->
             statistics.getEventCount() > eventLimit

@@ -27,7 +27,7 @@ public final class RetryThrottle {
     long excessCount =
         quietMessageCount
             - FREE_MESSAGE_COUNT
-            - FREE_MESSAGES_PER_CHUNK * context.scenario().settings().getSnapshotChunkCount();
+            - FREE_MESSAGES_PER_CHUNK * context.countSnapshotChunks();
     return Math.min(
         Math.max(0, excessCount) * MICROS_PER_MESSAGE,
         context.getMicros(Setting.ELECTION_TIMEOUT) / MAX_DELAYS_PER_ELECTION_TIMEOUT);

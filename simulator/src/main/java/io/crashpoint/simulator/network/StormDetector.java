@@ -61,7 +61,7 @@ public final class StormDetector {
   private long computeGrowthLimit() {
     long chunkCount =
         (context.getSetting(Setting.SNAPSHOT_BYTES) + context.getValueBytes())
-            / context.getSetting(Setting.SNAPSHOT_CHUNK_BYTES);
+            / context.startedSteps().getSmallestChunkBytes();
     return MIN_GROWTH_LIMIT
         + MESSAGES_PER_ITEM * (context.startedSteps().countOperations() + chunkCount);
   }

@@ -48,9 +48,7 @@ public final class Recorder {
     this.faultPolicy = faultPolicy;
     statistics = new RunStatistics(validator);
     long operationCount = context.scenario().countOperations();
-    maxEventCount =
-        5_000_000
-            + 1_000 * (operationCount + context.scenario().settings().getSnapshotChunkCount());
+    maxEventCount = 5_000_000 + 1_000 * (operationCount + context.countSnapshotChunks());
   }
 
   public void addObserver(EventObserver observer) {

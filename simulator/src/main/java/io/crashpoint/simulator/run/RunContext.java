@@ -79,6 +79,11 @@ public record RunContext(
     return new RandomStream(scenario.seed(), purpose, index);
   }
 
+  /** Returns the most messages that carry a snapshot's padded size from any node. */
+  public long countSnapshotChunks() {
+    return getSetting(Setting.SNAPSHOT_BYTES) / startedSteps.getSmallestChunkBytes() + 1;
+  }
+
   /** Returns {@code count} election timeouts in microseconds. */
   public long getElectionTimeouts(long count) {
     return count * getMicros(Setting.ELECTION_TIMEOUT);
@@ -89,8 +94,7 @@ public record RunContext(
    * without faults.
    */
   public long getSnapshotTimeMicros() {
-    long blockCount =
-        scenario.settings().getSnapshotChunkCount() + getSetting(Setting.SNAPSHOT_BYTES) / 65_536;
+    long blockCount = countSnapshotChunks() + getSetting(Setting.SNAPSHOT_BYTES) / 65_536;
     return getRoundTripsMicros(blockCount)
         + getTransmissionMicros(getSetting(Setting.SNAPSHOT_BYTES));
   }
@@ -118,7 +122,7 @@ public record RunContext(
 
   /** Bounds the transfer of the keys and values, which can far exceed {@code snapshot.bytes}. */
   private long getValueTransferMicros() {
-    long chunkCount = getValueBytes() / getSetting(Setting.SNAPSHOT_CHUNK_BYTES);
+    long chunkCount = getValueBytes() / startedSteps.getSmallestChunkBytes();
     return getRoundTripsMicros(chunkCount)
         + getTransmissionMicros(
             getValueBytes() + startedSteps.countOperations() * getSetting(Setting.VALUE_BYTES));
