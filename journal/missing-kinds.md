@@ -59,6 +59,11 @@ follower's term. Now all nodes need it.
 **Wrong guess:** that a uniform choice of file would do for `damage_disk`. With the template only in runs that have an install,
 12,000 runs missed the mutant. With the choice by size and the template in half of all `corrupt` runs, 151 found it.
 
+## Cost
+
+Every fourth mutant of the catalogue, 16 in all, with one seed and a cap of 90 s, side by side on a loaded machine: a geometric mean of
+27.7 CPU seconds at commit aeb0ae1 and 28.0 at 964cc8b, with one miss each. That excludes only a large cost. The changes were not measured one by one.
+
 ## Still out of reach
 
 Terms above a few hundred, indexes above 70,000, node ids above 8, values that imitate the library's own records, other
