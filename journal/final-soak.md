@@ -8,9 +8,9 @@ The soak mixes default runs (39), runs with a rollback (60), with a lost disk (6
 | No leader: a lost voter had the newest log, and its peers needed its vote in a voter set of two | Library | Fixed: it may campaign |
 | `resource-leak`, twice in 735,000 runs: deletions were still queued | Checker | Fixed |
 | `no-progress` after a burst of 70,000 unsaved entries on a slow disk | Checker | The bound counts the longest log |
-| The same, twice in 1,603,343 runs at 2ad3fae | Checker | My first fix was too narrow: it counted no round trips, and no entries of a node that is down. The bound now counts the scenario's bursts. No soak has run since |
+| The same, twice in 1,603,343 runs at 2ad3fae | Checker | My first fix was too narrow: it counted no round trips, and no entries of a node that is down. The bound now counts the scenario's bursts |
 
-Open at 2ad3fae:
+Open at 2ad3fae, and resolved in the last section:
 
 - `examples/nightly.yaml --runs 200000 --seed 20270351` has one violation among its first 107,866 runs. The machine was released
   before the report, so its rule is unknown.
@@ -29,3 +29,12 @@ The blind score on `mutants/reported` was 19 of 30. Three kinds had no owner amo
 | An error in a later read of a recovery | Only a role's first read had the same address on every JDK | A short stack walk finds unbuffered reads. Found in 1 of 3 seeds; in 3 of 3, within 35 runs, once each read's number became part of its site |
 | An exception from the state machine | No such fault | `fail_state_machine`; found in the first run |
 | A message storm without progress | The run's event limit came before the liveness bound, so it was inconclusive | A storm ends the wait like a timeout |
+
+## The open cases
+
+| Case | Cause | Change |
+|---|---|---|
+| The violation of seed 20270351 | The stall after a burst. The campaign passed 110,000 runs with the longer bound; of its 31 longest runs, one fails on 2ad3fae | None |
+| A guided run misses its fault | Found by reading, and shown with two scripts: a chunk's transmission time and the timeouts followed the operations of all steps, so replacing later steps changed the earlier trace | `StartedSteps`. Seed 20270352 then passed 200,000 runs |
+| A probe's violation does not show in the cluster | Inferred, not reproduced: a probe had no allowance for bursts, and the cluster had | One bound for both |
+| Two stalls in 72,000 nightly runs, after focused runs were added | A focused run reconfigured its chunk size and was then enlarged, so 20 MB travelled in 1 KiB chunks. The bound knew only the initial size, in scripts too | The bound uses the smallest size so far. Enlargement looks at the steps, not at the setting that usually generates them |

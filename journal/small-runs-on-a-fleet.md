@@ -60,3 +60,19 @@ averaged 70,000, and its best 15 s were 87,000. The coordinators used 4.7 cores 
 100,000 closed every 1.15 s, so the planner's thread is the likely limit: it also publishes the batches and saves the page's snapshot.
 The worst intervals coincide with repeated batches, 2% in all: a loaded ledger took over 400 ms, so one coordinator leased from memory what the
 other leased from the ledger. The timeout is now 1 s; the load test was not repeated.
+
+## 200 workers: slow runs stall the ramp
+
+I expected 1,500,000 runs from a 218 s campaign on 200 workers, and got 174,724. The earlier 99% on 100 workers predates runs with 2 GiB
+snapshots and 65,000 entries in the default campaign. About one run in 20,000 now takes 10 to 40 s. Rounds close in order, so while such a run
+executes, the fleet finishes every open run and stops: the 10 s intervals alternate between 60% and under 1% busy. Open runs grow 1.4 times
+in each such cycle. 200 workers need about 250,000 open runs to cover 25 s, which a campaign has after 750,000 runs; the test ended before that.
+The primary's power loss fell into such a stall, so the failover figure says little about leasing from memory.
+
+Not built: results of costly runs that feed no planning, and so need not hold their round; or a larger open share after the first 30,000 runs.
+
+The workers' logs also showed 188,615 stored runs against 174,724 in the report. The difference arrived in the two seconds after the time
+limit, was acknowledged, and was never counted. A stopped campaign now ignores completions. An advisory lock makes the stop wait for
+completions in progress; row locks on the campaign could starve the stop, since two coordinators' commits nearly always overlap.
+
+Publishing rounds and saving the page now have a thread of their own, so the planner's thread makes no commit.

@@ -109,11 +109,14 @@ public final class CampaignTable {
   /** Moves a running campaign to {@code state}; one that has stopped keeps its state. */
   public void stopCampaign(String id, CampaignState state) {
     database.runTransaction(
-        transaction ->
-            transaction.executeUpdate(
-                "UPDATE campaign SET state = CASE state WHEN 'RUNNING' THEN ? ELSE state END WHERE id = ?",
-                state.name(),
-                id));
+        transaction -> {
+          // Completions in progress commit first, so whoever sees the new state sees every result.
+          transaction.queryFirst(database.getDialect().exclusiveLock(), row -> true);
+          return transaction.executeUpdate(
+              "UPDATE campaign SET state = CASE state WHEN 'RUNNING' THEN ? ELSE state END WHERE id = ?",
+              state.name(),
+              id);
+        });
   }
 
   /** Makes the next submission with this campaign's fingerprint start a new campaign. */

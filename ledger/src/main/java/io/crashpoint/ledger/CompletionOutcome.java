@@ -10,7 +10,10 @@ public enum CompletionOutcome {
   CONFLICT,
   /** It has an error, and the batch will be leased again. */
   RETRIED,
-  /** The ledger has no such batch, or one of the two executions of a run failed. */
+  /**
+   * The ledger has no such batch, its campaign has stopped, or one of the two executions of a run
+   * failed.
+   */
   IGNORED;
 
   /** Returns whether the completion's results are durable in the ledger. */

@@ -48,7 +48,8 @@ public final class ResultTable {
   }
 
   /**
-   * Stores {@code completions} in one transaction, and returns their outcomes in the same order.
+   * Stores {@code completions} in one transaction, and returns their outcomes in the same order. A
+   * stopped campaign gets no further result, because its report would not count it.
    */
   public List<CompletionOutcome> completeBatches(List<Completion> completions) {
     CompletionOutcome[] outcomes = new CompletionOutcome[completions.size()];
@@ -61,9 +62,12 @@ public final class ResultTable {
             .toList();
     return database.runTransaction(
         transaction -> {
+          transaction.queryFirst(database.getDialect().sharedLock(), row -> true);
           int[] deletedCounts =
               transaction.executeBatch(
-                  "DELETE FROM pending_batch WHERE " + Batch.CONDITION,
+                  "DELETE FROM pending_batch WHERE "
+                      + Batch.CONDITION
+                      + " AND (SELECT state FROM campaign WHERE id = campaign_id) = 'RUNNING'",
                   indexes.stream()
                       .map(index -> completions.get(index).batch().toParameters())
                       .toList());

@@ -45,7 +45,7 @@ final class Schema {
   static void migrateDatabase(Database database) {
     database.runTransaction(
         transaction -> {
-          transaction.executeUpdate(database.getDialect().schemaLock());
+          transaction.executeUpdate(database.getDialect().exclusiveLock());
           transaction.executeUpdate(
               "CREATE TABLE IF NOT EXISTS migration (version INTEGER PRIMARY KEY)");
           int version =

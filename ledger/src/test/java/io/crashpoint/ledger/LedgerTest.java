@@ -76,6 +76,16 @@ final class LedgerTest {
   }
 
   @Test
+  void acknowledgesNoNewResultAfterTheTimeLimit() {
+    completeBatches(createCompletion(0, 0));
+    ledger.campaigns().stopCampaign(id, CampaignState.EXPIRED);
+
+    assertThat(completeBatches(createCompletion(0, 0), createCompletion(1, 1)))
+        .containsExactly(CompletionOutcome.DUPLICATE, CompletionOutcome.IGNORED);
+    assertThat(ledger.results().loadRound(id, 0)).hasSize(1);
+  }
+
+  @Test
   void retriesErrorTwiceAndPrefersRealResult() {
     Completion first =
         Completion.packResults(createBatch(0), List.of(RunResult.createError(0, "seed", "exit")));

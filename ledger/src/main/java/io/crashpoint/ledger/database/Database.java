@@ -14,9 +14,11 @@ public interface Database extends AutoCloseable {
    *
    * @param currentMillis an expression for the database's clock, in Unix milliseconds
    * @param skipLocked the clause that makes a query lock its rows and skip those locked already
-   * @param schemaLock a statement that serialises migrations until the end of the transaction
+   * @param exclusiveLock a query that locks the ledger until the end of the transaction
+   * @param sharedLock a query that excludes only {@code exclusiveLock}
    */
-  record Dialect(String currentMillis, String skipLocked, String schemaLock) {}
+  record Dialect(
+      String currentMillis, String skipLocked, String exclusiveLock, String sharedLock) {}
 
   /** Opens a {@code jdbc:sqlite:FILE} or {@code jdbc:postgresql://HOSTS/DATABASE} URL. */
   static Database openUrl(String url) {

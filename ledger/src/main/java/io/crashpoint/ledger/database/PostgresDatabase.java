@@ -20,7 +20,8 @@ final class PostgresDatabase implements Database {
       new Dialect(
           "CAST(extract(epoch FROM statement_timestamp()) * 1000 AS BIGINT)",
           "FOR UPDATE SKIP LOCKED",
-          "SELECT pg_advisory_xact_lock(hashtext('crashpoint'))");
+          "SELECT pg_advisory_xact_lock(hashtext('crashpoint'))",
+          "SELECT pg_advisory_xact_lock_shared(hashtext('crashpoint'))");
   private static final String CONNECTION_ERROR_CLASS = "08";
   private static final String NOT_DURABLE = "commits are not durable";
 
