@@ -100,3 +100,46 @@ The many-fault search left the frozen workload unchanged: alternately on one idl
 CPU time a schedule. There copies and checksums take 33% of the profile, about the floor; compilation, page faults and
 collection 15%; and the rest is the same flat cost for each event. A ratio of 2 there needs that cost halved, and no
 single method offers more than 2%.
+
+## Small runs
+
+`WORKLOAD=small benchmarks/throughput/run` charges a small run one queue operation for each event and storage call. Its
+bytes fit the cache and count as free, like its probes. No checker can approach this floor, since the library's own code is
+about 18% of the profile, but it shows that small runs are bound by instructions and not by memory.
+
+Shares of an async-profiler profile of the default campaign (seed 2, JDK 17), before and after each change. Trace digests
+stayed equal. Single changes are below the noise of a timing, so the profile is their only measure.
+
+| Change | Before | After |
+|---|---|---|
+| The sandbox in a field of the thread, not in a `ThreadLocal` | 2.6% | 0.5% |
+| No internal exception when `Files.createDirectories` meets a directory | 1.9% | under 0.3% |
+| Primitive counters in the context filter, and the last call's hash in its thread | 2.3% | about 0.8% |
+| A scenario's totals counted once, not for each probe and restart | 1.8% | about 0.4% |
+| The `ThreadMXBean` looked up once | 0.9% | under 0.3% |
+| Names hashed once for a listing; constant attribute views | 1.4% | about 0.5% |
+| A stack walk without method names | 1.9% | 1.6% |
+| Whole padding blocks skip one copy (full-size runs) | 9.5% | 7.1% |
+
+Together with inline string concatenation, alternately against `d1233b3` on an otherwise idle machine, 1,200 default runs
+took 52.0, 50.7 and 46.0 CPU seconds against 74.3, 57.2 and 55.3. After them no method has 2%. A run allocates 19 MB, of
+which no site has over 6%.
+
+What did not help:
+
+- **Packing the padding at 20 MB,** as for larger snapshots: 56.1 against 55.3 s for 500 frozen runs, side by side.
+  Generating and comparing in the cache costs what the copies to memory did.
+- **Fifteen sets of JVM options** (compiler thresholds, inlining, escape analysis, loop optimizations, prefetch distance,
+  collectors) at 1,200 runs: medians of 45 to 54 s against 51, which is the noise between cores. C1 alone took 74. A young
+  generation of 8 or 16 MiB, to fit the cache, took 30% more.
+
+### The heavy tail
+
+We expected quadratic work behind the runs of 20 to 45 s. There is some: a directory sync copies the array of names, which
+with 20,000 segment files is 7% of such a run, and a scan for each deleted file, now removed, was 2%. The rest was linear
+work without a budget:
+
+- Over 100 probes each recovered a log of 65,000 entries, and guided runs repeated a parent of three million events. Both
+  are now bounded.
+- One task in 1,024 ran on a platform thread of its own. A run of three million events took 9.8 s for 5.8 CPU seconds,
+  while its round held up all other threads. Such tasks now become rarer after a node's first 32,768.

@@ -58,3 +58,15 @@ is a checksum of the JVM's path and the jar list, and it is recorded again when 
 is recorded without the user's `JAVA_OPTS`, which may hold a debugger that waits. A JVM whose
 options do not suit the archive, such as ZGC, ignores it; the launcher silences that warning and
 sends all other JVM logging to standard error, so `--json` stays parseable.
+
+## With class rewriting for threads, and triage
+
+Shares of the CPU time of `check --runs 1`: the JIT compilers 40%, rewriting 12%, the command line and the configuration 13%.
+Of `check --fail-fast` on eight mutants, without the confirming JVM: the search 31%, the compilers 31%, shrinking 12%, the
+ranking of locations 11%, rewriting 4%. So the guess that rewriting dominates was wrong.
+
+- A disk cache of rewritten classes was not built: each campaign checks a new build, so it would mostly be cold.
+- Skipping the relocation pass for classes that name nothing relocated saved 1% in three of four pairs, and was dropped.
+- Less inlining in C1 seemed to save 30% when variants ran one after another. Sharing one core at the same time, they took
+  9.3 to 9.9 s against 9.8: the first result was the neighbours' load.
+- `-XDstringConcat=inline` removes the checker's share of the concatenation bootstraps, which were 0.9% of the start.
