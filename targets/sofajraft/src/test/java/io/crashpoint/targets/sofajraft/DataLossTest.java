@@ -23,6 +23,7 @@ import com.alipay.sofa.jraft.rpc.impl.core.DefaultRaftClientService;
 import com.alipay.sofa.jraft.storage.impl.LocalRaftMetaStorage;
 import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotWriter;
@@ -54,10 +55,7 @@ class DataLossTest {
   @Test
   void s1LoadsAConfigurationWhoseEntryWasTruncated() throws Exception {
     RocksDBLogStorage log = openLog(new ConfigurationManager());
-    LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_CONFIGURATION);
-    entry.setId(new LogId(1, 1));
-    entry.setPeers(List.of(SofaConversions.createPeer(3)));
-    log.appendEntry(entry);
+    LogEntry entry = appendConfiguration(log);
     // The first of the two writes of truncateSuffix(0).
     PrivateMembers members = new PrivateMembers(RocksDBLogStorage.class, log);
     members
@@ -136,6 +134,58 @@ class DataLossTest {
     Files.delete(directory.resolve("raft_meta"));
     Files.createDirectory(directory.resolve("raft_meta"));
     assertThat(openVoteStore().getTerm()).isZero();
+  }
+
+  @Test
+  void s11StartsWithoutASnapshotThatItCannotRead() throws Exception {
+    copySnapshot(openSnapshots(), 9, session -> {});
+    Path metadata = directory.resolve("snapshot_9/__raft_snapshot_meta");
+    Files.delete(metadata);
+    Files.createDirectory(metadata);
+    assertThat(openSnapshots().open()).isNull();
+  }
+
+  @Test
+  void s13PublishesTheUnfinishedFileOfTheNextCopy() throws Exception {
+    LocalSnapshotStorage storage = openSnapshots();
+    SnapshotWriter cancelledCopy = storage.create();
+    cancelledCopy.saveMeta(
+        SnapshotMeta.newBuilder().setLastIncludedIndex(9).setLastIncludedTerm(1).build());
+    Files.writeString(Path.of(cancelledCopy.getPath(), "data"), "state");
+    Files.createFile(Path.of(storage.create().getPath(), "data"));
+    cancelledCopy.close();
+    assertThat(directory.resolve("snapshot_9/data")).isEmptyFile();
+  }
+
+  @Test
+  void s16DeletesItsSnapshotForAHalfDeletedNewerOne() throws Exception {
+    copySnapshot(openSnapshots(), 5, session -> {});
+    Files.createDirectory(directory.resolve("snapshot_9"));
+    assertThat(openSnapshots().open()).isNull();
+    assertThat(directory.resolve("snapshot_5")).doesNotExist();
+  }
+
+  @Test
+  void s19LoadsAConfigurationWhoseEntryWasCompacted() {
+    RocksDBLogStorage log = openLog(new ConfigurationManager());
+    appendConfiguration(log);
+    // The first write of truncatePrefix(5).
+    new PrivateMembers(RocksDBLogStorage.class, log).invokeMethod("saveFirstLogIndex", 5L);
+    log.shutdown();
+
+    ConfigurationManager configurations = new ConfigurationManager();
+    log = openLog(configurations);
+    assertThat(log.getFirstLogIndex()).isEqualTo(5);
+    assertThat(configurations.getLastConfiguration().getId().getIndex()).isOne();
+    log.shutdown();
+  }
+
+  private static LogEntry appendConfiguration(RocksDBLogStorage log) {
+    LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_CONFIGURATION);
+    entry.setId(new LogId(1, 1));
+    entry.setPeers(List.of(SofaConversions.createPeer(3)));
+    log.appendEntry(entry);
+    return entry;
   }
 
   private RocksDBLogStorage openLog(ConfigurationManager configurations) {
