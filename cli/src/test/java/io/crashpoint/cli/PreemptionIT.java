@@ -13,14 +13,13 @@ class PreemptionIT {
   private static final String OUTPUT = "output";
 
   @Test
-  void generatedRunsFindARaceAndReplayItsSwitches(@TempDir Path directory) throws IOException {
+  void defaultCampaignFindsARaceAndReplaysItsSwitches(@TempDir Path directory) throws IOException {
     Launcher launcher = new Launcher(directory);
     Path mutant = Launcher.buildMutant("checksum-instance-shared-between-threads");
     String output =
         launcher
             .runCommand(
                 "check",
-                launcher.writeFile("campaign.yaml", "search: {focused_percent: 0}"),
                 "--library",
                 mutant,
                 "--fail-fast",
