@@ -8,6 +8,7 @@ import io.crashpoint.explorer.finding.FindingId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -142,6 +143,44 @@ class AttributionIT {
                 .parseOutput()
                 .get("trace_digest"))
         .isEqualTo(run.get("trace_digest"));
+  }
+
+  @Test
+  void bugsWithOneSymptomAndOneStackHaveDifferentIds() throws IOException {
+    List<JsonNode> known =
+        runCampaign(
+            CAMPAIGN, Launcher.buildMutant("unseen/held-messages-sent-in-later-term"), "first", 1);
+
+    List<JsonNode> findings =
+        runCampaign(
+            CAMPAIGN + formatMutes(known),
+            Launcher.buildMutant("unseen/earlier-hard-state-write-releases-vote"),
+            "second",
+            1);
+
+    assertThat(findings)
+        .noneMatch(finding -> finding.get("muted").asBoolean())
+        .flatMap(finding -> listTexts(finding.get("symptoms")))
+        .containsAnyElementsOf(listTexts(known.get(0).get("symptoms")));
+  }
+
+  @Test
+  void anUnsyncedWriteKeepsItsIdThroughADiskRollback() throws IOException {
+    Path mutant = Launcher.buildMutant("snapshot-published-unsynced");
+    List<String> ids = new ArrayList<>();
+
+    for (String rollback : List.of("", "{copy_disk: B}, {roll_back_disk: B}, {catch_up: B},")) {
+      Path scenario =
+          launcher.writeFile(
+              "scenario.yaml",
+              "steps: [{elect: A}, {write: 2}, {catch_up: B}, {snapshot: B}, %s {crash: B}]"
+                  .formatted(rollback));
+      Launcher.Result result =
+          launcher.runCommand("replay", scenario, "--library", mutant, "--json").assertStatus(1);
+      ids.add(result.parseOutput().get("id").asText());
+    }
+
+    assertThat(ids.get(1)).startsWith("unsynced-write-").isEqualTo(ids.get(0));
   }
 
   @Test

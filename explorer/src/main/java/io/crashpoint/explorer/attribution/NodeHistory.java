@@ -58,6 +58,13 @@ final class NodeHistory implements RunListener {
   private boolean recovered;
   private boolean violatedInRecovery;
   private Map<String, NodeAction> firstWrites = Map.of();
+
+  /** The last value that {@code firstWrites} had for each path. */
+  private final Map<String, NodeAction> earlierWrites = new HashMap<>();
+
+  /** {@code earlierWrites} at a rollback, whose disk copy may hold them unsynced. */
+  private Map<String, NodeAction> restoredWrites = Map.of();
+
   private @Nullable CrashPoint lastPoint;
   private @Nullable NodeAction nextCall;
   private @Nullable NodeAction runningCall;
@@ -159,6 +166,7 @@ final class NodeHistory implements RunListener {
     if (origin != Event.DiskOrigin.RETAINED) {
       checkpoints.clear();
       snapshotCheckpoints.clear();
+      restoredWrites = Map.copyOf(earlierWrites);
     }
   }
 
@@ -314,6 +322,9 @@ final class NodeHistory implements RunListener {
   private void setFirstWrite(String path, @Nullable NodeAction write) {
     firstWrites = new HashMap<>(firstWrites);
     firstWrites.compute(path, (unused, previous) -> write);
+    if (write != null) {
+      earlierWrites.put(path, write);
+    }
   }
 
   /** Returns the node's checkpoints since its disk was last replaced, oldest first. */
@@ -323,10 +334,13 @@ final class NodeHistory implements RunListener {
 
   /** Returns the call that made {@code effect}; null if formatting or a mapped store did. */
   @Nullable NodeAction findOrigin(Checkpoint checkpoint, LostEffect effect) {
+    if (effect.operation() != null) {
+      return operations.get(effect.operation());
+    }
     Map<String, NodeAction> writes = checkpoint.firstWrites();
-    return effect.operation() == null
-        ? writes.getOrDefault(effect.path(), writes.get(REPLACED_PREFIX + effect.path()))
-        : operations.get(effect.operation());
+    NodeAction write =
+        writes.getOrDefault(effect.path(), writes.get(REPLACED_PREFIX + effect.path()));
+    return write != null ? write : restoredWrites.get(effect.path());
   }
 
   /** Returns the last write to a file with {@code role} before {@code end}, or null. */
