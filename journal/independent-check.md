@@ -6,6 +6,61 @@ The project's tests were written together with its code, and share its assumptio
 started from the documents, and drove the built command with throwaway scripts that share no code with
 the model, on one loaded 32-core machine, over loopback. Explanations of causes are model-labelled.
 
+## Fourth check: causes, mutes, focused runs and the replicated store
+
+The fault runs, replays and mutant pairs ran on `b93947b`; the manual's commands on `b7b3038` and `b11fab5`.
+Later commits were not checked.
+
+| Promise | Method | Result |
+|---|---|---|
+| A saved write survives any minority and one empty or older disk; reads are linearizable; a refused write has no effect | Five voters and a spare, a snapshot every 400 entries, and 16 clients with puts, reads and compare-and-sets, about 40% on two keys. 20 faults in two runs, listed below | 41,026 calls and 5,176 acknowledged writes: none lost, stale, forked, out of order or applied after a refusal. No node exited by itself |
+| A restart recovers the newest configuration | Three voter changes with a voter down, each followed by a restart of four voters | Writes resumed. The statuses were read after two of them, and all eight had the new voters |
+| `validate` judges real traces | Both runs | The run without a rollback passes. The other reports the unannounced rollbacks, as the manual says |
+| No result is lost or counted twice | 12,000 runs on `postgres-ha` with two workers. Killed: a worker, a coordinator, all of both; SIGTERM to a worker; the primary killed; the primary killed and restored from an older copy; the same with all three members killed | None of the 497 and 791 batches that were read before a restore was missing after it. Every run id is stored once, and `fleet audit` is clean. The worker exited with 0 |
+| A campaign is a function of its inputs; the good library raises no alarm | That campaign on JDK 17, against one process on JDK 25 | One digest, `runs.ndjson` equal byte for byte, all runs pass |
+| Findings replay exactly | 25 findings of `raft`, three of them races: by file on JDK 17 with a Turkish locale and sequential identity hashes, and by file and seed on JDK 25 with an Arabic locale. One finding of each other target, found on 25 and replayed on 17 | 80 of 80 digests equal. Two seeds came from reruns of a baseline, and need the `config` that `summary.json` names |
+| A mute or baseline hides no second bug | Six pairs: 200 runs of one mutant, all findings muted, then 200 runs of both with another seed | With `--baseline`, 6 of 6 fail with a new finding of the second bug. **Without it, the one pair tried passes**: defect 2 |
+| What tested nothing is no pass | A step that times out; a swept node without a crash point; no fault and no workload; `faults` beside `steps`; `pre_vote: yes`; `segment_bytes: 4KiB` | Exit statuses 3, 3, 3, 2, 2 and 0 |
+
+The service's faults: the leader and a follower killed, or paused; the voter change; and, beside two stale voters and unannounced,
+an empty disk, a follower's older copy from an earlier term, the leader's older copy after a restart of all, and the leader's
+older copy while the other two current voters are paused. The stale side never acknowledged a write.
+
+The workers were paused during each restore of the store. Otherwise they would recompute a lost batch, and neither the
+digest nor the audit would show the loss.
+
+The check can fail. The history checker found 40 of 40 injected stale reads. On the release, the last service fault made the stale
+side acknowledge 24 writes, and two nodes then stopped with `cannot truncate after 62 with commitIndex 116`.
+
+Not checked: several machines, partitions and power loss on real nodes, an empty disk in the store, and the rolling upgrade.
+
+### Defects
+
+1. **An unsynced write that a rolled-back disk brought back was blamed on formatting.** The rollback's power loss cleared the
+   record of unsynced writes, although the copy still held them. The finding got a second id, ending in `000000`, which covered no code.
+   It is now attributed to its call.
+2. **Without a baseline, a muted missing sync hides another one of the same write.** With `full-segment-not-synced-at-rollover`
+   muted, a library that never syncs its log passes with 199 muted runs of 200. The id covers only the methods of the write's
+   call site, and the second edit is in a method that they call.
+
+One of the five other pairs also gave three new findings of the muted bug, each in one or two runs. They are real violations.
+
+Wrong guess: that a file which sets the release's fault settings to 0, and now passes, was a wrong pass. Later kinds of fault
+are on by default, and 50 of its 300 runs had a power loss. With those off too, it is incomplete.
+
+### Are the tests changed since `861c188` as strict?
+
+| Test | Change | Judgement |
+|---|---|---|
+| `PreemptionIT` | `cb74b93` switched focused runs off after the test failed | Weaker, and undone: the default campaign passes again, and names the preemption with 6 of 6 seeds. The run that failed had kept 41 switches; no fix of the shrinker was identified |
+| `AttributionIT` | The test of two bugs with one symptom and one stack was deleted | Weaker, since its successors all use a baseline. It is restored, and passes |
+| `AttributionIT`, `PlannerTest` | Focused runs are off | The assertions are unchanged, but no longer cover the default. The six pairs above used the default |
+| `HandoverIT` | One bisection of a good build was removed | The moved scenario still asserts that |
+| `ExitStatusIT`, `ImpliedSituationsTest` | Three voters | As strict: smaller groups are new, and ask for no install |
+| `.ci/adapter-example` | `verify-target --runs 2` | Fewer determinism seeds, and one more adapter |
+| `LegalBehaviourTest`, `.ci/rolling-upgrade` | Moved | Every case remains, and the upgrade runs in `.ci/previous-release` |
+| `ArchitectureIT`, `.ci/real-writes` | Fewer exemptions | Stricter |
+
 ## Third check: the fixes of wrong answers
 
 It compares the release (`840aa14`) with `6192d32`. The last two cluster runs, the replaced tests and
