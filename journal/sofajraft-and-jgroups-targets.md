@@ -10,8 +10,9 @@ Both libraries own their threads, and each has one part that the simulator canno
 | Declared calls at the `LogStorage` interface | Not built: one call hides the two `deleteRange` writes of a truncation |
 | Declared calls at RocksDB's interface, over a real RocksDB in memory | Chosen. It found S1, a kill between those two writes, within 49 runs |
 
-- `RocksDB.open` is static, so the adapter swaps the `db` field in the library's `onInitLoaded` hook, replays the
-  journal and runs the library's `load` again. That needs one open for each start; opens were 75% of native samples.
+- `RocksDB.open` is static. The adapter first swapped the `db` field in the library's `onInitLoaded` hook, which needs one
+  open for each start: opens and closes were 80% of native samples. It now sets the fields itself, and reuses a
+  database 16 times. Native samples fell from 36 to 20 a second, at about twice the run rate.
 - RocksDB syncs what it recovers. The journal does not, so each start records a flushing `OPEN`. Without it a kill
   and a later power loss would drop entries that the real store keeps.
 - `verify-target` first showed no install: the library compacts only through its previous snapshot. A second
@@ -32,9 +33,46 @@ With `send_commits_immediately` among the choices, the ninth run of a campaign w
 responses after more than a minute. Without it, the longest of 641 runs took 2.7 CPU seconds. Stack samples of two such runs showed
 `Leader.sendCommitMessageToFollower`: a response causes a commit message to every lagging follower.
 
+## What long campaigns found in the checker
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Every run of a JVM blocked | A thread was preempted below SLF4J's real monitor | No preemption in a `synchronized` block of an exempted class |
+| `durable-entry-lost` in 7 of 1,069 SOFAJRaft runs | After a failed sync, a journal record was readable at one start and gone at the next. RocksDB rewrites what it recovers | Each start rewrites the journal |
+| `node-failed` in 7 of them | The adapter gave a reply to an executor that a clean stop had shut down | It drops the reply, as Bolt does |
+| A worker grew to 22 GB in 5,500 runs | RocksDB's binding does not free an iterator whose parent does not own its handle. Wrong guesses: write batches, fragmentation | Iterators come from the owner. Workers then had 1.6 to 2.2 GB after 500 runs each |
+| One full-size run took over 13 minutes, and the campaign was cancelled after 11,123 runs without an error | Apparently S5, which repeats a download of 20 MB for the whole liveness bound | The retry throttle counts chunks. The slowest of the next 2,019 runs took 54 CPU seconds |
+| `cannot-restart` in 55 of 20,000 jgroups-raft runs, some of them false | The read-back threw on a member name that a torn write had damaged, which the library accepts | Such a name is no node. The figures in the results precede this fix |
+| A run never ended | JGroups' `Runner` repeats a task that throws, and loops in a dependency are not counted | It is an isolated class |
+
+About 400 violating runs were replayed in other JVMs and another order, and all gave their campaign's digest.
+
+## Triage of jgroups-raft
+
+Its storage bugs end 94% of runs, so its other alarms could have been ours. A scratch build with a correct log and ten protocol
+fixes passed 460 of 467 runs. The other seven were J14, J21 and stalls of the scratch build itself, which has no entry at the start of a
+term. With one fix left out, 251 runs gave, besides three stalls from J21 that nearly all builds shared:
+
+| Fix left out | Violations |
+|---|---|
+| Restarting an election (J19) | 27 |
+| One lock for term, vote and log (J17) | 13 |
+| The majority after a snapshot (J16) | 11 |
+| Ignoring an old snapshot (J15) | 10 |
+| Acknowledging only matching entries (J13) | 2 |
+| Committing only matching entries (J12); only entries of the current term (J18) | 1 each |
+| Checking the term of a vote response | 3, whose cause was not established, so it is not listed |
+
+## A lock that is never released
+
+Upstream's #1108 leaves a lock with a timer thread. 2,240 runs on 1.3.14 reported nothing, although a print in a scratch build showed
+the leak in 1 of 25: the blocked thread is rarely needed again before a restart. A wait for a lock whose owner is an idle pool
+worker is now a deadlock. That gave 5 violations in 1,037 runs, and none in 1,501 runs of 1.4.1 or 401 of Ratis.
+
 ## Left open
 
-- Before a change to the tracking of shared objects, one SOFAJRaft seed gave other traces when three workers ran it
-  in a cold JVM. After it, 9 of 9 such runs agreed, as did 100 seeds on JDK 17 and 25. The cause was not identified.
+- One SOFAJRaft seed once gave other traces when three workers ran it in a cold JVM. That fits the race in class initialization
+  between parallel runs that has since been fixed, but it was not reproduced.
+- Upstream's #1283 needs a rule that a voter change ends without writes, and preemption while that rule applies.
 - The watchdog's `ThreadMXBean.getThreadInfo(id)` crashed JDK 25 once, on a thread that ran continuations. It now
   asks for one frame, which takes a safepoint. The crash was not reproduced, so neither was the cure.
