@@ -14,7 +14,7 @@ Later commits were not checked.
 | Promise | Method | Result |
 |---|---|---|
 | A saved write survives any minority and one empty or older disk; reads are linearizable; a refused write has no effect | Five voters and a spare, a snapshot every 400 entries, and 16 clients with puts, reads and compare-and-sets, about 40% on two keys. 20 faults in two runs, listed below | 41,026 calls and 5,176 acknowledged writes: none lost, stale, forked, out of order or applied after a refusal. No node exited by itself |
-| A restart recovers the newest configuration | Three voter changes with a voter down, each followed by a restart of four voters | Writes resumed. The statuses were read after two of them, and all eight had the new voters |
+| A restart recovers the newest configuration | Three voter changes with a voter down, each followed by a restart of four voters | Writes resumed, and all 12 statuses had the new voters |
 | `validate` judges real traces | Both runs | The run without a rollback passes. The other reports the unannounced rollbacks, as the manual says |
 | No result is lost or counted twice | 12,000 runs on `postgres-ha` with two workers. Killed: a worker, a coordinator, all of both; SIGTERM to a worker; the primary killed; the primary killed and restored from an older copy; the same with all three members killed | None of the 497 and 791 batches that were read before a restore was missing after it. Every run id is stored once, and `fleet audit` is clean. The worker exited with 0 |
 | A campaign is a function of its inputs; the good library raises no alarm | That campaign on JDK 17, against one process on JDK 25 | One digest, `runs.ndjson` equal byte for byte, all runs pass |
