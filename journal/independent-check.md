@@ -39,9 +39,10 @@ Not checked: several machines, partitions and power loss on real nodes, an empty
 1. **An unsynced write that a rolled-back disk brought back was blamed on formatting.** The rollback's power loss cleared the
    record of unsynced writes, although the copy still held them. The finding got a second id, ending in `000000`, which covered no code.
    It is now attributed to its call.
-2. **Without a baseline, a muted missing sync hides another one of the same write.** With `full-segment-not-synced-at-rollover`
-   muted, a library that never syncs its log passes with 199 muted runs of 200. The id covers only the methods of the write's
-   call site, and the second edit is in a method that they call.
+2. **Without a baseline, a muted missing sync hid another one of the same write.** With `full-segment-not-synced-at-rollover`
+   muted, a library that never syncs its log passed with 199 muted runs of 200. The id covered only the methods of the write's
+   call site, and the second edit is in a method that they call. It now covers their classes and callers, like every other cause.
+   The cost: without a baseline, any edit of those classes ends the mute.
 
 One of the five other pairs also gave three new findings of the muted bug, each in one or two runs. They are real violations.
 

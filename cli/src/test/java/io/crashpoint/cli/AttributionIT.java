@@ -191,6 +191,10 @@ class AttributionIT {
     Path bothBugs = Launcher.buildMutant(oldBug, "../cli/src/test/resources/log-never-synced");
     String signature = FindingId.getSignature(known.get(0).get("id").asText());
 
+    assertThat(runCampaign(muted, bothBugs, "without-baseline", 1))
+        .filteredOn(finding -> finding.get("id").asText().startsWith(signature))
+        .isNotEmpty()
+        .noneMatch(finding -> finding.get("muted").asBoolean());
     for (String expectedStatus : List.of("new", "ongoing")) {
       List<JsonNode> findings =
           runCampaign(muted, bothBugs, "out", 1, "--baseline", "out").stream()

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Different bugs can give the same site and symptom, so the id also covers code: the methods
  * that the cause names, their callers and their classes. An edit there gives a new finding instead
- * of hiding behind a muted one. A missing sync has a proven repair, so it covers only its methods.
+ * of hiding behind a muted one.
  */
 final class CauseBuilder {
   private final LibraryCode code;
@@ -55,9 +55,6 @@ final class CauseBuilder {
     keyParts.add(kind + " of " + role + (afterRestart ? " before a restart" : ""));
     if (origin != null) {
       addCall("unsynced", origin);
-    }
-    if (!afterRestart) {
-      classNames.clear();
     }
 
     NodeAction lastWrite = reliance == null ? null : history.findLastWrite(role, reliance);
@@ -244,9 +241,7 @@ final class CauseBuilder {
       return code.hashLibrary();
     }
     Stream<String> callers =
-        classNames.isEmpty()
-            ? Stream.of()
-            : methodNames.stream().flatMap(method -> code.listCallers(method).stream());
+        methodNames.stream().flatMap(method -> code.listCallers(method).stream());
     return LongStream.concat(
             classNames.stream().mapToLong(code::hashClass),
             Stream.concat(methodNames.stream(), callers)
