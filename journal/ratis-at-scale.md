@@ -1,4 +1,4 @@
-# Ratis at 20,000 runs
+# Ratis at scale
 
 ## The problem
 
@@ -48,9 +48,12 @@ that only waits then showed the bug in 2 of 100 seeds, and the same policy expos
 | The same | The follow-up steps wait for the node and write nothing | Retries under the original steps |
 | The same | The second crash waited for a write that the recovered node never made | It may precede a read |
 | Out of direct memory | Ratis maps each snapshot and never unmaps it, and the disk kept every mapping | Read-only mappings of a deleted file are released |
+| A false `resource-leak` of one file a snapshot | The same mappings kept deleted files | The same |
 | Out of heap in attribution | My own tracking of renamed directories kept the old paths, which grew quadratically | They are removed. I first blamed the checkpoints' file tables, and bounded those for nothing |
 
-Attaching a native profiler to a worker's JVM froze it, and cost a second campaign.
+I stopped the campaign at 12,700 runs to repeat it with these fixes, and lost ten minutes: a new JVM is slow, and attaching a native
+profiler froze it. The resumed campaign ran on one worker with four threads, at 0.5 s a run against 0.2 s on warm one-thread workers,
+and was stopped at 15,840 runs. One batch, from run 15,561, had not ended after several minutes; it was not examined.
 
 ## Version pairs
 
