@@ -72,3 +72,21 @@ nodes directly, so the cluster's code would have become reentrant. It was not bu
 
 On platform threads the simulation's own thread is parked most of the time, so the watchdog took a slow class initializer for
 a blocked run, and CPU times missed the pooled threads. Both now follow the thread that has the turn.
+
+## Attribution with many remaining switches
+
+The shrinker left 41 switches at 8 sites in a finding of `checksum-instance-shared-between-threads`, because each removal shifts
+the schedule. `PreemptionTrial` skipped runs with more than four sites, so the repair named only a crash.
+
+Removing one method's switches from that one schedule is weak evidence, for the same reason. Ranking switches at contended objects
+first has no control. Neither was built as the test. The trial keeps one method's switches at a time over 13 schedules:
+
+| Kept switches | Schedules that break the rule | With the finding's cause |
+|---|---|---|
+| None | 0 | 0 |
+| All | 7 | 3 |
+| `Encoding.computeChecksum` | 8 | 3 |
+| Each of the five other methods | 0 | 0 |
+
+The other methods are the control: a bug that needs only a shifted schedule would recur under them too. A race that needs switches
+in two methods, or recurs in fewer than two schedules, is attributed to preemption without a single method.

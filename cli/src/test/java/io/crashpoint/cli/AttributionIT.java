@@ -22,7 +22,6 @@ class AttributionIT {
   private static final String CAMPAIGN =
       """
       runs: 24
-      search: {focused_percent: 0}
       disk: {model: portable}
       faults: {io_errors: 0, lost_disk_percent: 0}
       """;

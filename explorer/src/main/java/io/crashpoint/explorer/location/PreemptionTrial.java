@@ -8,13 +8,19 @@ import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.step.Preemption;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.SwitchFilter;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.node.ThreadSwitch;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.simulator.recording.RunStatistics;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -24,6 +30,12 @@ import java.util.stream.Stream;
  */
 public final class PreemptionTrial {
   private static final int MAX_SITE_COUNT = 4;
+  private static final int MAX_METHOD_COUNT = 16;
+  private static final int MIN_REPRODUCTION_COUNT = 2;
+
+  /** Bounds the number of tested methods times the event count of the shrunk run. */
+  private static final long EVENT_BUDGET = 500_000;
+
   private static final Pattern SITE = Pattern.compile("(.+)\\.([^.]+)\\((.*):([0-9]+)\\)");
 
   private PreemptionTrial() {}
@@ -36,17 +48,18 @@ public final class PreemptionTrial {
     }
     RunStatistics statistics =
         Simulation.runScenario(target, scenario, RunListener.NONE).statistics();
-    List<String> sites =
-        statistics.getThreadSwitches().stream().map(ThreadSwitch::site).distinct().toList();
+    List<String> allSites = listSites(statistics.getThreadSwitches());
     Scenario unpreempted =
         scenario.withSettings(scenario.settings().withValue(Setting.PREEMPTION, Preemption.NONE));
     Cause cause = finding.cause();
-    if (sites.isEmpty()
-        || sites.size() > MAX_SITE_COUNT
-        || Stream.concat(
-                Stream.of(unpreempted), NeighbourScenarios.listReseeded(unpreempted).stream())
+    if (allSites.isEmpty()
+        || streamSchedules(unpreempted)
             .anyMatch(control -> Attributor.showsCause(target, control, cause.id()))) {
       return finding;
+    }
+    List<String> sites = listSites(findCausalSwitches(target, scenario, cause.id(), statistics));
+    if (sites.isEmpty() && allSites.size() <= MAX_SITE_COUNT) {
+      sites = allSites;
     }
     List<Cause.Stack> stacks = new ArrayList<>(cause.stacks());
     for (String site : sites) {
@@ -59,10 +72,71 @@ public final class PreemptionTrial {
     }
     String repair =
         "no preemption at "
-            + String.join(" and ", sites)
+            + (sites.isEmpty() ? "any of " + allSites.size() + " sites" : String.join(" and ", sites))
             + (cause.repair().isEmpty() ? "" : ", or " + cause.repair());
     return finding.withCause(
         new Cause(cause.id(), cause.key(), cause.summary(), repair, cause.unsyncedRole(), stacks));
+  }
+
+  /**
+   * Returns the switches of the one method that explains the cause, or an empty list. With only its
+   * switches, more schedules must show the cause than with those of each other method in total, and
+   * without them {@code scenario} must not show it.
+   */
+  private static List<ThreadSwitch> findCausalSwitches(
+      LoadedTarget target, Scenario scenario, String causeId, RunStatistics statistics) {
+    Map<Integer, List<ThreadSwitch>> switchesByMethod =
+        statistics.getThreadSwitches().stream()
+            .collect(
+                Collectors.groupingBy(
+                    ThreadSwitch::methodId, LinkedHashMap::new, Collectors.toList()));
+    if (switchesByMethod.size() == 1) {
+      return statistics.getThreadSwitches();
+    }
+    List<List<ThreadSwitch>> candidates =
+        switchesByMethod.values().stream()
+            .sorted(Comparator.comparingInt(switches -> -switches.size()))
+            .limit(Math.min(MAX_METHOD_COUNT, EVENT_BUDGET / (1 + statistics.getEventCount())))
+            .toList();
+    List<ThreadSwitch> bestSwitches = List.of();
+    long bestCount = 0;
+    long totalCount = 0;
+    for (List<ThreadSwitch> switches : candidates) {
+      long reproductionCount =
+          streamSchedules(keepSwitches(scenario, Set.of(switches.get(0).methodId())))
+              .filter(trial -> Attributor.showsCause(target, trial, causeId))
+              .count();
+      totalCount += reproductionCount;
+      if (reproductionCount > bestCount) {
+        bestCount = reproductionCount;
+        bestSwitches = switches;
+      }
+    }
+    if (bestCount < MIN_REPRODUCTION_COUNT || bestCount <= totalCount - bestCount) {
+      return List.of();
+    }
+    int methodId = bestSwitches.get(0).methodId();
+    Set<Integer> otherIds =
+        statistics.getThreadSwitches().stream()
+            .filter(threadSwitch -> threadSwitch.methodId() != methodId)
+            .map(ThreadSwitch::id)
+            .collect(Collectors.toSet());
+    return Attributor.showsCause(target, keepSwitches(scenario, otherIds), causeId)
+        ? List.of()
+        : bestSwitches;
+  }
+
+  private static Scenario keepSwitches(Scenario scenario, Set<Integer> ids) {
+    return scenario.withSettings(
+        scenario.settings().withValue(Setting.KEPT_SWITCHES, new SwitchFilter(ids)));
+  }
+
+  private static Stream<Scenario> streamSchedules(Scenario scenario) {
+    return Stream.concat(Stream.of(scenario), NeighbourScenarios.listReseeded(scenario).stream());
+  }
+
+  private static List<String> listSites(List<ThreadSwitch> switches) {
+    return switches.stream().map(ThreadSwitch::site).distinct().toList();
   }
 
   private static List<CodeLocation> parseSite(String site) {
