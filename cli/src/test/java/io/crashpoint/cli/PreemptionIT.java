@@ -78,7 +78,8 @@ class PreemptionIT {
 
       Cause attributed = PreemptionTrial.addPreemptions(build.target(), finding).cause();
 
-      assertThat(outcome.statistics().getThreadSwitches().stream().map(ThreadSwitch::site).distinct())
+      assertThat(
+              outcome.statistics().getThreadSwitches().stream().map(ThreadSwitch::site).distinct())
           .hasSizeGreaterThan(4);
       assertThat(attributed.repair()).startsWith("no preemption at Encoding.computeChecksum");
       assertThat(attributed.stacks())

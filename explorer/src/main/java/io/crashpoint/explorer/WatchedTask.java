@@ -14,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -35,6 +36,9 @@ public final class WatchedTask<T> extends FutureTask<T> {
   private static final Duration RUN_TIMEOUT = Duration.ofMinutes(30);
 
   private static final int MAX_FRAME_COUNT = 30;
+
+  /** After this many consecutive samples without memory, the heap is assumed to stay full. */
+  private static final int MAX_FAILED_SAMPLE_COUNT = 20;
 
   private final Supplier<String> description;
   private volatile @Nullable Thread thread;
@@ -107,17 +111,41 @@ public final class WatchedTask<T> extends FutureTask<T> {
     return waitWhile(() -> deadlineNanos - System.nanoTime() > 0 || isBlocked());
   }
 
-  private boolean waitWhile(BooleanSupplier condition) throws InterruptedException {
-    while (!isDone() && condition.getAsBoolean()) {
+  /**
+   * A run that exhausts the heap also fails the allocations of the waiting thread. They are
+   * retried, since the run then ends with its own error result and releases its memory.
+   */
+  boolean waitWhile(BooleanSupplier condition) throws InterruptedException {
+    int failedSampleCount = 0;
+    while (!isDone()) {
       try {
-        get(SAMPLE_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
-      } catch (ExecutionException exception) {
-        return true;
-      } catch (TimeoutException exception) {
+        if (failedSampleCount > 0) {
+          LockSupport.parkNanos(SAMPLE_INTERVAL.toNanos());
+        }
+        if (!condition.getAsBoolean() || waitForOneInterval()) {
+          break;
+        }
         sampleThread();
+        failedSampleCount = 0;
+      } catch (OutOfMemoryError error) {
+        if (++failedSampleCount >= MAX_FAILED_SAMPLE_COUNT) {
+          throw error;
+        }
       }
     }
     return isDone();
+  }
+
+  /** Returns whether the task ended within {@link #SAMPLE_INTERVAL}. */
+  private boolean waitForOneInterval() throws InterruptedException {
+    try {
+      get(SAMPLE_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+      return true;
+    } catch (ExecutionException exception) {
+      return true;
+    } catch (TimeoutException exception) {
+      return false;
+    }
   }
 
   private void sampleThread() {

@@ -31,6 +31,38 @@ class WatchedTaskTest {
   }
 
   @Test
+  void waitContinuesAfterATransientOutOfMemoryError() throws Exception {
+    CompletableFuture<Integer> result = new CompletableFuture<>();
+    WatchedTask<Integer> task = startTask(result::join);
+
+    boolean isDone =
+        task.waitWhile(
+            () -> {
+              if (result.complete(7)) {
+                throw new OutOfMemoryError();
+              }
+              return true;
+            });
+
+    assertThat(isDone).isTrue();
+    assertThat(task.get()).isEqualTo(7);
+  }
+
+  @Test
+  void waitRethrowsAPersistentOutOfMemoryError() {
+    WatchedTask<Integer> unstartedTask = new WatchedTask<>(() -> "the task", () -> 7);
+    OutOfMemoryError error = new OutOfMemoryError();
+
+    assertThatThrownBy(
+            () ->
+                unstartedTask.waitWhile(
+                    () -> {
+                      throw error;
+                    }))
+        .isSameAs(error);
+  }
+
+  @Test
   void aWaitForALockThatARunningThreadHoldsIsNotBlocked() throws Exception {
     Object lock = new Object();
     CompletableFuture<Thread> started = new CompletableFuture<>();

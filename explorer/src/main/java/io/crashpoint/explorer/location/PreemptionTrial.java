@@ -72,7 +72,9 @@ public final class PreemptionTrial {
     }
     String repair =
         "no preemption at "
-            + (sites.isEmpty() ? "any of " + allSites.size() + " sites" : String.join(" and ", sites))
+            + (sites.isEmpty()
+                ? "any of " + allSites.size() + " sites"
+                : String.join(" and ", sites))
             + (cause.repair().isEmpty() ? "" : ", or " + cause.repair());
     return finding.withCause(
         new Cause(cause.id(), cause.key(), cause.summary(), repair, cause.unsyncedRole(), stacks));
