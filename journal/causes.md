@@ -60,6 +60,9 @@ that two or three mutants shared. Wrong guess: that a missing sync needs no code
 Leaving out the sub-case of `incoherent-recovery` too made three mutants share an id on the next seed, and was reverted. The remaining
 splits are different damage by one bug: other files, other rules. Every merge that was considered for them also merges two mutants.
 
+Wrong guess: that an exception's class is enough code for its id. Two mutants of the blind set's comparison throw from one bounds check in
+`EntryBuffer`, and neither patches it. An exception without a repair now hashes the whole library, as a stall does.
+
 ## The baseline's build
 
 An id alone cannot both survive every edit and differ for every new bug: the same signature with an edited class is either. The old

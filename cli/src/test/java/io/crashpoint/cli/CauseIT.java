@@ -14,6 +14,7 @@ import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,7 +26,7 @@ class CauseIT {
         "self-vote-not-durable | faults: {clean_stops: 4, crashes: 1} | false-claim",
         "self-vote-not-durable | faults: {io_errors: 8} | false-claim",
         "reported/segment-created-before-its-header | faults: {crashes: 12} | crash-window",
-        "unseen/compaction-continues-after-failed-deletion | {disk: {model: corrupt}, faults: {io_errors: 30, crashes: 0}} | mishandled-error"
+        "unseen/compaction-continues-after-failed-deletion | {search: {focused_percent: 0}, disk: {model: corrupt}, faults: {io_errors: 30, crashes: 0}} | mishandled-error"
       })
   void aBugHasOneCauseWhateverFaultsPrecedeIt(String mutant, String settings, String expectedKind)
       throws InterruptedException {
@@ -47,6 +48,22 @@ class CauseIT {
         listFindings(first, "disk: {model: portable}").stream().map(FindingGroup::id).toList();
 
     assertThat(listFindings(second, "disk: {model: portable}"))
+        .map(FindingGroup::id)
+        .doesNotContainAnyElementsOf(firstIds)
+        .map(FindingId::getSignature)
+        .containsAnyElementsOf(firstIds.stream().map(FindingId::getSignature).toList());
+  }
+
+  @Test
+  void bugsThatThrowInOneHelperHaveDifferentIds() throws InterruptedException {
+    String settings =
+        "{search: {focused_percent: 0}, snapshot: {interval: 3}, disk: {stall_percent: 20}}";
+    List<String> firstIds =
+        listFindings("unseen/snapshot-published-before-term-durable", settings).stream()
+            .map(FindingGroup::id)
+            .toList();
+
+    assertThat(listFindings("reported-2/compaction-index-precedes-log-start", settings))
         .map(FindingGroup::id)
         .doesNotContainAnyElementsOf(firstIds)
         .map(FindingId::getSignature)

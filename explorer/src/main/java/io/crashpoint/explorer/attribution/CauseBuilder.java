@@ -236,8 +236,8 @@ final class CauseBuilder {
   }
 
   private long hashCoveredCode(boolean hasRepair) {
-    if (classNames.isEmpty() && !hasRepair) {
-      // A stall names no code, so any edit may have changed its cause.
+    if (methodNames.isEmpty() && !hasRepair) {
+      // A stall names no code, and an exception only the code that detects a wrong state.
       return code.hashLibrary();
     }
     Stream<String> callers =
