@@ -9,6 +9,7 @@ import io.crashpoint.explorer.execution.ResultStore;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.finding.FindingGroup;
 import io.crashpoint.explorer.finding.FindingId;
+import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
@@ -26,7 +27,7 @@ class CauseIT {
         "self-vote-not-durable | faults: {clean_stops: 4, crashes: 1} | false-claim",
         "self-vote-not-durable | faults: {io_errors: 8} | false-claim",
         "reported/segment-created-before-its-header | faults: {crashes: 12} | crash-window",
-        "unseen/compaction-continues-after-failed-deletion | {search: {focused_percent: 0}, disk: {model: corrupt}, faults: {io_errors: 30, crashes: 0}} | mishandled-error"
+        "unseen/compaction-continues-after-failed-deletion | {disk: {model: corrupt}, faults: {io_errors: 30, crashes: 0}} | mishandled-error"
       })
   void aBugHasOneCauseWhateverFaultsPrecedeIt(String mutant, String settings, String expectedKind)
       throws InterruptedException {
@@ -70,6 +71,7 @@ class CauseIT {
         .containsAnyElementsOf(firstIds.stream().map(FindingId::getSignature).toList());
   }
 
+  /** Makes at least 30 runs, and more until three of them violate, so that causes can differ. */
   private static List<FindingGroup> listFindings(String mutant, String settings)
       throws InterruptedException {
     TargetBundle bundle =
@@ -79,10 +81,14 @@ class CauseIT {
             List.of(Launcher.buildMutant(mutant)));
     try (Build build = Build.loadBuild(bundle)) {
       Campaign campaign =
-          build.createCampaign(ConfigReader.parse("test", settings).withOption(Option.RUNS, 30L));
+          build.createCampaign(ConfigReader.parse("test", settings).withOption(Option.RUNS, 500L));
 
       return new LocalRunner(campaign, new RunExecutor(campaign, build.target()), ResultStore.NONE)
-          .runCampaign(2, null, (current, round, results) -> true)
+          .runCampaign(
+              2,
+              null,
+              (current, round, results) ->
+                  current.getCompletedCount() < 30 || current.getRunCount(Verdict.VIOLATION) < 3)
           .getFindingGroups();
     }
   }
