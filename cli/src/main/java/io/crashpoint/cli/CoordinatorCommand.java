@@ -5,12 +5,14 @@ import io.crashpoint.fleet.coordinator.CoordinatorSettings;
 import io.crashpoint.launcher.ProcessSupervisor;
 import io.crashpoint.ledger.Fingerprints;
 import io.crashpoint.ledger.Ledger;
+import io.crashpoint.ledger.database.LedgerException;
 import io.crashpoint.scenario.step.ValueType;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,6 +24,8 @@ import picocli.CommandLine.Option;
     description = "Plans a fleet's campaigns and hands their runs to workers.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class CoordinatorCommand implements Callable<Integer> {
+  private static final Duration LEDGER_OPEN_TIMEOUT = Duration.ofSeconds(40);
+
   @Option(
       names = "--data",
       paramLabel = "DIR",
@@ -60,7 +64,7 @@ final class CoordinatorCommand implements Callable<Integer> {
             directory,
             host,
             Main.parseOption("--port", port, ValueType.createInteger(0, 65_535)).intValue());
-    try (Ledger ledger = Ledger.openUrl(chooseDatabaseUrl());
+    try (Ledger ledger = openLedger(chooseDatabaseUrl());
         Coordinator coordinator =
             new Coordinator(settings, ledger, Fingerprints.computeCheckerId())) {
       System.out.println(
@@ -68,6 +72,22 @@ final class CoordinatorCommand implements Callable<Integer> {
       Thread.currentThread().join();
     }
     return ExitStatus.PASS;
+  }
+
+  /** A coordinator may start during a failover, or too slowly for its first connection. */
+  private static Ledger openLedger(String url) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        return Ledger.openUrl(url);
+      } catch (LedgerException exception) {
+        if (System.nanoTime() - startNanos > LEDGER_OPEN_TIMEOUT.toNanos()) {
+          throw exception;
+        }
+        System.err.println("retrying: " + exception.getMessage());
+        Thread.sleep(1_000);
+      }
+    }
   }
 
   private String chooseDatabaseUrl() throws IOException {
