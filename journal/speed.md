@@ -143,3 +143,22 @@ work without a budget:
   are now bounded.
 - One task in 1,024 ran on a platform thread of its own. A run of three million events took 9.8 s for 5.8 CPU seconds,
   while its round held up all other threads. Such tasks now become rarer after a node's first 32,768.
+
+### Against release 0.1.0
+
+These gains do not make up for what a run has gained since: threads, coverage, the wire codec, more faults and larger sizes.
+A small run has 35% fewer events than the release's, and still costs 9% to 17% more. A frozen run costs 17% more, with 1.3
+probes for 1.
+
+The default `check` on 32 cores at `7747b70`, three times each:
+
+| Variant | Elapsed seconds | User | Kernel |
+|---|---|---|---|
+| Release 0.1.0 | 17.9, 14.1, 14.7 | 335, 328, 330 | 86, 13, 14 |
+| Default | 38.7, 35.6, 34.6 | 529, 483, 460 | 30, 24, 28 |
+| `MaxNewSize=1g` | 43.4, 41.6, 38.6 | 572, 555, 514 | 29, 27, 26 |
+| `threads: {preemption: none}` | 21.0, 21.5, 19.8 | 447, 465, 421 | 15, 16, 15 |
+
+The release's kernel time is high only in a fresh virtual machine's first run. Half of the default's comes from switching
+platform threads. Its cores were idle half of the time; the three bounds on the heavy tail came later, and their effect on
+that was not measured.

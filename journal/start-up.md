@@ -70,3 +70,6 @@ ranking of locations 11%, rewriting 4%. So the guess that rewriting dominates wa
 - Less inlining in C1 seemed to save 30% when variants ran one after another. Sharing one core at the same time, they took
   9.3 to 9.9 s against 9.8: the first result was the neighbours' load.
 - `-XDstringConcat=inline` removes the checker's share of the concatenation bootstraps, which were 0.9% of the start.
+
+On the release's 58 mutants the search takes 8.6 CPU seconds against 4.2. It needs 10.3 runs against 5.1, because the runs are
+spread over more kinds of fault, and these first runs execute before the optimizing compiler has caught up.
