@@ -38,3 +38,5 @@ The blind score on `mutants/reported` was 19 of 30. Three kinds had no owner amo
 | A guided run misses its fault | Found by reading, and shown with two scripts: a chunk's transmission time and the timeouts followed the operations of all steps, so replacing later steps changed the earlier trace | `StartedSteps`. Seed 20270352 then passed 200,000 runs |
 | A probe's violation does not show in the cluster | Inferred, not reproduced: a probe had no allowance for bursts, and the cluster had | One bound for both |
 | Two stalls in 72,000 nightly runs, after focused runs were added | A focused run reconfigured its chunk size and was then enlarged, so 20 MB travelled in 1 KiB chunks. The bound knew only the initial size, in scripts too | The bound uses the smallest size so far. Enlargement looks at the steps, not at the setting that usually generates them |
+| One inconclusive run in the next 500,000 | The probe again, reproduced this time: 60,001 ordinary writes left 39,706 files. Counting only bursts was my second fix of a case and not of its kind | A probe's bound counts all operations |
+| A script with a bandwidth and smaller chunks stalls; found by a second reader | Each chunk was charged the initial size | It is charged the smallest |

@@ -111,7 +111,9 @@ public final class Main {
               } else {
                 exception.printStackTrace(commandLine.getErr());
               }
+              // A try-with-resources that meets one OutOfMemoryError twice wraps it in this type.
               return exception instanceof IllegalArgumentException
+                      && !(exception.getCause() instanceof OutOfMemoryError)
                   ? ExitStatus.BAD_INPUT
                   : ExitStatus.UNDECIDED;
             });

@@ -59,7 +59,7 @@ steps:
             "script.yaml",
             """
             snapshot: {bytes: 1MB, chunk_bytes: 1MB}
-            network: {delay: 10ms}
+            network: {delay: 10ms, bandwidth: 100KB}
             library: {retained_entries: 0, segment_bytes: 256}
             steps:
               - reconfigure: {nodes: all, setting: snapshot.chunk_bytes, value: 64}

@@ -42,7 +42,7 @@ final class LinkCapacity {
 
   private long estimateChunkBytes() {
     return Math.min(
-        context.getSetting(Setting.SNAPSHOT_CHUNK_BYTES),
+        context.startedSteps().getSmallestChunkBytes(),
         Math.max(context.getSetting(Setting.SNAPSHOT_BYTES), context.getValueBytes()));
   }
 }

@@ -139,7 +139,7 @@ public final class IsolatedNode implements IncarnationHost {
     if (!context
         .queue()
         .runUntil(
-            () -> probe.state != null || probe.failure != null, context.getRecoveryBoundMicros())) {
+            () -> probe.state != null || probe.failure != null, context.getProbeBoundMicros())) {
       probe.handleFailure(
           Event.FailureKind.STALLED,
           new FailureCause("recovery did not finish", "the node did not apply a saved write"));

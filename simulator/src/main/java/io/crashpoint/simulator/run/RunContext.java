@@ -115,6 +115,13 @@ public record RunContext(
         getLivenessBoundMicros(), getRoundTripsMicros(startedSteps.countBurstEntries()));
   }
 
+  /**
+   * Bounds a recovery outside a cluster, whose log may hold every operation in a file of its own.
+   */
+  public long getProbeBoundMicros() {
+    return Math.max(getRecoveryBoundMicros(), getRoundTripsMicros(startedSteps.countOperations()));
+  }
+
   /** Bounds the time in which {@code itemCount} items are sent and synced one after another. */
   private long getRoundTripsMicros(long itemCount) {
     return 10 * itemCount * (getMicros(Setting.NETWORK_DELAY) + getMicros(Setting.DISK_LATENCY));
