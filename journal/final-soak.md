@@ -10,7 +10,7 @@ The soak mixes default runs (39), runs with a rollback (60), with a lost disk (6
 | `no-progress` after a burst of 70,000 unsaved entries on a slow disk | Checker | The bound counts the longest log |
 | The same, twice in 1,603,343 runs at 2ad3fae | Checker | My first fix was too narrow: it counted no round trips, and no entries of a node that is down. The bound now counts the scenario's bursts |
 
-Open at 2ad3fae, and resolved in the last section:
+Open at 2ad3fae; see [the open cases](#the-open-cases) and [the missing kinds](missing-kinds.md):
 
 - `examples/nightly.yaml --runs 200000 --seed 20270351` has one violation among its first 107,866 runs. The machine was released
   before the report, so its rule is unknown.

@@ -45,3 +45,12 @@ Deleting `findings/` would delete a user's notes, and with `--baseline` equal to
 baseline. Refusing a used directory would break the second run of every default command. So inputs
 are read first, earlier reports move to `previous/`, and same-named files of unknown origin move to
 a directory that is never reused.
+
+## A report for a colleague
+
+The page's replay command held the paths of the machine that ran the campaign. The options were to name the build and leave the reader to
+find it, or to copy the jars. The output directory now holds them under `builds/ID`, by content, so that a later campaign in the same directory
+never moves a jar that is in use. The scenario file is a data URL, because a coordinator serves the page without its directory. The template
+engine blanks an attribute value that starts with `data:`, so the prefix is in the template.
+
+The page has no script. A diagram opens at its violation because its scroll container is right-to-left, and node names are a separate image outside it.
