@@ -76,3 +76,6 @@ limit, was acknowledged, and was never counted. A stopped campaign now ignores c
 completions in progress; row locks on the campaign could starve the stop, since two coordinators' commits nearly always overlap.
 
 Publishing rounds and saving the page now have a thread of their own, so the planner's thread makes no commit.
+With it, `benchmarks/fleet-load` stored 84,000 to 108,000 results a second on one machine, which is not comparable with the 70,000 above.
+Results stopped after 578 s. Three copies of the ledger shared one disk, which had 33 GB free three minutes earlier, so it may have filled; the logs were not examined
+before the benchmark deleted them. The client read only 60,000 results a second.
