@@ -27,7 +27,7 @@ final class TestStore implements AutoCloseable {
     this.memberCount = memberCount;
     launcher = new Launcher(directory, Map.of());
     List<String> ports =
-        FreePorts.findPorts(4 * memberCount).stream().map(String::valueOf).toList();
+        FreePorts.reservePorts(4 * memberCount).stream().map(String::valueOf).toList();
     List<String> addresses = new ArrayList<>();
     for (int index = 0; index < memberCount; index++) {
       addresses.add("127.0.0.1:" + String.join(":", ports.subList(4 * index, 4 * index + 4)));

@@ -62,7 +62,7 @@ public final class FleetLauncher {
       CoordinatorSettings settings =
           CoordinatorSettings.readDirectory(coordinatorDirectory, LOOPBACK, 0);
       List<String> urls = new ArrayList<>();
-      for (int port : FreePorts.findPorts(coordinatorCount)) {
+      for (int port : FreePorts.reservePorts(coordinatorCount)) {
         supervisor.startProcess(
             "coordinator",
             "coordinator-" + urls.size(),
@@ -123,7 +123,7 @@ public final class FleetLauncher {
     Path configDirectory = directory.resolve("config");
     if (!Files.exists(configDirectory)) {
       List<String> ports =
-          FreePorts.findPorts(memberCount * PORTS_PER_MEMBER).stream()
+          FreePorts.reservePorts(memberCount * PORTS_PER_MEMBER).stream()
               .map(String::valueOf)
               .toList();
       runScript(

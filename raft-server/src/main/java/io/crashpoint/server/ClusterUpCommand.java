@@ -111,7 +111,7 @@ final class ClusterUpCommand implements Callable<Integer> {
   }
 
   private static List<String> findAddresses(int count) {
-    return FreePorts.findPorts(count).stream().map(port -> "127.0.0.1:" + port).toList();
+    return FreePorts.reservePorts(count).stream().map(port -> "127.0.0.1:" + port).toList();
   }
 
   /**

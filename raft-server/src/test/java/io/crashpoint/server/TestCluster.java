@@ -47,7 +47,7 @@ final class TestCluster implements AutoCloseable {
     ClusterConfig defaults =
         ClusterInitCommand.createConfig(
             voterCount,
-            FreePorts.findPorts(voterCount).stream().map(port -> "127.0.0.1:" + port).toList());
+            FreePorts.reservePorts(voterCount).stream().map(port -> "127.0.0.1:" + port).toList());
     config = new ClusterConfig(1, defaults.initialVoters(), defaults.nodes(), settings);
     directory = new ClusterDirectory(path);
     directory.createCluster(config);
@@ -87,7 +87,7 @@ final class TestCluster implements AutoCloseable {
   /** Adds an address to cluster.json, and formats nothing. */
   void addNode(int nodeId) throws IOException {
     SortedMap<String, String> nodes = new TreeMap<>(config.nodes());
-    nodes.put(NodeNames.formatName(nodeId), "127.0.0.1:" + FreePorts.findPorts(1).get(0));
+    nodes.put(NodeNames.formatName(nodeId), "127.0.0.1:" + FreePorts.reservePorts(1).get(0));
     config = new ClusterConfig(1, config.initialVoters(), nodes, config.settings());
     directory.writeConfig(config);
   }

@@ -1,0 +1,18 @@
+package io.crashpoint.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import org.junit.jupiter.api.Test;
+
+final class FreePortsTest {
+  @Test
+  void keepsPortReservedBeforeAndAfterItsServerRuns() throws IOException {
+    int port = FreePorts.reservePorts(1).get(0);
+    assertThat(FreePorts.reservePort(port)).isFalse();
+    new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+    assertThat(FreePorts.reservePort(port)).isFalse();
+  }
+}
