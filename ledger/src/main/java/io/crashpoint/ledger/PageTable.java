@@ -39,7 +39,7 @@ public final class PageTable {
                 """
         UPDATE campaign_page SET snapshot = ?, closed_round_count = ?, run_count = ?, snapshot_at = %1$s,
           result_at = CASE WHEN run_count < ? OR snapshot IS NULL THEN %1$s ELSE result_at END
-        WHERE campaign_id = ? AND closed_round_count <= ?
+        WHERE campaign_id = ? AND (closed_round_count, run_count) <= (?, ?)
         """
                     .formatted(currentMillis),
                 Codec.encodeValue(snapshot),
@@ -47,7 +47,7 @@ public final class PageTable {
                 snapshot.runCount(),
                 snapshot.runCount(),
                 campaignId,
-                closedRoundCount));
+                closedRoundCount, snapshot.runCount()));
   }
 
   public void saveReport(String campaignId, CampaignOutcome outcome, byte[] html) {

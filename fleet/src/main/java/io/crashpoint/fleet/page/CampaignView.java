@@ -117,8 +117,13 @@ public record CampaignView(
         status.timeLimitMillis() == 0
             ? Long.MAX_VALUE
             : Math.max(0, status.timeLimitMillis() - status.ageMillis());
-    if (hasRunCount() && getRunsPerSecond() > 0) {
-      long estimateMillis = (long) (1e3 * (status.runCount() - getRunCount()) / getRunsPerSecond());
+    // The recent rate is 0 during one long run, and from a coordinator that has just started.
+    double runsPerSecond =
+        getRunsPerSecond() == 0 && getState().equals("running")
+            ? 1e3 * getRunCount() / Math.max(1, status.ageMillis())
+            : getRunsPerSecond();
+    if (hasRunCount() && runsPerSecond > 0) {
+      long estimateMillis = (long) (1e3 * (status.runCount() - getRunCount()) / runsPerSecond);
       if (estimateMillis < limitMillis) {
         return "about " + formatDuration(estimateMillis);
       }

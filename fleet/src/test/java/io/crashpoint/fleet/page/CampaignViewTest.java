@@ -14,6 +14,11 @@ import org.junit.jupiter.api.Test;
 final class CampaignViewTest {
   private static CampaignView createView(
       long snapshotAgeMillis, long resultAgeMillis, Map<String, Integer> workerCounts) {
+    return createView(10, 900_000, snapshotAgeMillis, resultAgeMillis, workerCounts);
+  }
+
+  private static CampaignView createView(double runsPerSecond, long timeLimitMillis,
+      long snapshotAgeMillis, long resultAgeMillis, Map<String, Integer> workerCounts) {
     return new CampaignView(
         new CampaignStatus(
             "night",
@@ -24,11 +29,9 @@ final class CampaignViewTest {
             0,
             0,
             CampaignState.RUNNING,
-            600_000,
-            900_000,
-            0),
+            600_000, timeLimitMillis, 0),
         new PageTable.Entry(
-            new CampaignSnapshot("build", 1, true, 400, 10, 0, List.of()),
+            new CampaignSnapshot("build", 1, true, 400, runsPerSecond, 0, List.of()),
             snapshotAgeMillis,
             resultAgeMillis,
             null),
@@ -41,6 +44,12 @@ final class CampaignViewTest {
 
     assertThat(List.of(view.getState(), view.formatRuns(), view.formatTimeLeft()))
         .containsExactly("running", "400 of 1,000", "about 1 min 0 s");
+  }
+
+  @Test
+  void estimatesTimeLeftFromMeanRateWithoutRecentResults() {
+    assertThat(createView(0, 0, 500, 15_000, Map.of("night", 3)).formatTimeLeft()).isEqualTo("about 15 min 0 s");
+    assertThat(createView(0, 0, 500, 15_000, Map.of()).formatTimeLeft()).isEqualTo("unknown");
   }
 
   @Test
