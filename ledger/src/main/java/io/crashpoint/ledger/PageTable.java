@@ -47,7 +47,8 @@ public final class PageTable {
                 snapshot.runCount(),
                 snapshot.runCount(),
                 campaignId,
-                closedRoundCount, snapshot.runCount()));
+                closedRoundCount,
+                snapshot.runCount()));
   }
 
   public void saveReport(String campaignId, CampaignOutcome outcome, byte[] html) {

@@ -17,8 +17,12 @@ final class CampaignViewTest {
     return createView(10, 900_000, snapshotAgeMillis, resultAgeMillis, workerCounts);
   }
 
-  private static CampaignView createView(double runsPerSecond, long timeLimitMillis,
-      long snapshotAgeMillis, long resultAgeMillis, Map<String, Integer> workerCounts) {
+  private static CampaignView createView(
+      double runsPerSecond,
+      long timeLimitMillis,
+      long snapshotAgeMillis,
+      long resultAgeMillis,
+      Map<String, Integer> workerCounts) {
     return new CampaignView(
         new CampaignStatus(
             "night",
@@ -29,7 +33,9 @@ final class CampaignViewTest {
             0,
             0,
             CampaignState.RUNNING,
-            600_000, timeLimitMillis, 0),
+            600_000,
+            timeLimitMillis,
+            0),
         new PageTable.Entry(
             new CampaignSnapshot("build", 1, true, 400, runsPerSecond, 0, List.of()),
             snapshotAgeMillis,
@@ -48,7 +54,8 @@ final class CampaignViewTest {
 
   @Test
   void estimatesTimeLeftFromMeanRateWithoutRecentResults() {
-    assertThat(createView(0, 0, 500, 15_000, Map.of("night", 3)).formatTimeLeft()).isEqualTo("about 15 min 0 s");
+    assertThat(createView(0, 0, 500, 15_000, Map.of("night", 3)).formatTimeLeft())
+        .isEqualTo("about 15 min 0 s");
     assertThat(createView(0, 0, 500, 15_000, Map.of()).formatTimeLeft()).isEqualTo("unknown");
   }
 
