@@ -98,8 +98,14 @@ public final class Simulation {
       cluster.startNewNodes(scenario.settings().getInitialVoters());
       for (int index = 0; index < scenario.steps().size() && !context.queue().isHalted(); index++) {
         context.startedSteps().setCount(index + 1);
+recorder.getBudget().updateCapacity();
         listener.onStep(index, context.queue().getNowMicros());
         runner.runStep(scenario.steps().get(index), index);
+if (context.queue().isWorkLimitExceeded()) {
+// A livelock is legal while a fault lasts. The last step ends the faults, and decides.
+recorder.getBudget().refillBudget();
+index = Math.max(index, scenario.steps().size() - 2);
+}
       }
     } finally {
       thread.setContextClassLoader(checkerLoader);
@@ -109,6 +115,7 @@ public final class Simulation {
       }
     }
     recorder.throwCheckerError();
+recorder.getStatistics().setWork(context.queue().getWork());
     context.checkEscape();
     return createOutcome(scenario, cluster, recorder, runner.describeIncompleteStep());
   }
@@ -131,7 +138,11 @@ public final class Simulation {
       verdict = Verdict.INCONCLUSIVE;
       message = "the run reached its limit of " + statistics.getEventCount() + " events";
     }
-    FaultInjector injector = cluster.getFaultInjector();
+    if (verdict == Verdict.PASS && recorder.getBudget().isExhaustionLimitReached()) {
+verdict = Verdict.INCONCLUSIVE;
+message = "livelocks repeatedly exhausted the run's work budget before its faults ended";
+}
+FaultInjector injector = cluster.getFaultInjector();
     String untested = incompleteStep == null ? injector.describeMissingFault() : incompleteStep;
     if (verdict == Verdict.PASS && untested != null) {
       verdict = Verdict.INCONCLUSIVE;

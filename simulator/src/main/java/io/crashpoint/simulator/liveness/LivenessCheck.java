@@ -1,4 +1,6 @@
 package io.crashpoint.simulator.liveness;
+import io.crashpoint.simulator.run.EventQueue;
+import io.crashpoint.simulator.run.WorkBudget;
 
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.Durations;
@@ -33,19 +35,13 @@ import org.jspecify.annotations.Nullable;
  * read, and a voter that lost its disk must count in a quorum again.
  */
 public final class LivenessCheck {
-  private static final int QUORUM_ATTEMPT_COUNT = 10;
+  static final String LIVELOCK_DETAIL = " before a livelock without faults exhausted the run's work budget";
+
+private static final int QUORUM_ATTEMPT_COUNT = 10;
 
   private static final int SYNCS_PER_ENTRY = 10;
   private static final int MAX_RETRY_INTERVAL_HEARTBEATS = 64;
   private static final int TRIGGER_INTERVAL_HEARTBEATS = 4;
-
-  /**
-   * A wait ends early, as a livelock, after this many events beyond the allowance for heartbeats.
-   */
-  private static final long MAX_EVENT_COUNT = 1_000_000;
-
-  private static final long EVENTS_PER_HEARTBEAT = 1_000;
-  private static final long EVENTS_PER_OPERATION = 500;
 
   private final RunContext context;
   private final Cluster cluster;
@@ -57,6 +53,7 @@ public final class LivenessCheck {
   private long retryTerm;
   private long retryCount;
   private boolean restartRequired;
+private boolean livelocked;
   private Nodes healthyNodes = Nodes.ALL;
 
   public LivenessCheck(RunContext context, Cluster cluster, Clients clients, Recorder recorder) {
@@ -145,35 +142,40 @@ public final class LivenessCheck {
   }
 
   /**
-   * Restarts nodes that are down and runs {@code action}, each heartbeat interval. A message storm
-   * ends the wait like a timeout, before it exhausts the run's events.
+   * Restarts nodes that are down and runs {@code action}, each heartbeat interval. A livelock that
+   * exhausts a whole {@link WorkBudget} ends the wait like a timeout.
    */
   boolean waitUntil(BooleanSupplier condition, Runnable action, long timeoutMicros) {
-    RunStatistics statistics = recorder.getStatistics();
-    long waitStartMicros = context.queue().getNowMicros();
-    long heartbeatMicros = context.getMicros(Setting.HEARTBEAT_INTERVAL);
-    long eventLimit =
-        statistics.getEventCount()
-            + MAX_EVENT_COUNT
-            + EVENTS_PER_OPERATION
-                * (context.startedSteps().countOperations() + context.countSnapshotChunks());
-    BooleanSupplier storm =
-        () ->
-            statistics.getEventCount() > eventLimit
-                && statistics.getEventCount() - eventLimit
-                    > EVENTS_PER_HEARTBEAT
-                        * ((context.queue().getNowMicros() - waitStartMicros) / heartbeatMicros);
-    context
-        .queue()
-        .repeatUntil(
+EventQueue queue = context.queue();
+long deadlineMicros = queue.getNowMicros() + timeoutMicros;
+refillBudget();
+boolean blocked;
+do {
+blocked = isAnyNodeBlocked();
+queue.repeatUntil(
             () -> {
               cluster.selectNodes(healthyNodes).forEach(ClusterNode::start);
               action.run();
             },
-            heartbeatMicros,
-            () -> condition.getAsBoolean() || storm.getAsBoolean(),
-            timeoutMicros);
-    return condition.getAsBoolean();
+            context.getMicros(Setting.HEARTBEAT_INTERVAL),
+            condition,
+            deadlineMicros - queue.getNowMicros());
+} while (refillBudget() && blocked);
+return condition.getAsBoolean();
+}
+
+/** Returns whether a slow call, a pause or a disk stall that began earlier still lasts. */
+boolean isAnyNodeBlocked() {
+long nowMicros = context.queue().getNowMicros();
+return cluster.getSlowCallEndMicros() > nowMicros
+|| cluster.selectNodes(healthyNodes).stream().map(ClusterNode::findIncarnation).anyMatch(incarnation -> incarnation != null && incarnation.getScheduler().getStallEndMicros() > nowMicros);
+}
+
+  /** Returns whether a livelock had exhausted the budget. */
+  boolean refillBudget() {
+    livelocked = context.queue().isWorkLimitExceeded();
+    recorder.getBudget().refillBudget();
+    return livelocked;
   }
 
   private void requireCompletion(ClusterNode node, long timeoutMicros) {
@@ -315,11 +317,13 @@ public final class LivenessCheck {
       restartRequired = true; // The bound counts only time without faults.
       return;
     }
-    failNode(stalledNode, problem, formatTimeout(timeoutMicros));
+    failNode(stalledNode, problem, describeWaitEnd(timeoutMicros));
   }
 
-  static String formatTimeout(long timeoutMicros) {
-    return " within " + timeoutMicros / ValueType.SECOND + " s of virtual time without faults";
+  /** Describes how the last wait ended. */
+String describeWaitEnd(long timeoutMicros) { return livelocked ? LIVELOCK_DETAIL : formatTimeout(timeoutMicros); }
+
+static String formatTimeout(long timeoutMicros) { return " within " + timeoutMicros / ValueType.SECOND + " s of virtual time without faults";
   }
 
   /** Ends the incarnation of {@code stalledNode}, or else of the first node, as stalled. */

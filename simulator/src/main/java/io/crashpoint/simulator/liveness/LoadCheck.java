@@ -1,4 +1,5 @@
 package io.crashpoint.simulator.liveness;
+import io.crashpoint.trace.Message;
 
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.Nodes;
@@ -28,7 +29,9 @@ public final class LoadCheck {
   /** One suffices; the rest allow for pauses that earlier steps began, and for late chunks. */
   public static final int MAX_INSTALL_COUNT = 8;
 
-  private record Acknowledgement(long timeMicros, long index) {}
+  private static final int REFUSAL_TIMEOUTS_PER_BOUND = 4;
+
+private record Acknowledgement(long timeMicros, long index) {}
 
   private final RunContext context;
   private final Cluster cluster;
@@ -72,9 +75,13 @@ public final class LoadCheck {
     liveness.endFaults();
     cluster.startNewNodes(voters);
     long timeoutMicros = liveness.getBoundMicros();
-    Recorder.EventObserver observer = this::observeEvent;
+    VoterChangeRequest request = new VoterChangeRequest(voters, timeoutMicros / REFUSAL_TIMEOUTS_PER_BOUND);
+Recorder.EventObserver observer = (node, event) -> observeEvent(node, event, request);
     recorder.addObserver(observer);
     PacedWriter writer = new PacedWriter(context, clients);
+liveness.refillBudget();
+boolean blocked = liveness.isAnyNodeBlocked();
+long budgetStartMicros = queue.getNowMicros();
     while (!queue.isHalted()
         && validator.getFirstViolation() == null
         && !cluster.isAnyNodeCorrupted()
@@ -90,18 +97,24 @@ public final class LoadCheck {
             ", in " + MAX_INSTALL_COUNT + " snapshot installs without faults");
         restartBounds();
       } else if (queue.getNowMicros() - lastFaultMicros > timeoutMicros) {
-        reportTimeout(liveness, timeoutMicros);
+        reportStall(liveness, LivenessCheck.formatTimeout(timeoutMicros));
         restartBounds();
       }
-      sendRequests(voters, writer);
+      sendRequests(voters, request, writer);
       queue.advanceTime(context.getMicros(Setting.HEARTBEAT_INTERVAL));
       updateProgress();
-    }
+if (queue.isWorkLimitExceeded()) {
+liveness.refillBudget();
+if (!blocked && lastFaultMicros <= budgetStartMicros && !isComplete(voters)) {
+reportStall(liveness, LivenessCheck.LIVELOCK_DETAIL); restartBounds(); } blocked = liveness.isAnyNodeBlocked();
+budgetStartMicros = queue.getNowMicros();
+}
+}
     recorder.removeObserver(observer);
     cluster.setSettling(false);
   }
 
-  private void sendRequests(long voters, PacedWriter writer) {
+  private void sendRequests(long voters, VoterChangeRequest request, PacedWriter writer) {
     cluster.selectNodes(Nodes.ALL).forEach(ClusterNode::start);
     ClusterNode leader = cluster.getLeader();
     if (leader == null) {
@@ -109,7 +122,8 @@ public final class LoadCheck {
     }
     writer.writeIfDue(leader);
     if (!areVotersCommitted(voters)) {
-      leader.submitCall(library -> library.changeVoters(voters));
+      long nextVoters = request.selectVoters(validator.getSavedConfiguration(), queue.getNowMicros());
+leader.submitCall(library -> library.changeVoters(nextVoters));
     }
     if (queue.getNowMicros() >= nextSnapshotMicros) {
       nextSnapshotMicros = queue.getNowMicros() + context.getElectionTimeouts(1);
@@ -130,13 +144,16 @@ public final class LoadCheck {
     }
   }
 
-  private void observeEvent(int node, Event event) {
-    if (event instanceof Event.InstallFinished) {
+  private void observeEvent(int node, Event event, VoterChangeRequest request) {
+if (event instanceof Event.MessageSent sent) {
+if (sent.message().kind() == Message.Kind.APPEND_REQUEST || sent.message().kind() == Message.Kind.SNAPSHOT_CHUNK) { request.recordContact(sent.receiver()); }
+} else if (event instanceof Event.InstallFinished
+|| (event instanceof Event.SnapshotRestored && context.getClaimLevel() != ClaimLevel.LOG && validator.isServing(node))) {
       installCounts[node]++;
     } else if (event instanceof Event.BecameLeader) {
       Arrays.fill(installCounts, 0);
     } else if (event instanceof Event.Crashed
-        || event instanceof Event.Failed
+        || (event instanceof Event.Failed failed && failed.faultInjected())
         || (event instanceof Event.StorageCalled call && call.failed())) {
       restartBounds();
     }
@@ -169,8 +186,7 @@ public final class LoadCheck {
     return null;
   }
 
-  private void reportTimeout(LivenessCheck liveness, long timeoutMicros) {
-    String detail = LivenessCheck.formatTimeout(timeoutMicros);
+  private void reportStall(LivenessCheck liveness, String detail) {
     long lagging = getLaggingMembers();
     if (requiredIndex <= startIndex) {
       liveness.failNode(cluster.getLeader(), "the cluster saved no write", detail);

@@ -74,7 +74,7 @@ public final class MajorityCheck {
       liveness.failNode(
           cluster.getNode(Long.numberOfTrailingZeros(leader == 0 ? voters : leader)),
           "a connected majority " + problem,
-          LivenessCheck.formatTimeout(timeoutMicros));
+          liveness.describeWaitEnd(timeoutMicros));
     }
   }
 

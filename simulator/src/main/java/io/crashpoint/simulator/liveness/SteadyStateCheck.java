@@ -172,7 +172,7 @@ public final class SteadyStateCheck {
         };
     if (!liveness.waitUntil(() -> !faultFree || condition.getAsBoolean(), action, timeoutMicros)
         && faults.isFaultFree()) {
-      liveness.failNode(node, problem, LivenessCheck.formatTimeout(timeoutMicros));
+      liveness.failNode(node, problem, liveness.describeWaitEnd(timeoutMicros));
     }
   }
 }

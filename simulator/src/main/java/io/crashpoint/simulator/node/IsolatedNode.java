@@ -1,4 +1,5 @@
 package io.crashpoint.simulator.node;
+import io.crashpoint.simulator.run.WorkBudget;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.FileSummary;
@@ -135,7 +136,8 @@ public final class IsolatedNode implements IncarnationHost {
     RunContext context = RunContext.create(target, scenario, new PagePool(0));
     IsolatedNode probe = new IsolatedNode(context, node, image, roles);
     probe.capturePoints = capturePoints;
-    probe.incarnation.startNode();
+    new WorkBudget(context).refillBudget();
+probe.incarnation.startNode();
     if (!context
         .queue()
         .runUntil(

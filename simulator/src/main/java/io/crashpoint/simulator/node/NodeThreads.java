@@ -1,4 +1,5 @@
 package io.crashpoint.simulator.node;
+import io.crashpoint.simulator.run.WorkBudget;
 
 import io.crashpoint.sandbox.threads.BlockedThread;
 import io.crashpoint.sandbox.threads.ScheduledThread;
@@ -52,7 +53,8 @@ final class NodeThreads implements ThreadHost {
 
   @Override
   public void beginSlice(ScheduledThread thread) {
-    runner.renewBudget();
+    queue.addWork(WorkBudget.SLICE_WORK);
+runner.renewBudget();
   }
 
   @Override

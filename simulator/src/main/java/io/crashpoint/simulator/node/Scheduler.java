@@ -216,7 +216,10 @@ public final class Scheduler {
     }
   }
 
-  /** Blocks every executor. */
+  /** Returns the virtual time at which the last pause or disk stall ends, or 0. */
+public long getStallEndMicros() { return diskStallEndMicros; }
+
+/** Blocks every executor. */
   public void pauseUntil(long untilMicros) {
     protocolExecutor.blockUntil(untilMicros);
     stallExecutors(0, untilMicros);

@@ -1,4 +1,5 @@
 package io.crashpoint.simulator.recording;
+import io.crashpoint.simulator.run.WorkBudget;
 
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.FaultEffect;
@@ -29,7 +30,8 @@ public final class Recorder {
   private final FaultPolicy faultPolicy;
   private final RunStatistics statistics;
   private final TraceDigest digest = new TraceDigest();
-  private final long maxEventCount;
+  private final WorkBudget budget;
+private final long maxEventCount;
   private final boolean keepGoing;
   private @Nullable RuntimeException checkerError;
   private @Nullable Event lastEvent;
@@ -47,6 +49,7 @@ public final class Recorder {
     this.listener = listener;
     this.faultPolicy = faultPolicy;
     statistics = new RunStatistics(validator);
+budget = new WorkBudget(context);
     long operationCount = context.scenario().countOperations();
     maxEventCount = 5_000_000 + 1_000 * (operationCount + context.countSnapshotChunks());
   }
@@ -71,6 +74,7 @@ public final class Recorder {
             validator.checkRecovery(validator.captureObligation(node), recovered.state()));
       }
       statistics.countEvent(node, incarnation, event);
+budget.chargeEvent(node, event);
       digest.accept(node, incarnation, sequence, event);
       validator.accept(node, incarnation, sequence, event);
       for (int index = 0; index < observers.size(); index++) {
@@ -133,7 +137,9 @@ public final class Recorder {
     return statistics;
   }
 
-  public RunListener getListener() {
+  public WorkBudget getBudget() { return budget; }
+
+public RunListener getListener() {
     return listener;
   }
 }

@@ -1,4 +1,5 @@
 package io.crashpoint.simulator.recording;
+import io.crashpoint.simulator.run.WorkBudget;
 
 import io.crashpoint.model.NodeView;
 import io.crashpoint.model.validation.TraceValidator;
@@ -36,6 +37,7 @@ public final class RunStatistics {
   private long installCount;
   private long restoreCount;
   private long situations;
+private long work;
 
   RunStatistics(TraceValidator validator) {
     this.validator = validator;
@@ -224,7 +226,12 @@ public final class RunStatistics {
     return eventCount;
   }
 
-  public long getCrashCount() {
+  /** Returns the {@link WorkBudget work} of the finished run. */
+public long getWork() { return work; }
+
+public void setWork(long runWork) { work = runWork; }
+
+public long getCrashCount() {
     return crashCount;
   }
 

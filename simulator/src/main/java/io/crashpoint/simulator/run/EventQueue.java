@@ -31,6 +31,10 @@ public final class EventQueue {
   private long nowMicros;
   private long scheduledCount;
   private boolean halted;
+private long work;
+private long workLimit = Long.MAX_VALUE;
+private Runnable workLimitListener = () -> {};
+private boolean workLimitExceeded;
 
   public long getNowMicros() {
     return nowMicros;
@@ -69,9 +73,25 @@ public final class EventQueue {
     halted = true;
   }
 
-  public boolean isHalted() {
-    return halted;
-  }
+  /** Returns whether the run has ended, or has exceeded its work limit. */
+public boolean isHalted() { return halted || workLimitExceeded; }
+
+/** Adds {@code amount} units of {@link WorkBudget work}. Each action counts as one. */
+public void addWork(long amount) { work += amount; }
+
+public long getWork() { return work; }
+
+/** Returns whether a wait found the work above its limit, which is tested between two actions. */
+public boolean isWorkLimitExceeded() { return workLimitExceeded; }
+
+long getWorkLimit() { return workLimit; }
+
+void setWorkLimit(long limit) { workLimit = limit; }
+
+/** Sets what may raise the limit before the queue halts. */
+void setWorkLimitListener(Runnable listener) { workLimitListener = listener; }
+
+void clearWorkLimitExceeded() { workLimitExceeded = false; }
 
   /**
    * Runs actions until {@code condition} holds or {@code timeoutMicros} have passed; returns
@@ -82,9 +102,11 @@ public final class EventQueue {
     while (!condition.getAsBoolean()) {
       long timeoutDueMicros = timeouts.isEmpty() ? Long.MAX_VALUE : timeouts.element().timeMicros();
       long dueMicros = Math.min(timeoutDueMicros, shortDelays.getEarliestMicros());
-      if (halted) {
-        return false;
-      }
+      if (++work > workLimit && !isHalted()) {
+workLimitListener.run();
+workLimitExceeded = work > workLimit;
+}
+if (isHalted()) { return false; }
       if (dueMicros > deadline) {
         nowMicros = deadline;
         return false;
@@ -105,7 +127,7 @@ public final class EventQueue {
   public boolean repeatUntil(
       Runnable request, long intervalMicros, BooleanSupplier condition, long timeoutMicros) {
     long deadline = nowMicros + timeoutMicros;
-    while (!halted && nowMicros < deadline && !condition.getAsBoolean()) {
+    while (!isHalted() && nowMicros < deadline && !condition.getAsBoolean()) {
       request.run();
       runUntil(condition, intervalMicros);
     }

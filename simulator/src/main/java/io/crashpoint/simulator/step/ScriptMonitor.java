@@ -1,4 +1,5 @@
 package io.crashpoint.simulator.step;
+import java.util.List;
 
 import io.crashpoint.scenario.step.Script;
 import io.crashpoint.scenario.step.Step;
@@ -78,7 +79,15 @@ final class ScriptMonitor {
     }
   }
 
-  @Nullable String getFirstIncompleteStep() {
+  /** Records that a livelock ended the step at {@code stepIndex}, and skips all but the last. */
+void recordLivelock(int stepIndex) {
+List<Step> steps = context.scenario().steps();
+for (int index = stepIndex; index < steps.size() - 1; index++) {
+recordIncompleteStep(steps.get(index), index, "a livelock in step " + (stepIndex + 1) + " exhausted the run's work budget");
+}
+}
+
+@Nullable String getFirstIncompleteStep() {
     return firstIncompleteStep;
   }
 }

@@ -1,0 +1,61 @@
+package io.crashpoint.simulator.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.simulator.fake.FakeRuns;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.StateDigest;
+import java.util.function.LongFunction;
+import org.junit.jupiter.api.Test;
+
+class WorkBudgetTest {
+  private static final long HEARTBEAT_MICROS = 50_000;
+
+  private final RunContext context = FakeRuns.createContext("steps: [{wait: 1s}]");
+  private final WorkBudget budget = new WorkBudget(context);
+
+  @Test
+  void repeatedInstallOfOneSnapshotExhaustsIt() {
+    assertThat(chargeEvents(1_000, 1, index -> createRestore(7, 20_000_000))).isBetween(90L, 110L);
+
+    budget.refillBudget();
+    assertThat(context.queue().isHalted()).isFalse();
+  }
+
+  @Test
+  void answeredOperationsPayForTheirEvents() {
+    LongFunction<Event> traffic =
+        index -> index % 100 == 0 ? new Event.WriteAcknowledged(index, 1, index) : new Event.TimerFired();
+
+    assertThat(chargeEvents(2_000_000, 0, traffic)).isEqualTo(2_000_000);
+  }
+
+  @Test
+  void virtualTimePaysForTimers() {
+    assertThat(chargeEvents(2_000_000, HEARTBEAT_MICROS / 10, index -> new Event.TimerFired()))
+        .isEqualTo(2_000_000);
+  }
+
+  @Test
+  void recurringLivelocksEndTheRun() {
+    while (chargeEvents(1_000, 1, index -> createRestore(7, 20_000_000)) > 0) {
+      budget.refillBudget();
+    }
+
+    assertThat(budget.isExhaustionLimitReached()).isTrue();
+  }
+
+  /** Returns the number of events before the queue halted. */
+  private long chargeEvents(long maxCount, long intervalMicros, LongFunction<Event> events) {
+    long count = 0;
+    while (count < maxCount && !context.queue().isHalted()) {
+      budget.chargeEvent(0, events.apply(count++));
+      context.queue().advanceTime(intervalMicros);
+    }
+    return count;
+  }
+
+  private static Event createRestore(long index, long byteCount) {
+    return new Event.SnapshotRestored(new StateDigest(index, 1, true), byteCount);
+  }
+}
