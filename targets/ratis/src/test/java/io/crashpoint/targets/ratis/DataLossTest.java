@@ -1,4 +1,8 @@
 package io.crashpoint.targets.ratis;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.storage.RaftStorageMetadataFile;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.lang.reflect.Field;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -147,7 +151,25 @@ class DataLossTest {
   }
 
   @Test
-  void r13AcknowledgesEntriesInATermThatItFailedToStore() throws Exception {
+void r12OverwritesAGrantedVoteWithAnOlderTerm() throws Exception {
+follower = new RealFollower(follower.getDirectory().resolveSibling("candidate"), Map.of("leaderelection_pre-vote", "false"));
+RaftStorageMetadataFile metadataFile = follower.readWorkerField("storage", RaftStorage.class).getMetadataFile();
+Semaphore writeStart = new Semaphore(0);
+CompletableFuture<Void> delayEnd = new CompletableFuture<>();
+delayNextWrite(metadataFile, writeStart, delayEnd);
+
+follower.startElection();
+writeStart.acquire();
+follower.postRequest(RequestVoteRequestProto.newBuilder().setServerRequest(HEADER).setCandidateTerm(3).build());
+waitForStoredTerm(metadataFile, 3);
+delayEnd.complete(null);
+assertThat(follower.waitForReply()).matches(reply -> reply.success() && reply.term() == 3);
+waitForStoredTerm(metadataFile, 1);
+
+assertThat(restartOn(follower.copyDirectory("killed")).term()).isEqualTo(1);
+}
+
+@Test void r13AcknowledgesEntriesInATermThatItFailedToStore() throws Exception {
     Path temporaryFile = follower.getDirectory().resolve(GROUP + "/current/raft-meta.tmp");
     Files.createDirectory(temporaryFile); // Opening it for a write fails.
     assertThat(follower.sendRequest(createAppend(0)).reply().success()).isFalse();
@@ -202,7 +224,25 @@ class DataLossTest {
     assertThat(follower.waitForStateMachineEvent()).isInstanceOf(Event.Applied.class);
   }
 
-  private RealFollower startWithAsynchronousFlush() throws Exception {
+  /** Suspends the next writer before it opens the temporary file, as a preemption does. */
+private static void delayNextWrite(RaftStorageMetadataFile metadataFile, Semaphore writeStart, CompletableFuture<Void> delayEnd) throws ReflectiveOperationException {
+Field field = metadataFile.getClass().getDeclaredField("file");
+field.setAccessible(true);
+AtomicBoolean delayed = new AtomicBoolean();
+field.set(metadataFile, new File(field.get(metadataFile).toString()) {
+@Override
+public File getParentFile() {
+if (!delayed.getAndSet(true)) { writeStart.release(); delayEnd.join(); }
+return super.getParentFile();
+}
+});
+}
+
+private static void waitForStoredTerm(RaftStorageMetadataFile metadataFile, long term) throws Exception {
+while (metadataFile.getMetadata().getTerm() != term) { Thread.sleep(1); }
+}
+
+private RealFollower startWithAsynchronousFlush() throws Exception {
     return new RealFollower(
         follower.getDirectory().resolveSibling("asynchronous"),
         Map.of("log_async-flush_enabled", "true"));

@@ -1,4 +1,5 @@
 package io.crashpoint.targets.ratis;
+import java.lang.reflect.Method;
 
 import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.NodeEnvironment;
@@ -112,7 +113,15 @@ final class RealFollower implements NodeObserver {
     return delayEnd;
   }
 
-  Path getDirectory() {
+  /** Makes the call that an election timeout makes. */
+void startElection() throws IOException, ReflectiveOperationException {
+Object division = readWorkerField("server", Object.class);
+Method method = division.getClass().getDeclaredMethod("changeToCandidate", boolean.class);
+method.setAccessible(true);
+method.invoke(division, false);
+}
+
+Path getDirectory() {
     return directory;
   }
 
