@@ -98,14 +98,14 @@ public final class Simulation {
       cluster.startNewNodes(scenario.settings().getInitialVoters());
       for (int index = 0; index < scenario.steps().size() && !context.queue().isHalted(); index++) {
         context.startedSteps().setCount(index + 1);
-recorder.getBudget().updateCapacity();
+        recorder.getBudget().updateCapacity();
         listener.onStep(index, context.queue().getNowMicros());
         runner.runStep(scenario.steps().get(index), index);
-if (context.queue().isWorkLimitExceeded()) {
-// A livelock is legal while a fault lasts. The last step ends the faults, and decides.
-recorder.getBudget().refillBudget();
-index = Math.max(index, scenario.steps().size() - 2);
-}
+        if (context.queue().isWorkLimitExceeded()) {
+          // A livelock is legal while a fault lasts. The last step ends the faults, and decides.
+          recorder.getBudget().refillBudget();
+          index = Math.max(index, scenario.steps().size() - 2);
+        }
       }
     } finally {
       thread.setContextClassLoader(checkerLoader);
@@ -115,7 +115,7 @@ index = Math.max(index, scenario.steps().size() - 2);
       }
     }
     recorder.throwCheckerError();
-recorder.getStatistics().setWork(context.queue().getWork());
+    recorder.getStatistics().setWork(context.queue().getWork());
     context.checkEscape();
     return createOutcome(scenario, cluster, recorder, runner.describeIncompleteStep());
   }
@@ -139,10 +139,10 @@ recorder.getStatistics().setWork(context.queue().getWork());
       message = "the run reached its limit of " + statistics.getEventCount() + " events";
     }
     if (verdict == Verdict.PASS && recorder.getBudget().isExhaustionLimitReached()) {
-verdict = Verdict.INCONCLUSIVE;
-message = "livelocks repeatedly exhausted the run's work budget before its faults ended";
-}
-FaultInjector injector = cluster.getFaultInjector();
+      verdict = Verdict.INCONCLUSIVE;
+      message = "livelocks repeatedly exhausted the run's work budget before its faults ended";
+    }
+    FaultInjector injector = cluster.getFaultInjector();
     String untested = incompleteStep == null ? injector.describeMissingFault() : incompleteStep;
     if (verdict == Verdict.PASS && untested != null) {
       verdict = Verdict.INCONCLUSIVE;

@@ -17,6 +17,7 @@ import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -41,6 +42,10 @@ public final class Attributor {
 
   private static final int MAX_CONTROL_WINDOW_COUNT = 16;
   private static final int MAX_KEPT_ERROR_COUNT = 3;
+  private static final int SECTOR_BYTES = 512;
+
+  /** From {@code action} on, {@code powerLoss} or else a kill shows {@code symptom}. */
+  private record Window(NodeAction action, Symptom symptom, @Nullable FaultEffect powerLoss) {}
 
   private final LoadedTarget target;
   private final Scenario scenario;
@@ -181,7 +186,7 @@ public final class Attributor {
       }
       Symptom firstSymptom = trials.findPowerLossSymptom(first, crash);
       if (firstSymptom != null && trials.findPowerLossSymptom(previous, crash) == null) {
-        return explainWindowStart(first, origin, firstSymptom);
+        return explainWindowStart(first, origin, firstSymptom, crash);
       }
     }
     return List.of(
@@ -231,12 +236,16 @@ public final class Attributor {
           new LostEffect(null, call.path(), 0),
           first.firstWrites().get(call.path()));
     }
-    return explainWindowStart(first, action, firstSymptom);
+    return explainWindowStart(first, action, firstSymptom, null);
   }
 
-  /** Tests whether the window that {@code action} opens needs its crash, and an earlier error. */
+  /**
+   * Tests whether the window that {@code action} opens needs its crash, and an earlier error.
+   *
+   * @param powerLoss the crash of a window that a kill does not show; otherwise null
+   */
   private List<Cause> explainWindowStart(
-      Checkpoint first, NodeAction action, Symptom firstSymptom) {
+      Checkpoint first, NodeAction action, Symptom firstSymptom, @Nullable FaultEffect powerLoss) {
     int node = symptom.violation().node();
     Mask noCrash = Mask.createSkippedRestarts(node, first.incarnation());
     if (!scenario.masks().contains(noCrash) && firstSymptom.isWrongContent()) {
@@ -256,7 +265,10 @@ public final class Attributor {
     return List.of(
         createBuilder()
             .createWindow(
-                first, action, firstSymptom, findNeededError(first, action, firstSymptom)));
+                first,
+                action,
+                firstSymptom,
+                findNeededError(first, new Window(action, firstSymptom, powerLoss))));
   }
 
   /**
@@ -264,10 +276,11 @@ public final class Attributor {
    * errors from some index on; a shifted schedule can only fail to show the window, which keeps the
    * causes apart.
    */
-  private @Nullable NodeAction findNeededError(
-      Checkpoint first, NodeAction action, Symptom expected) {
+  private @Nullable NodeAction findNeededError(Checkpoint first, Window window) {
     NodeAction lastError = first.ioError();
-    if (lastError == null || lastError.equals(action)) {
+    if (lastError == null
+        || lastError.equals(window.action())
+        || (window.powerLoss() != null && hasWindow(0, window, null))) {
       return null;
     }
     List<NodeAction> errors = history.listFailedCalls(first.incarnation());
@@ -278,7 +291,7 @@ public final class Attributor {
           errors.stream().skip(keptCount).map(error -> Mask.createSkippedFault(error.getAddress()));
       Attributor control = new Attributor(target, addMasks(masks), symptom.violation());
       NodeAction kept = keptCount == 0 ? null : errors.get(keptCount - 1);
-      if (control.hasWindow(first.incarnation(), action, expected, kept)) {
+      if (control.hasWindow(first.incarnation(), window, kept)) {
         return kept;
       }
     }
@@ -286,11 +299,10 @@ public final class Attributor {
   }
 
   /**
-   * Returns whether the site of {@code action} opens a window, with {@code lastError} or without
-   * any error.
+   * Returns whether the site of {@code window} opens it, with {@code lastError} or without any
+   * error.
    */
-  private boolean hasWindow(
-      int incarnation, NodeAction action, Symptom expected, @Nullable NodeAction lastError) {
+  private boolean hasWindow(int incarnation, Window window, @Nullable NodeAction lastError) {
     return IntStream.range(1, checkpoints.size())
         .filter(
             index -> {
@@ -299,20 +311,39 @@ public final class Attributor {
               NodeAction ioError = checkpoint.ioError();
               return candidate != null
                   && checkpoint.incarnation() >= incarnation
-                  && candidate.hasSiteOf(action)
+                  && candidate.hasSiteOf(window.action())
                   && (lastError == null
                       ? ioError == null
                       : ioError != null && ioError.getAddress().equals(lastError.getAddress()));
             })
+        .boxed()
+        // Only a write that spans sectors can be torn.
+        .sorted(
+            Comparator.comparingLong(
+                index -> window.powerLoss() == null ? 0 : -countSectors(checkpoints.get(index))))
         .limit(MAX_CONTROL_WINDOW_COUNT)
-        .anyMatch(
-            index -> {
-              Symptom actual =
-                  trials.findSymptom(checkpoints.get(index), CrashTrials.KILL, List.of());
-              return actual != null
-                  && actual.formatKey().equals(expected.formatKey())
-                  && !trials.isViolated(checkpoints.get(index - 1), CrashTrials.KILL);
-            });
+        .anyMatch(index -> opensWindow(index, window));
+  }
+
+  private static long countSectors(Checkpoint checkpoint) {
+    StorageCall call = Objects.requireNonNull(checkpoint.action()).getCall();
+    return call == null
+        ? 0
+        : (call.offset() + call.length() - 1) / SECTOR_BYTES - call.offset() / SECTOR_BYTES;
+  }
+
+  private boolean opensWindow(int index, Window window) {
+    Checkpoint checkpoint = checkpoints.get(index);
+    Checkpoint previous = checkpoints.get(index - 1);
+    FaultEffect powerLoss = window.powerLoss();
+    if (powerLoss != null) {
+      return trials.findPowerLoss(checkpoint, powerLoss, window.symptom()).isPresent()
+          && trials.findPowerLossSymptom(previous, powerLoss) == null;
+    }
+    Symptom actual = trials.findSymptom(checkpoint, CrashTrials.KILL, List.of());
+    return actual != null
+        && actual.formatKey().equals(window.symptom().formatKey())
+        && !trials.isViolated(previous, CrashTrials.KILL);
   }
 
   private Scenario addMasks(Stream<Mask> masks) {

@@ -16,6 +16,7 @@ import io.crashpoint.simulator.node.IsolatedNode;
 import io.crashpoint.trace.Event;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -97,14 +98,29 @@ final class CrashTrials {
 
   /** Returns the first violation that {@code crash} or another class of power loss shows. */
   @Nullable Symptom findPowerLossSymptom(Checkpoint checkpoint, FaultEffect crash) {
-    return Stream.concat(
-            Stream.of(crash.loss()),
-            checkpoint.disk().listLosses(getModel(crash)).stream().limit(MAX_LOSS_COUNT))
-        .map(loss -> FaultEffect.create(FaultKind.POWER_LOSS, loss))
+    return listPowerLosses(checkpoint, crash)
         .map(powerLoss -> findSymptom(checkpoint, powerLoss, List.of()))
         .filter(Objects::nonNull)
         .findFirst()
         .orElse(null);
+  }
+
+  /** Returns {@code crash} or another class of power loss that shows {@code expected}. */
+  Optional<FaultEffect> findPowerLoss(Checkpoint checkpoint, FaultEffect crash, Symptom expected) {
+    return listPowerLosses(checkpoint, crash)
+        .filter(
+            powerLoss -> {
+              Symptom actual = findSymptom(checkpoint, powerLoss, List.of());
+              return actual != null && actual.formatKey().equals(expected.formatKey());
+            })
+        .findFirst();
+  }
+
+  private Stream<FaultEffect> listPowerLosses(Checkpoint checkpoint, FaultEffect crash) {
+    return Stream.concat(
+            Stream.of(crash.loss()),
+            checkpoint.disk().listLosses(getModel(crash)).stream().limit(MAX_LOSS_COUNT))
+        .map(loss -> FaultEffect.create(FaultKind.POWER_LOSS, loss));
   }
 
   private DiskModel getModel(FaultEffect crash) {

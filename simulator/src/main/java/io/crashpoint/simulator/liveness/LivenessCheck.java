@@ -1,6 +1,4 @@
 package io.crashpoint.simulator.liveness;
-import io.crashpoint.simulator.run.EventQueue;
-import io.crashpoint.simulator.run.WorkBudget;
 
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.Durations;
@@ -15,8 +13,9 @@ import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.node.PendingRequests;
 import io.crashpoint.simulator.node.StallDiagnosis;
 import io.crashpoint.simulator.recording.Recorder;
-import io.crashpoint.simulator.recording.RunStatistics;
+import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.simulator.run.WorkBudget;
 import io.crashpoint.simulator.workload.Clients;
 import io.crashpoint.target.Capability;
 import io.crashpoint.trace.Configuration;
@@ -35,9 +34,10 @@ import org.jspecify.annotations.Nullable;
  * read, and a voter that lost its disk must count in a quorum again.
  */
 public final class LivenessCheck {
-  static final String LIVELOCK_DETAIL = " before a livelock without faults exhausted the run's work budget";
+  static final String LIVELOCK_DETAIL =
+      " before a livelock without faults exhausted the run's work budget";
 
-private static final int QUORUM_ATTEMPT_COUNT = 10;
+  private static final int QUORUM_ATTEMPT_COUNT = 10;
 
   private static final int SYNCS_PER_ENTRY = 10;
   private static final int MAX_RETRY_INTERVAL_HEARTBEATS = 64;
@@ -53,7 +53,7 @@ private static final int QUORUM_ATTEMPT_COUNT = 10;
   private long retryTerm;
   private long retryCount;
   private boolean restartRequired;
-private boolean livelocked;
+  private boolean livelocked;
   private Nodes healthyNodes = Nodes.ALL;
 
   public LivenessCheck(RunContext context, Cluster cluster, Clients clients, Recorder recorder) {
@@ -146,30 +146,35 @@ private boolean livelocked;
    * exhausts a whole {@link WorkBudget} ends the wait like a timeout.
    */
   boolean waitUntil(BooleanSupplier condition, Runnable action, long timeoutMicros) {
-EventQueue queue = context.queue();
-long deadlineMicros = queue.getNowMicros() + timeoutMicros;
-refillBudget();
-boolean blocked;
-do {
-blocked = isAnyNodeBlocked();
-queue.repeatUntil(
-            () -> {
-              cluster.selectNodes(healthyNodes).forEach(ClusterNode::start);
-              action.run();
-            },
-            context.getMicros(Setting.HEARTBEAT_INTERVAL),
-            condition,
-            deadlineMicros - queue.getNowMicros());
-} while (refillBudget() && blocked);
-return condition.getAsBoolean();
-}
+    EventQueue queue = context.queue();
+    long deadlineMicros = queue.getNowMicros() + timeoutMicros;
+    refillBudget();
+    boolean blocked;
+    do {
+      blocked = isAnyNodeBlocked();
+      queue.repeatUntil(
+          () -> {
+            cluster.selectNodes(healthyNodes).forEach(ClusterNode::start);
+            action.run();
+          },
+          context.getMicros(Setting.HEARTBEAT_INTERVAL),
+          condition,
+          deadlineMicros - queue.getNowMicros());
+    } while (refillBudget() && blocked);
+    return condition.getAsBoolean();
+  }
 
-/** Returns whether a slow call, a pause or a disk stall that began earlier still lasts. */
-boolean isAnyNodeBlocked() {
-long nowMicros = context.queue().getNowMicros();
-return cluster.getSlowCallEndMicros() > nowMicros
-|| cluster.selectNodes(healthyNodes).stream().map(ClusterNode::findIncarnation).anyMatch(incarnation -> incarnation != null && incarnation.getScheduler().getStallEndMicros() > nowMicros);
-}
+  /** Returns whether a slow call, a pause or a disk stall that began earlier still lasts. */
+  boolean isAnyNodeBlocked() {
+    long nowMicros = context.queue().getNowMicros();
+    return cluster.getSlowCallEndMicros() > nowMicros
+        || cluster.selectNodes(healthyNodes).stream()
+            .map(ClusterNode::findIncarnation)
+            .anyMatch(
+                incarnation ->
+                    incarnation != null
+                        && incarnation.getScheduler().getStallEndMicros() > nowMicros);
+  }
 
   /** Returns whether a livelock had exhausted the budget. */
   boolean refillBudget() {
@@ -321,9 +326,12 @@ return cluster.getSlowCallEndMicros() > nowMicros
   }
 
   /** Describes how the last wait ended. */
-String describeWaitEnd(long timeoutMicros) { return livelocked ? LIVELOCK_DETAIL : formatTimeout(timeoutMicros); }
+  String describeWaitEnd(long timeoutMicros) {
+    return livelocked ? LIVELOCK_DETAIL : formatTimeout(timeoutMicros);
+  }
 
-static String formatTimeout(long timeoutMicros) { return " within " + timeoutMicros / ValueType.SECOND + " s of virtual time without faults";
+  static String formatTimeout(long timeoutMicros) {
+    return " within " + timeoutMicros / ValueType.SECOND + " s of virtual time without faults";
   }
 
   /** Ends the incarnation of {@code stalledNode}, or else of the first node, as stalled. */

@@ -1,5 +1,4 @@
 package io.crashpoint.simulator.liveness;
-import io.crashpoint.trace.Message;
 
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.Nodes;
@@ -14,6 +13,7 @@ import io.crashpoint.simulator.workload.PacedWriter;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -31,7 +31,7 @@ public final class LoadCheck {
 
   private static final int REFUSAL_TIMEOUTS_PER_BOUND = 4;
 
-private record Acknowledgement(long timeMicros, long index) {}
+  private record Acknowledgement(long timeMicros, long index) {}
 
   private final RunContext context;
   private final Cluster cluster;
@@ -75,13 +75,14 @@ private record Acknowledgement(long timeMicros, long index) {}
     liveness.endFaults();
     cluster.startNewNodes(voters);
     long timeoutMicros = liveness.getBoundMicros();
-    VoterChangeRequest request = new VoterChangeRequest(voters, timeoutMicros / REFUSAL_TIMEOUTS_PER_BOUND);
-Recorder.EventObserver observer = (node, event) -> observeEvent(node, event, request);
+    VoterChangeRequest request =
+        new VoterChangeRequest(voters, timeoutMicros / REFUSAL_TIMEOUTS_PER_BOUND);
+    Recorder.EventObserver observer = (node, event) -> observeEvent(node, event, request);
     recorder.addObserver(observer);
     PacedWriter writer = new PacedWriter(context, clients);
-liveness.refillBudget();
-boolean blocked = liveness.isAnyNodeBlocked();
-long budgetStartMicros = queue.getNowMicros();
+    liveness.refillBudget();
+    boolean blocked = liveness.isAnyNodeBlocked();
+    long budgetStartMicros = queue.getNowMicros();
     while (!queue.isHalted()
         && validator.getFirstViolation() == null
         && !cluster.isAnyNodeCorrupted()
@@ -103,13 +104,16 @@ long budgetStartMicros = queue.getNowMicros();
       sendRequests(voters, request, writer);
       queue.advanceTime(context.getMicros(Setting.HEARTBEAT_INTERVAL));
       updateProgress();
-if (queue.isWorkLimitExceeded()) {
-liveness.refillBudget();
-if (!blocked && lastFaultMicros <= budgetStartMicros && !isComplete(voters)) {
-reportStall(liveness, LivenessCheck.LIVELOCK_DETAIL); restartBounds(); } blocked = liveness.isAnyNodeBlocked();
-budgetStartMicros = queue.getNowMicros();
-}
-}
+      if (queue.isWorkLimitExceeded()) {
+        liveness.refillBudget();
+        if (!blocked && lastFaultMicros <= budgetStartMicros && !isComplete(voters)) {
+          reportStall(liveness, LivenessCheck.LIVELOCK_DETAIL);
+          restartBounds();
+        }
+        blocked = liveness.isAnyNodeBlocked();
+        budgetStartMicros = queue.getNowMicros();
+      }
+    }
     recorder.removeObserver(observer);
     cluster.setSettling(false);
   }
@@ -122,8 +126,9 @@ budgetStartMicros = queue.getNowMicros();
     }
     writer.writeIfDue(leader);
     if (!areVotersCommitted(voters)) {
-      long nextVoters = request.selectVoters(validator.getSavedConfiguration(), queue.getNowMicros());
-leader.submitCall(library -> library.changeVoters(nextVoters));
+      long nextVoters =
+          request.selectVoters(validator.getSavedConfiguration(), queue.getNowMicros());
+      leader.submitCall(library -> library.changeVoters(nextVoters));
     }
     if (queue.getNowMicros() >= nextSnapshotMicros) {
       nextSnapshotMicros = queue.getNowMicros() + context.getElectionTimeouts(1);
@@ -145,10 +150,15 @@ leader.submitCall(library -> library.changeVoters(nextVoters));
   }
 
   private void observeEvent(int node, Event event, VoterChangeRequest request) {
-if (event instanceof Event.MessageSent sent) {
-if (sent.message().kind() == Message.Kind.APPEND_REQUEST || sent.message().kind() == Message.Kind.SNAPSHOT_CHUNK) { request.recordContact(sent.receiver()); }
-} else if (event instanceof Event.InstallFinished
-|| (event instanceof Event.SnapshotRestored && context.getClaimLevel() != ClaimLevel.LOG && validator.isServing(node))) {
+    if (event instanceof Event.MessageSent sent) {
+      if (sent.message().kind() == Message.Kind.APPEND_REQUEST
+          || sent.message().kind() == Message.Kind.SNAPSHOT_CHUNK) {
+        request.recordContact(sent.receiver());
+      }
+    } else if (event instanceof Event.InstallFinished
+        || (event instanceof Event.SnapshotRestored
+            && context.getClaimLevel() != ClaimLevel.LOG
+            && validator.isServing(node))) {
       installCounts[node]++;
     } else if (event instanceof Event.BecameLeader) {
       Arrays.fill(installCounts, 0);

@@ -1,5 +1,4 @@
 package io.crashpoint.simulator.node;
-import io.crashpoint.simulator.run.WorkBudget;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.FileSummary;
@@ -16,6 +15,7 @@ import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.fault.FileRoles;
 import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.simulator.run.WorkBudget;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.Target;
 import io.crashpoint.trace.Digests;
@@ -137,7 +137,7 @@ public final class IsolatedNode implements IncarnationHost {
     IsolatedNode probe = new IsolatedNode(context, node, image, roles);
     probe.capturePoints = capturePoints;
     new WorkBudget(context).refillBudget();
-probe.incarnation.startNode();
+    probe.incarnation.startNode();
     if (!context
         .queue()
         .runUntil(

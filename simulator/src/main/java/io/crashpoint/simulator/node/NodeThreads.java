@@ -1,10 +1,10 @@
 package io.crashpoint.simulator.node;
-import io.crashpoint.simulator.run.WorkBudget;
 
 import io.crashpoint.sandbox.threads.BlockedThread;
 import io.crashpoint.sandbox.threads.ScheduledThread;
 import io.crashpoint.sandbox.threads.ThreadHost;
 import io.crashpoint.simulator.run.EventQueue;
+import io.crashpoint.simulator.run.WorkBudget;
 import java.util.List;
 
 /** Runs the threads of one incarnation on the run's event queue and the node's clock. */
@@ -54,7 +54,7 @@ final class NodeThreads implements ThreadHost {
   @Override
   public void beginSlice(ScheduledThread thread) {
     queue.addWork(WorkBudget.SLICE_WORK);
-runner.renewBudget();
+    runner.renewBudget();
   }
 
   @Override

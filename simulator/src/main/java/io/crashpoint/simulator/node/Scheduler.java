@@ -217,9 +217,11 @@ public final class Scheduler {
   }
 
   /** Returns the virtual time at which the last pause or disk stall ends, or 0. */
-public long getStallEndMicros() { return diskStallEndMicros; }
+  public long getStallEndMicros() {
+    return diskStallEndMicros;
+  }
 
-/** Blocks every executor. */
+  /** Blocks every executor. */
   public void pauseUntil(long untilMicros) {
     protocolExecutor.blockUntil(untilMicros);
     stallExecutors(0, untilMicros);

@@ -1,5 +1,4 @@
 package io.crashpoint.simulator.recording;
-import io.crashpoint.simulator.run.WorkBudget;
 
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.FaultEffect;
@@ -7,6 +6,7 @@ import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.FaultPolicy;
 import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.simulator.run.WorkBudget;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.TraceDigest;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ public final class Recorder {
   private final RunStatistics statistics;
   private final TraceDigest digest = new TraceDigest();
   private final WorkBudget budget;
-private final long maxEventCount;
+  private final long maxEventCount;
   private final boolean keepGoing;
   private @Nullable RuntimeException checkerError;
   private @Nullable Event lastEvent;
@@ -49,7 +49,7 @@ private final long maxEventCount;
     this.listener = listener;
     this.faultPolicy = faultPolicy;
     statistics = new RunStatistics(validator);
-budget = new WorkBudget(context);
+    budget = new WorkBudget(context);
     long operationCount = context.scenario().countOperations();
     maxEventCount = 5_000_000 + 1_000 * (operationCount + context.countSnapshotChunks());
   }
@@ -74,7 +74,7 @@ budget = new WorkBudget(context);
             validator.checkRecovery(validator.captureObligation(node), recovered.state()));
       }
       statistics.countEvent(node, incarnation, event);
-budget.chargeEvent(node, event);
+      budget.chargeEvent(node, event);
       digest.accept(node, incarnation, sequence, event);
       validator.accept(node, incarnation, sequence, event);
       for (int index = 0; index < observers.size(); index++) {
@@ -137,9 +137,11 @@ budget.chargeEvent(node, event);
     return statistics;
   }
 
-  public WorkBudget getBudget() { return budget; }
+  public WorkBudget getBudget() {
+    return budget;
+  }
 
-public RunListener getListener() {
+  public RunListener getListener() {
     return listener;
   }
 }

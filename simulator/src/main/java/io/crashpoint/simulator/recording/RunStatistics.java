@@ -1,5 +1,4 @@
 package io.crashpoint.simulator.recording;
-import io.crashpoint.simulator.run.WorkBudget;
 
 import io.crashpoint.model.NodeView;
 import io.crashpoint.model.validation.TraceValidator;
@@ -9,6 +8,7 @@ import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.simulator.node.ThreadSwitch;
+import io.crashpoint.simulator.run.WorkBudget;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
@@ -37,7 +37,7 @@ public final class RunStatistics {
   private long installCount;
   private long restoreCount;
   private long situations;
-private long work;
+  private long work;
 
   RunStatistics(TraceValidator validator) {
     this.validator = validator;
@@ -227,11 +227,15 @@ private long work;
   }
 
   /** Returns the {@link WorkBudget work} of the finished run. */
-public long getWork() { return work; }
+  public long getWork() {
+    return work;
+  }
 
-public void setWork(long runWork) { work = runWork; }
+  public void setWork(long runWork) {
+    work = runWork;
+  }
 
-public long getCrashCount() {
+  public long getCrashCount() {
     return crashCount;
   }
 

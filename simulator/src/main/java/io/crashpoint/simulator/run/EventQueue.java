@@ -31,10 +31,10 @@ public final class EventQueue {
   private long nowMicros;
   private long scheduledCount;
   private boolean halted;
-private long work;
-private long workLimit = Long.MAX_VALUE;
-private Runnable workLimitListener = () -> {};
-private boolean workLimitExceeded;
+  private long work;
+  private long workLimit = Long.MAX_VALUE;
+  private Runnable workLimitListener = () -> {};
+  private boolean workLimitExceeded;
 
   public long getNowMicros() {
     return nowMicros;
@@ -74,24 +74,40 @@ private boolean workLimitExceeded;
   }
 
   /** Returns whether the run has ended, or has exceeded its work limit. */
-public boolean isHalted() { return halted || workLimitExceeded; }
+  public boolean isHalted() {
+    return halted || workLimitExceeded;
+  }
 
-/** Adds {@code amount} units of {@link WorkBudget work}. Each action counts as one. */
-public void addWork(long amount) { work += amount; }
+  /** Adds {@code amount} units of {@link WorkBudget work}. Each action counts as one. */
+  public void addWork(long amount) {
+    work += amount;
+  }
 
-public long getWork() { return work; }
+  public long getWork() {
+    return work;
+  }
 
-/** Returns whether a wait found the work above its limit, which is tested between two actions. */
-public boolean isWorkLimitExceeded() { return workLimitExceeded; }
+  /** Returns whether a wait found the work above its limit, which is tested between two actions. */
+  public boolean isWorkLimitExceeded() {
+    return workLimitExceeded;
+  }
 
-long getWorkLimit() { return workLimit; }
+  long getWorkLimit() {
+    return workLimit;
+  }
 
-void setWorkLimit(long limit) { workLimit = limit; }
+  void setWorkLimit(long limit) {
+    workLimit = limit;
+  }
 
-/** Sets what may raise the limit before the queue halts. */
-void setWorkLimitListener(Runnable listener) { workLimitListener = listener; }
+  /** Sets what may raise the limit before the queue halts. */
+  void setWorkLimitListener(Runnable listener) {
+    workLimitListener = listener;
+  }
 
-void clearWorkLimitExceeded() { workLimitExceeded = false; }
+  void clearWorkLimitExceeded() {
+    workLimitExceeded = false;
+  }
 
   /**
    * Runs actions until {@code condition} holds or {@code timeoutMicros} have passed; returns
@@ -103,10 +119,12 @@ void clearWorkLimitExceeded() { workLimitExceeded = false; }
       long timeoutDueMicros = timeouts.isEmpty() ? Long.MAX_VALUE : timeouts.element().timeMicros();
       long dueMicros = Math.min(timeoutDueMicros, shortDelays.getEarliestMicros());
       if (++work > workLimit && !isHalted()) {
-workLimitListener.run();
-workLimitExceeded = work > workLimit;
-}
-if (isHalted()) { return false; }
+        workLimitListener.run();
+        workLimitExceeded = work > workLimit;
+      }
+      if (isHalted()) {
+        return false;
+      }
       if (dueMicros > deadline) {
         nowMicros = deadline;
         return false;

@@ -9,8 +9,8 @@ import io.crashpoint.trace.StateDigest;
  * Bounds the work that a run does without progress. Virtual time cannot: a livelock may fill one
  * election timeout with any number of messages or transfers.
  *
- * <p>Work is counted in units of about a microsecond of CPU time, and is a function of the build and
- * the scenario. The budget is a token bucket. Answered operations, newer snapshots, injected
+ * <p>Work is counted in units of about a microsecond of CPU time, and is a function of the build
+ * and the scenario. The budget is a token bucket. Answered operations, newer snapshots, injected
  * crashes and virtual time add several times what they cost a correct library. When it is empty,
  * the {@link EventQueue} halts until {@link #refillBudget}.
  */
@@ -24,7 +24,7 @@ public final class WorkBudget {
 
   private static final long BASE_CAPACITY = 4_000_000;
   private static final int TRANSFERS_PER_NODE = 4;
-private static final int MAX_EXHAUSTION_COUNT = 8;
+  private static final int MAX_EXHAUSTION_COUNT = 8;
 
   /** A transfer sends, writes and loads each byte. */
   private static final int PASSES_PER_TRANSFER = 3;
@@ -48,7 +48,7 @@ private static final int MAX_EXHAUSTION_COUNT = 8;
   private long chunkBytes;
   private long transferWork;
   private long creditedMicros;
-private int exhaustionCount;
+  private int exhaustionCount;
 
   /** Limits the queue of {@code context}, starting with a full budget. */
   public WorkBudget(RunContext context) {
@@ -70,7 +70,8 @@ private int exhaustionCount;
             + CHUNK_WORK * (stateBytes / chunkBytes + 1);
     long commandBytes = context.getSetting(Setting.VALUE_BYTES);
     operationCredit =
-        nodeCount * (OPERATION_CREDIT_PER_NODE + commandBytes * TRANSFERS_PER_NODE / BYTES_PER_WORK);
+        nodeCount
+            * (OPERATION_CREDIT_PER_NODE + commandBytes * TRANSFERS_PER_NODE / BYTES_PER_WORK);
     long previousCapacity = capacity;
     capacity =
         BASE_CAPACITY
@@ -80,12 +81,16 @@ private int exhaustionCount;
   }
 
   /** Returns whether the run was ended because livelocks that no rule judged kept recurring. */
-public boolean isExhaustionLimitReached() { return exhaustionCount >= MAX_EXHAUSTION_COUNT; }
+  public boolean isExhaustionLimitReached() {
+    return exhaustionCount >= MAX_EXHAUSTION_COUNT;
+  }
 
-/** Resumes the queue if the budget was exhausted. */
-public void refillBudget() {
-exhaustionCount += queue.isWorkLimitExceeded() ? 1 : 0;
-if (isExhaustionLimitReached()) { queue.haltRun(); }
+  /** Resumes the queue if the budget was exhausted. */
+  public void refillBudget() {
+    exhaustionCount += queue.isWorkLimitExceeded() ? 1 : 0;
+    if (isExhaustionLimitReached()) {
+      queue.haltRun();
+    }
     creditedMicros = queue.getNowMicros();
     queue.setWorkLimit(queue.getWork() + capacity);
     queue.clearWorkLimitExceeded();
@@ -94,7 +99,8 @@ if (isExhaustionLimitReached()) { queue.haltRun(); }
   public void chargeEvent(int node, Event event) {
     long work = EVENT_WORK;
     if (event instanceof Event.MessageSent sent) {
-      work += sent.message().kind() == Message.Kind.SNAPSHOT_CHUNK ? chunkBytes / BYTES_PER_WORK : 0;
+      work +=
+          sent.message().kind() == Message.Kind.SNAPSHOT_CHUNK ? chunkBytes / BYTES_PER_WORK : 0;
     } else if (event instanceof Event.StorageCalled call) {
       work += call.call().equals("WRITE") ? call.length() / BYTES_PER_WORK : 0;
     } else if (event instanceof Event.WriteAcknowledged || event instanceof Event.ReadAnswered) {

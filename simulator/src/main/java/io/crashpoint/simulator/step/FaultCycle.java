@@ -82,8 +82,11 @@ final class FaultCycle {
       String cause =
           finishRepetition(
               step, count > SHORT_REPETITION_COUNT ? countRetainedEntries() + 1 : 1, stepIndex);
-      if (context.queue().isHalted()) { return "the run ended"; }
-if (cause != null) { return count > step.count() ? null : "after repetition " + count + ", " + cause;
+      if (context.queue().isHalted()) {
+        return "the run ended";
+      }
+      if (cause != null) {
+        return count > step.count() ? null : "after repetition " + count + ", " + cause;
       }
       addSamples();
       if (count == repetitionCount && count > 1) {

@@ -1,10 +1,10 @@
 package io.crashpoint.simulator.step;
-import java.util.List;
 
 import io.crashpoint.scenario.step.Script;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.run.RunContext;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Retries the scripted steps of a run, and records the first that does not complete. */
@@ -80,14 +80,17 @@ final class ScriptMonitor {
   }
 
   /** Records that a livelock ended the step at {@code stepIndex}, and skips all but the last. */
-void recordLivelock(int stepIndex) {
-List<Step> steps = context.scenario().steps();
-for (int index = stepIndex; index < steps.size() - 1; index++) {
-recordIncompleteStep(steps.get(index), index, "a livelock in step " + (stepIndex + 1) + " exhausted the run's work budget");
-}
-}
+  void recordLivelock(int stepIndex) {
+    List<Step> steps = context.scenario().steps();
+    for (int index = stepIndex; index < steps.size() - 1; index++) {
+      recordIncompleteStep(
+          steps.get(index),
+          index,
+          "a livelock in step " + (stepIndex + 1) + " exhausted the run's work budget");
+    }
+  }
 
-@Nullable String getFirstIncompleteStep() {
+  @Nullable String getFirstIncompleteStep() {
     return firstIncompleteStep;
   }
 }

@@ -56,9 +56,9 @@ public final class StepRunner {
   public void runStep(Step step, int stepIndex) {
     monitor.startStep(step, stepIndex);
     String cause = dispatchStep(step, stepIndex);
-if (context.queue().isWorkLimitExceeded()) {
-monitor.recordLivelock(stepIndex);
-} else if (cause != null) {
+    if (context.queue().isWorkLimitExceeded()) {
+      monitor.recordLivelock(stepIndex);
+    } else if (cause != null) {
       monitor.recordIncompleteStep(step, stepIndex, cause);
     }
   }

@@ -1,20 +1,20 @@
 package io.crashpoint.simulator.liveness;
-import io.crashpoint.target.NodeEnvironment;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import java.nio.file.Files;
 
 import static io.crashpoint.simulator.fake.FakeRuns.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.model.Verdict;
 import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.trace.Event;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class LivenessCheckTest {
-private static final byte[] CHUNK = new byte[1_000_000];
+  private static final byte[] CHUNK = new byte[1_000_000];
 
   @Test
   void clusterWithoutALeaderIsAViolation() {
@@ -28,32 +28,40 @@ private static final byte[] CHUNK = new byte[1_000_000];
   }
 
   @Test
-void livelockEndsTheWaitAsAStall() {
-RunOutcome outcome = runScript("steps: [{wait: 1h}, {write: 1}]", environment -> {
-environment.getObserver().reportClaim(new Event.SteppedDown());
-rewriteFileForever(environment);
-});
+  void livelockEndsTheWaitAsAStall() {
+    RunOutcome outcome =
+        runScript(
+            "steps: [{wait: 1h}, {write: 1}]",
+            environment -> {
+              environment.getObserver().reportClaim(new Event.SteppedDown());
+              rewriteFileForever(environment);
+            });
 
-assertThat(outcome.failureSite()).isEqualTo("the cluster saved no write");
-assertThat(outcome.violation().message()).endsWith(LivenessCheck.LIVELOCK_DETAIL);
-assertThat(outcome.statistics().getWork()).isLessThan(10_000_000);
-}
+    assertThat(outcome.failureSite()).isEqualTo("the cluster saved no write");
+    assertThat(outcome.violation().message()).endsWith(LivenessCheck.LIVELOCK_DETAIL);
+    assertThat(outcome.statistics().getWork()).isLessThan(10_000_000);
+  }
 
-@Test
-void scriptThatALivelockCutsShortIsInconclusive() {
-RunOutcome outcome = runScript("steps: [{wait: 1h}, {write: 1}]", LivenessCheckTest::rewriteFileForever);
+  @Test
+  void scriptThatALivelockCutsShortIsInconclusive() {
+    RunOutcome outcome =
+        runScript("steps: [{wait: 1h}, {write: 1}]", LivenessCheckTest::rewriteFileForever);
 
-assertThat(outcome.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
-assertThat(outcome.message()).endsWith("a livelock in step 1 exhausted the run's work budget");
-}
+    assertThat(outcome.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(outcome.message()).endsWith("a livelock in step 1 exhausted the run's work budget");
+  }
 
+  private static void rewriteFileForever(NodeEnvironment environment) {
+    try {
+      Files.write(environment.getDataDirectory().resolve("download"), CHUNK);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    environment.getProtocolExecutor().schedule(() -> rewriteFileForever(environment), 1);
+  }
 
-private static void rewriteFileForever(NodeEnvironment environment) {
-try { Files.write(environment.getDataDirectory().resolve("download"), CHUNK); } catch (IOException exception) { throw new UncheckedIOException(exception); }
-environment.getProtocolExecutor().schedule(() -> rewriteFileForever(environment), 1);
-}
-
-@Test void nodeThatIsDownIsRestarted() {
+  @Test
+  void nodeThatIsDownIsRestarted() {
     assertThat(runScript("steps: [{write: 1}, {crash: {nodes: A, downtime: 1h}}]").verdict())
         .isEqualTo(Verdict.PASS);
   }

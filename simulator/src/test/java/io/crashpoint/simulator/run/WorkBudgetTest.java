@@ -25,7 +25,10 @@ class WorkBudgetTest {
   @Test
   void answeredOperationsPayForTheirEvents() {
     LongFunction<Event> traffic =
-        index -> index % 100 == 0 ? new Event.WriteAcknowledged(index, 1, index) : new Event.TimerFired();
+        index ->
+            index % 100 == 0
+                ? new Event.WriteAcknowledged(index, 1, index)
+                : new Event.TimerFired();
 
     assertThat(chargeEvents(2_000_000, 0, traffic)).isEqualTo(2_000_000);
   }

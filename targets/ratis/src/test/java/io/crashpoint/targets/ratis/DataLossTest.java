@@ -1,8 +1,4 @@
 package io.crashpoint.targets.ratis;
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
-import org.apache.ratis.server.storage.RaftStorageMetadataFile;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.lang.reflect.Field;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +7,7 @@ import io.crashpoint.trace.Event;
 import io.crashpoint.trace.RecoveredState;
 import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +17,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -33,6 +31,7 @@ import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageMetadataFile;
 import org.apache.ratis.server.storage.StorageImplUtils;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.CodeInjectionForTesting;
@@ -151,25 +150,31 @@ class DataLossTest {
   }
 
   @Test
-void r12OverwritesAGrantedVoteWithAnOlderTerm() throws Exception {
-follower = new RealFollower(follower.getDirectory().resolveSibling("candidate"), Map.of("leaderelection_pre-vote", "false"));
-RaftStorageMetadataFile metadataFile = follower.readWorkerField("storage", RaftStorage.class).getMetadataFile();
-Semaphore writeStart = new Semaphore(0);
-CompletableFuture<Void> delayEnd = new CompletableFuture<>();
-delayNextWrite(metadataFile, writeStart, delayEnd);
+  void r12OverwritesAGrantedVoteWithAnOlderTerm() throws Exception {
+    follower =
+        new RealFollower(
+            follower.getDirectory().resolveSibling("candidate"),
+            Map.of("leaderelection_pre-vote", "false"));
+    RaftStorageMetadataFile metadataFile =
+        follower.readWorkerField("storage", RaftStorage.class).getMetadataFile();
+    Semaphore writeStart = new Semaphore(0);
+    CompletableFuture<Void> delayEnd = new CompletableFuture<>();
+    delayNextWrite(metadataFile, writeStart, delayEnd);
 
-follower.startElection();
-writeStart.acquire();
-follower.postRequest(RequestVoteRequestProto.newBuilder().setServerRequest(HEADER).setCandidateTerm(3).build());
-waitForStoredTerm(metadataFile, 3);
-delayEnd.complete(null);
-assertThat(follower.waitForReply()).matches(reply -> reply.success() && reply.term() == 3);
-waitForStoredTerm(metadataFile, 1);
+    follower.startElection();
+    writeStart.acquire();
+    follower.postRequest(
+        RequestVoteRequestProto.newBuilder().setServerRequest(HEADER).setCandidateTerm(3).build());
+    waitForStoredTerm(metadataFile, 3);
+    delayEnd.complete(null);
+    assertThat(follower.waitForReply()).matches(reply -> reply.success() && reply.term() == 3);
+    waitForStoredTerm(metadataFile, 1);
 
-assertThat(restartOn(follower.copyDirectory("killed")).term()).isEqualTo(1);
-}
+    assertThat(restartOn(follower.copyDirectory("killed")).term()).isEqualTo(1);
+  }
 
-@Test void r13AcknowledgesEntriesInATermThatItFailedToStore() throws Exception {
+  @Test
+  void r13AcknowledgesEntriesInATermThatItFailedToStore() throws Exception {
     Path temporaryFile = follower.getDirectory().resolve(GROUP + "/current/raft-meta.tmp");
     Files.createDirectory(temporaryFile); // Opening it for a write fails.
     assertThat(follower.sendRequest(createAppend(0)).reply().success()).isFalse();
@@ -225,24 +230,34 @@ assertThat(restartOn(follower.copyDirectory("killed")).term()).isEqualTo(1);
   }
 
   /** Suspends the next writer before it opens the temporary file, as a preemption does. */
-private static void delayNextWrite(RaftStorageMetadataFile metadataFile, Semaphore writeStart, CompletableFuture<Void> delayEnd) throws ReflectiveOperationException {
-Field field = metadataFile.getClass().getDeclaredField("file");
-field.setAccessible(true);
-AtomicBoolean delayed = new AtomicBoolean();
-field.set(metadataFile, new File(field.get(metadataFile).toString()) {
-@Override
-public File getParentFile() {
-if (!delayed.getAndSet(true)) { writeStart.release(); delayEnd.join(); }
-return super.getParentFile();
-}
-});
-}
+  private static void delayNextWrite(
+      RaftStorageMetadataFile metadataFile, Semaphore writeStart, CompletableFuture<Void> delayEnd)
+      throws ReflectiveOperationException {
+    Field field = metadataFile.getClass().getDeclaredField("file");
+    field.setAccessible(true);
+    AtomicBoolean delayed = new AtomicBoolean();
+    field.set(
+        metadataFile,
+        new File(field.get(metadataFile).toString()) {
+          @Override
+          public File getParentFile() {
+            if (!delayed.getAndSet(true)) {
+              writeStart.release();
+              delayEnd.join();
+            }
+            return super.getParentFile();
+          }
+        });
+  }
 
-private static void waitForStoredTerm(RaftStorageMetadataFile metadataFile, long term) throws Exception {
-while (metadataFile.getMetadata().getTerm() != term) { Thread.sleep(1); }
-}
+  private static void waitForStoredTerm(RaftStorageMetadataFile metadataFile, long term)
+      throws Exception {
+    while (metadataFile.getMetadata().getTerm() != term) {
+      Thread.sleep(1);
+    }
+  }
 
-private RealFollower startWithAsynchronousFlush() throws Exception {
+  private RealFollower startWithAsynchronousFlush() throws Exception {
     return new RealFollower(
         follower.getDirectory().resolveSibling("asynchronous"),
         Map.of("log_async-flush_enabled", "true"));

@@ -1,5 +1,4 @@
 package io.crashpoint.targets.ratis;
-import java.lang.reflect.Method;
 
 import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.NodeEnvironment;
@@ -11,6 +10,7 @@ import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.RecoveredState;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -114,14 +114,14 @@ final class RealFollower implements NodeObserver {
   }
 
   /** Makes the call that an election timeout makes. */
-void startElection() throws IOException, ReflectiveOperationException {
-Object division = readWorkerField("server", Object.class);
-Method method = division.getClass().getDeclaredMethod("changeToCandidate", boolean.class);
-method.setAccessible(true);
-method.invoke(division, false);
-}
+  void startElection() throws IOException, ReflectiveOperationException {
+    Object division = readWorkerField("server", Object.class);
+    Method method = division.getClass().getDeclaredMethod("changeToCandidate", boolean.class);
+    method.setAccessible(true);
+    method.invoke(division, false);
+  }
 
-Path getDirectory() {
+  Path getDirectory() {
     return directory;
   }
 
