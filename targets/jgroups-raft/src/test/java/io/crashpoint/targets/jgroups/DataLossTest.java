@@ -1,5 +1,10 @@
 package io.crashpoint.targets.jgroups;
 
+import java.util.ArrayList;
+import java.nio.file.WatchService;
+import java.nio.file.WatchKey;
+import static java.nio.file.StandardWatchEventKinds.ENTRY_DELETE;
+import static java.nio.file.StandardWatchEventKinds.ENTRY_CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -48,6 +53,7 @@ class DataLossTest {
 
   @Test
   void j2AndJ9CompactWithoutASyncOfTheSnapshotOrTheNewLog() throws Exception {
+    member.appendEntries(3, 1, 1, "d", 2);
     assertThat(listSyncs(() -> member.raft.snapshotAsync().get())).isEmpty();
 
     Files.write(resolveFile("entries.raft"), new byte[0]);
@@ -137,6 +143,29 @@ class DataLossTest {
     restartMember();
     assertThat(member.raft.members()).hasSize(5);
     assertThat(member.raft.majority()).isEqualTo(2);
+  }
+
+  @Test
+  void j22DeletesTheLogBeforeItRenamesTheCompactedCopy() throws Exception {
+    Path log = resolveFile("entries.raft");
+    List<String> events = new ArrayList<>();
+    try (WatchService watcher = log.getFileSystem().newWatchService()) {
+      resolveFile("").register(watcher, ENTRY_CREATE, ENTRY_DELETE);
+      member.appendEntries(3, 1, 1, "d", 2);
+      member.raft.snapshot();
+      Files.createFile(resolveFile("end"));
+      while (!events.contains("ENTRY_CREATE end")) {
+        WatchKey key = watcher.take();
+        key.pollEvents().forEach(event -> events.add(event.kind() + " " + event.context()));
+        key.reset();
+      }
+    }
+    // A rename over an existing file reports no deletion of that file.
+    assertThat(events).containsSequence("ENTRY_DELETE entries.raft", "ENTRY_DELETE entries.raft.tmp", "ENTRY_CREATE entries.raft");
+
+    Files.move(log, resolveFile("entries.raft.tmp"));
+    restartMember();
+    assertThat(member.raft.lastAppended()).isZero();
   }
 
   private void installSnapshot(String state, List<String> members) throws IOException {

@@ -1,5 +1,9 @@
 package io.crashpoint.targets.jgroups;
 
+import org.jgroups.conf.ClassConfigurator;
+import org.jgroups.protocols.raft.ELECTION;
+import org.jgroups.Event;
+import java.util.function.Consumer;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -17,25 +21,60 @@ import org.jgroups.stack.Protocol;
 import org.jgroups.util.ExtendedUUID;
 import org.jgroups.util.Util;
 
-/** Member B of A, B and C on real files. Its state is the concatenation of its commands. */
+/** A member on real files, whose initial members are A, B and C. Its state is the concatenation of its commands. */
 final class RealMember implements StateMachine {
   static final Address LEADER = createAddress("A");
+  private static final int MAX_ROUND_COUNT = 3;
 
   final RAFT raft = new RAFT();
+
+  /** Runs the voting rounds on the thread that delivers the view. */
+  final ELECTION election =
+      new ELECTION() {
+        @Override
+        public synchronized ELECTION startVotingThread() {
+          for (int round = 0; round < MAX_ROUND_COUNT; round++) {
+            runVotingProcess();
+            if (raft.leader() != null) {
+              break;
+            }
+          }
+          return this;
+        }
+      };
+
   String state = "";
 
+  /** Starts member B, and discards its messages. */
   RealMember(Path directory) throws Exception {
-    raft.raftId("B").members(List.of("A", "B", "C")).logDir(directory.toString());
+    this(directory, "B", message -> {});
+  }
+
+  RealMember(Path directory, String name, Consumer<Message> transport) throws Exception {
+    raft.raftId(name).members(List.of("A", "B", "C")).logDir(directory.toString());
     raft.logUseFsync(true).synchronous(true).resendInterval(Integer.MAX_VALUE).stateMachine(this);
-    raft.setAddress(createAddress("B"));
-    raft.setDownProtocol(
+    Address address = createAddress(name);
+    raft.setAddress(address);
+    election.setAddress(address);
+    election.setId(ClassConfigurator.getProtocolId(ELECTION.class));
+    raft.setDownProtocol(election);
+    election.setUpProtocol(raft);
+    election.setDownProtocol(
         new Protocol() {
           @Override
           public Object down(Message message) {
+            transport.accept(message.setSrc(address));
             return message;
+          }
+
+          @Override
+          public Object down(Event event) {
+            return event;
           }
         });
     raft.init();
+    // Responses arrive before a round waits for them.
+    election.voteTimeout(1).init();
     raft.start();
   }
 
