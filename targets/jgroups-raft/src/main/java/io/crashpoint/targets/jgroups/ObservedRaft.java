@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 final class ObservedRaft extends RAFT implements StateMachine {
   private static final int CHUNK_BYTES = 1 << 16;
 
+  /** The rate of 50 MB a second at which an operator expects a follower to install a snapshot. */
+  private static final long INSTALL_BYTES_PER_MILLI = 50_000;
+
   boolean recovered;
 
   /**
@@ -146,6 +149,8 @@ final class ObservedRaft extends RAFT implements StateMachine {
   @Override
   public void writeContentTo(DataOutput output) throws IOException {
     SnapshotSource source = values.captureSnapshot();
+    // The leader sends the whole snapshot again in each interval, and a slow follower queues them.
+    resendInterval(Math.max(resendInterval(), source.getTotalBytes() / INSTALL_BYTES_PER_MILLI));
     output.writeLong(source.getTotalBytes());
     for (byte[] chunk : source.readChunks(CHUNK_BYTES)) {
       output.write(chunk);

@@ -55,7 +55,7 @@ final class SimulatedTransport extends TP {
     int length = payload.length - 1;
     listedByPeer |= payload[length] != 0;
     if (isEnabled()) {
-      receive(createAddress(sender), payload.clone(), 0, length);
+      receive(createAddress(sender), payload, 0, length);
     }
   }
 
