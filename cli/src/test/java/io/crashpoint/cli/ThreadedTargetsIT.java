@@ -3,19 +3,27 @@ package io.crashpoint.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.campaign.Build;
+import io.crashpoint.explorer.attribution.Attributor;
+import io.crashpoint.explorer.finding.Cause;
 import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -39,9 +47,7 @@ class ThreadedTargetsIT {
     "jgroups-raft, j6-term-overwritten, recovered term 1"
   })
   void reproducesAFinding(String target, String name, String text) {
-    Build build =
-        BUILDS.computeIfAbsent(
-            target, key -> Build.loadBuild(TargetBundle.locate(Main.getHome(), key, List.of())));
+    Build build = loadBuild(target);
     CampaignConfig config =
         ConfigReader.read(
             Launcher.ROOT.resolve("examples/findings/" + target + "-" + name + ".yaml"));
@@ -56,5 +62,69 @@ class ThreadedTargetsIT {
                 .map(Violation::message)
                 .anyMatch(message -> message.contains(text)))
         .isTrue();
+  }
+
+  @Test
+  void attributesAZeroedVoteToItsWriteInsideTheWindowOfAnotherBug() {
+    Build build = loadBuild("jgroups-raft");
+    Scenario scenario =
+        build.createScenario(
+            ConfigReader.parse(
+                "scenario",
+                """
+                cluster: {voters: 1, spares: 0}
+                steps:
+                  - write: 3
+                  - snapshot: {nodes: A, optional: true}
+                  - wait: 1s
+                addressed_faults:
+                  - {node: A, incarnation: 1, phase: leader, role: state_snapshot.raft, call: write,
+                    occurrence: 1, kind: power-loss, loss: size-before-data}
+                """));
+    RunOutcome outcome = Simulation.runScenario(build.target(), scenario, RunListener.NONE);
+
+    assertThat(Attributor.findCauses(build.target(), scenario, outcome))
+        .extracting(Cause::summary)
+        .singleElement()
+        .asString()
+        .contains("write of metadata.raft");
+  }
+
+  @Test
+  void sendsFewCopiesOfALargeSnapshotToASlowFollower() {
+    Build build = loadBuild("jgroups-raft");
+    Scenario scenario =
+        build.createScenario(
+            ConfigReader.parse(
+                "scenario",
+                """
+                snapshot: {bytes: 10MB}
+                steps:
+                  - write: 3
+                  - catch_up: all
+                  - isolate: B
+                  - write: 20
+                  - snapshot: [A, C]
+                  - heal: B
+                  - crash: {nodes: B, kind: slow-call, phase: install, at_call: 1, downtime: 1200ms}
+                  - catch_up: B
+                """));
+    List<Event> snapshots = new ArrayList<>();
+    build.collectEvidence(
+        scenario,
+        (node, incarnation, sequence, event) -> {
+          if (event instanceof Event.MessageReceived received
+              && received.message().kind() == Message.Kind.SNAPSHOT_CHUNK) {
+            snapshots.add(event);
+          }
+        });
+
+    // One copy for each heartbeat interval of the slow call would be 24.
+    assertThat(snapshots).hasSizeBetween(1, 12);
+  }
+
+  private static Build loadBuild(String target) {
+    return BUILDS.computeIfAbsent(
+        target, key -> Build.loadBuild(TargetBundle.locate(Main.getHome(), key, List.of())));
   }
 }

@@ -127,7 +127,7 @@ public final class Attributor {
     int crashIndex = findCrashBefore(checkpoints.size());
     if (history.isViolatedInRecovery() && crashIndex >= 0) {
       if (trials.isViolated(checkpoints.get(crashIndex), getCrash(crashIndex))) {
-        return explainCrash(crashIndex);
+        return explainCrash(crashIndex, getCrash(crashIndex));
       }
       int lastIndex = checkpoints.size() - 1;
       if (lastIndex > crashIndex
@@ -143,12 +143,15 @@ public final class Attributor {
     return List.of(createBuilder().createProtocolCause(symptom));
   }
 
-  private List<Cause> explainCrash(int crashIndex) {
+  private List<Cause> explainCrash(int crashIndex, FaultEffect crash) {
     Checkpoint checkpoint = checkpoints.get(crashIndex);
-    FaultEffect crash = getCrash(crashIndex);
     List<LostEffect> kept = new ArrayList<>(trials.listLostEffects(checkpoint, crash));
-    if (kept.isEmpty() || trials.findSymptom(checkpoint, crash, kept) != null) {
+    if (kept.isEmpty()) {
       return explainWindow(crashIndex);
+    }
+    Symptom losslessSymptom = trials.findSymptom(checkpoint, crash, kept);
+    if (losslessSymptom != null) {
+      return explainLossInWindow(crashIndex, crash, losslessSymptom);
     }
     // Keeping an effect also keeps earlier ones, so the newest is dropped first.
     for (int index = kept.size() - 1; index >= 0; index--) {
@@ -166,6 +169,29 @@ public final class Attributor {
       }
     }
     return causes;
+  }
+
+  /**
+   * Explains a crash that also fails without its loss. If the loss gives another symptom, which a
+   * power loss before the window gives too, the window is another bug.
+   */
+  private List<Cause> explainLossInWindow(
+      int crashIndex, FaultEffect crash, Symptom losslessSymptom) {
+    Symptom actual = trials.findSymptom(checkpoints.get(crashIndex), crash, List.of());
+    if (actual != null && !actual.formatKey().equals(losslessSymptom.formatKey())) {
+      int first = findCrashBefore(crashIndex) + 1;
+      int start =
+          findWindowStart(
+              first, crashIndex, checkpoint -> trials.isViolated(checkpoint, CrashTrials.KILL));
+      Optional<FaultEffect> powerLoss =
+          start > first
+              ? trials.findPowerLoss(checkpoints.get(start - 1), crash, actual)
+              : Optional.empty();
+      if (powerLoss.isPresent()) {
+        return explainCrash(start - 1, powerLoss.get());
+      }
+    }
+    return explainWindow(crashIndex);
   }
 
   /** Tells a missing sync from a loss that no sync can prevent. */
@@ -217,7 +243,7 @@ public final class Attributor {
     if (start == crashIndex + 1
         && crashIndex >= 0
         && trials.isViolated(checkpoints.get(crashIndex), getCrash(crashIndex))) {
-      return explainCrash(crashIndex);
+      return explainCrash(crashIndex, getCrash(crashIndex));
     }
     Checkpoint first = checkpoints.get(start);
     NodeAction action = first.action();

@@ -1,16 +1,16 @@
 package io.crashpoint.targets.jgroups;
 
-import java.util.ArrayList;
-import java.nio.file.WatchService;
-import java.nio.file.WatchKey;
-import static java.nio.file.StandardWatchEventKinds.ENTRY_DELETE;
 import static java.nio.file.StandardWatchEventKinds.ENTRY_CREATE;
+import static java.nio.file.StandardWatchEventKinds.ENTRY_DELETE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.WatchKey;
+import java.nio.file.WatchService;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import jdk.jfr.Recording;
@@ -161,7 +161,11 @@ class DataLossTest {
       }
     }
     // A rename over an existing file reports no deletion of that file.
-    assertThat(events).containsSequence("ENTRY_DELETE entries.raft", "ENTRY_DELETE entries.raft.tmp", "ENTRY_CREATE entries.raft");
+    assertThat(events)
+        .containsSequence(
+            "ENTRY_DELETE entries.raft",
+            "ENTRY_DELETE entries.raft.tmp",
+            "ENTRY_CREATE entries.raft");
 
     Files.move(log, resolveFile("entries.raft.tmp"));
     restartMember();

@@ -39,7 +39,10 @@ class FailedWriteTest {
     assertThatThrownBy(() -> new RealMember(directory)).isInstanceOf(IOException.class);
   }
 
-  /** Stores one entry, and returns the output of a child that runs {@code operation} without an exception. */
+  /**
+   * Stores one entry, and returns the output of a child that runs {@code operation} without an
+   * exception.
+   */
   private String runAtSizeLimit(String operation) throws Exception {
     RealMember member = new RealMember(directory);
     member.raft.log().append(1, LogEntries.create(new LogEntry(1, new byte[2 * LIMIT_BYTES])));

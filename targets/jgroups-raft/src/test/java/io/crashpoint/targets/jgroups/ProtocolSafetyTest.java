@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jgroups.Address;
 import org.jgroups.EmptyMessage;
 import org.jgroups.Event;
@@ -97,7 +96,8 @@ class ProtocolSafetyTest {
   }
 
   @Test
-  void j21ElectsTwoLeadersInATermIfAPowerLossUndoesTheCommitIndexOfMemberChanges() throws Exception {
+  void j21ElectsTwoLeadersInATermIfAPowerLossUndoesTheCommitIndexOfMemberChanges()
+      throws Exception {
     RealMember memberD = startMember("D");
     RealMember memberE = startMember("E");
     installView(memberA, memberB, memberD, memberE);

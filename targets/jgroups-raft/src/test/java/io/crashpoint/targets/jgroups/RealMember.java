@@ -1,18 +1,18 @@
 package io.crashpoint.targets.jgroups;
 
-import org.jgroups.conf.ClassConfigurator;
-import org.jgroups.protocols.raft.ELECTION;
-import org.jgroups.Event;
-import java.util.function.Consumer;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jgroups.Address;
+import org.jgroups.Event;
 import org.jgroups.Message;
+import org.jgroups.conf.ClassConfigurator;
 import org.jgroups.protocols.raft.AppendResult;
+import org.jgroups.protocols.raft.ELECTION;
 import org.jgroups.protocols.raft.LogEntries;
 import org.jgroups.protocols.raft.LogEntry;
 import org.jgroups.protocols.raft.RAFT;
@@ -21,7 +21,10 @@ import org.jgroups.stack.Protocol;
 import org.jgroups.util.ExtendedUUID;
 import org.jgroups.util.Util;
 
-/** A member on real files, whose initial members are A, B and C. Its state is the concatenation of its commands. */
+/**
+ * A member on real files, whose initial members are A, B and C. Its state is the concatenation of
+ * its commands.
+ */
 final class RealMember implements StateMachine {
   static final Address LEADER = createAddress("A");
   private static final int MAX_ROUND_COUNT = 3;
