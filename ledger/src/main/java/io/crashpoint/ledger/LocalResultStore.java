@@ -56,7 +56,8 @@ final class LocalResultStore implements ResultStore, AutoCloseable {
     if (!resuming || round.tasks().isEmpty()) {
       return Map.of();
     }
-    List<RunResult> stored = getLedger().results().loadRound(campaignId, round.index());
+    List<RunResult> stored =
+        getLedger().results().loadRound(campaignId, round.index()).unpackResults();
     resuming = !stored.isEmpty();
     loadedRounds.put(round.index(), stored);
     return stored.stream()

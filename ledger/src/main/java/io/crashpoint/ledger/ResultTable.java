@@ -29,8 +29,8 @@ public final class ResultTable {
   private static final String INSERT_SQL =
       "INSERT INTO finished_batch (campaign_id, round_index, first_run_id, run_count, digest, results) VALUES (?, ?, ?, ?, ?, ?)";
 
-  /** The results of a closed round: one element for each batch, in run id order. */
-  public record ClosedRound(List<byte[]> encodedBatches) {
+  /** The stored results of a round: one element for each batch, in run id order. */
+  public record StoredRound(List<byte[]> encodedBatches) {
     public List<RunResult> unpackResults() {
       return encodedBatches.parallelStream()
           .flatMap(batch -> Completion.unpackResults(batch).stream())
@@ -163,7 +163,7 @@ public final class ResultTable {
    * stops as {@link CampaignState#ROLLED_BACK}: a run that ended in an error may end otherwise when
    * it is repeated, and planners and workers hold rounds that were planned from the first result.
    */
-  public List<ClosedRound> readClosedRounds(
+  public List<StoredRound> readClosedRounds(
       String campaignId, int firstRoundIndex, int maxRoundCount) {
     return database.runTransaction(
         transaction -> {
@@ -184,8 +184,8 @@ public final class ResultTable {
                 "UPDATE campaign SET state = 'ROLLED_BACK' WHERE id = ? AND state = 'RUNNING'",
                 campaignId);
           }
-          List<ClosedRound> rounds =
-              Stream.generate(() -> new ClosedRound(new ArrayList<>()))
+          List<StoredRound> rounds =
+              Stream.generate(() -> new StoredRound(new ArrayList<>()))
                   .limit(Math.max(0, Math.min(closedCount - firstRoundIndex, maxRoundCount)))
                   .toList();
           if (!rounds.isEmpty()) {
@@ -242,16 +242,15 @@ public final class ResultTable {
   }
 
   /** Returns the stored results of a round, whether or not it is closed. */
-  public List<RunResult> loadRound(String campaignId, int roundIndex) {
-    return new ClosedRound(
-            database.runTransaction(
-                transaction ->
-                    transaction.queryRows(
-                        "SELECT results FROM finished_batch WHERE campaign_id = ? AND round_index = ? ORDER BY first_run_id",
-                        row -> row.getBytes(1),
-                        campaignId,
-                        roundIndex)))
-        .unpackResults();
+  public StoredRound loadRound(String campaignId, int roundIndex) {
+    return new StoredRound(
+        database.runTransaction(
+            transaction ->
+                transaction.queryRows(
+                    "SELECT results FROM finished_batch WHERE campaign_id = ? AND round_index = ? ORDER BY first_run_id",
+                    row -> row.getBytes(1),
+                    campaignId,
+                    roundIndex)));
   }
 
   /**

@@ -50,7 +50,7 @@ final class LedgerTest {
     completeBatches(createCompletion(0, 0));
     assertThat(ledger.results().readClosedRounds(id, 0, 9))
         .singleElement()
-        .extracting(ResultTable.ClosedRound::unpackResults)
+        .extracting(ResultTable.StoredRound::unpackResults)
         .usingRecursiveComparison()
         .isEqualTo(List.of(Results.createResult(0, 0), Results.createResult(1, 0)));
   }
@@ -70,7 +70,7 @@ final class LedgerTest {
             CompletionOutcome.IGNORED);
     assertThat(ledger.results().listConflicts(id))
         .containsExactly(new ResultTable.Conflict(0, "seed0"));
-    assertThat(ledger.results().loadRound(id, 0))
+    assertThat(ledger.results().loadRound(id, 0).unpackResults())
         .extracting(RunResult::traceDigest)
         .containsExactly(0L);
   }
@@ -82,7 +82,7 @@ final class LedgerTest {
 
     assertThat(completeBatches(createCompletion(0, 0), createCompletion(1, 1)))
         .containsExactly(CompletionOutcome.DUPLICATE, CompletionOutcome.IGNORED);
-    assertThat(ledger.results().loadRound(id, 0)).hasSize(1);
+    assertThat(ledger.results().loadRound(id, 0).unpackResults()).hasSize(1);
   }
 
   @Test

@@ -39,7 +39,13 @@ final class ReleaseLedgerTest {
               campaign ->
                   IntStream.range(0, ROUND_COUNT)
                       .boxed()
-                      .flatMap(round -> ledger.results().loadRound(campaign.id(), round).stream())
+                      .flatMap(
+                          round ->
+                              ledger
+                                  .results()
+                                  .loadRound(campaign.id(), round)
+                                  .unpackResults()
+                                  .stream())
                       .toList())
           .toList();
     }

@@ -7,7 +7,7 @@ import io.crashpoint.fleet.protocol.Messages;
 import io.crashpoint.ledger.CampaignState;
 import io.crashpoint.ledger.Completion;
 import io.crashpoint.ledger.CompletionOutcome;
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.config.Option;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 
 /**
- * The comparison of a campaign's closed rounds with the workers' own acknowledgement logs.
+ * The comparison of a campaign's stored results with the workers' own acknowledgement logs.
  *
  * @param ledgerRunCount results in the ledger
  * @param acknowledgedRunCount distinct runs that some log records as acknowledged
@@ -37,36 +37,36 @@ public record LedgerAudit(
     long doubleCountedRunCount,
     long repeatedRunCount,
     long conflictCount) {
-  /** Audits a finished campaign; throws {@link IllegalArgumentException} for any other. */
+  /** Audits a stopped campaign; throws {@link IllegalArgumentException} for a running one. */
   public static LedgerAudit auditCampaign(
       CoordinatorClient client, String campaignId, List<Path> logFiles, Duration timeout)
       throws IOException, InterruptedException {
+    Messages.CampaignProgress progress =
+        CoordinatorClient.retryRequest(timeout, () -> client.fetchProgress(campaignId, 0, 0));
+    if (progress.status().state() == CampaignState.RUNNING) {
+      throw new IllegalArgumentException(
+          "campaign " + campaignId + " is running; audit it after it has stopped");
+    }
     Map<Long, Long> digestsByFirstRunId = new HashMap<>();
     BitSet ledgerRuns = new BitSet();
     long ledgerRunCount = 0;
-    int roundCount = 0;
-    Messages.CampaignProgress progress;
-    do {
-      int roundIndex = roundCount;
-      progress =
-          CoordinatorClient.retryRequest(
-              timeout, () -> client.fetchProgress(campaignId, roundIndex, 1));
-      roundCount += progress.rounds().size();
+    int lag =
+        CoordinatorClient.retryRequest(timeout, () -> client.fetchSpecification(campaignId))
+            .createCampaign()
+            .config()
+            .getInt(Option.ROUND_LAG);
+    // A round is planned only after the one that is a lag earlier has all its results.
+    for (int index = 0, endIndex = lag; index < endIndex; index++) {
+      int roundIndex = index;
       for (byte[] batch :
-          progress.rounds().stream().flatMap(round -> round.encodedBatches().stream()).toList()) {
+          CoordinatorClient.retryRequest(timeout, () -> client.fetchRound(campaignId, roundIndex))
+              .encodedBatches()) {
         List<RunResult> results = Completion.unpackResults(batch);
         digestsByFirstRunId.put(results.get(0).runId(), Completion.computeDigest(results));
         results.forEach(result -> ledgerRuns.set(Math.toIntExact(result.runId())));
         ledgerRunCount += results.size();
+        endIndex = index + lag + 1;
       }
-    } while (!progress.rounds().isEmpty());
-    if (progress.status().state() != CampaignState.FINISHED) {
-      throw new IllegalArgumentException(
-          "campaign "
-              + campaignId
-              + " is "
-              + ValueType.formatName(progress.status().state())
-              + "; only a finished one has all its results in closed rounds");
     }
     BitSet acknowledged = new BitSet();
     BitSet lost = new BitSet();

@@ -280,7 +280,7 @@ public final class RemoteRunner implements CampaignRunner {
             settings.contactTimeout(),
             () -> client.fetchProgress(campaignId, firstRoundIndex, maxRoundCount));
     return new DecodedProgress(
-        progress, progress.rounds().stream().map(ResultTable.ClosedRound::unpackResults).toList());
+        progress, progress.rounds().stream().map(ResultTable.StoredRound::unpackResults).toList());
   }
 
   /** At the time limit, a round that a slow batch holds open may contain a violation. */
@@ -290,7 +290,8 @@ public final class RemoteRunner implements CampaignRunner {
     for (Round round : List.copyOf(planner.getOpenRounds())) {
       List<RunResult> results =
           CoordinatorClient.retryRequest(
-              settings.contactTimeout(), () -> client.fetchRoundResults(campaignId, round.index()));
+                  settings.contactTimeout(), () -> client.fetchRound(campaignId, round.index()))
+              .unpackResults();
       if (!results.isEmpty()) {
         long firstRunId = round.tasks().get(0).runId();
         List<RunTask> tasks =

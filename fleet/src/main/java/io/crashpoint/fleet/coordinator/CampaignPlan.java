@@ -70,7 +70,7 @@ final class CampaignPlan {
                     .results()
                     .readClosedRounds(campaignId, firstRoundIndex, maxRoundCount)
                     .stream()
-                    .map(ResultTable.ClosedRound::unpackResults)
+                    .map(ResultTable.StoredRound::unpackResults)
                     .toList(),
             List::size);
     snapshots = new SnapshotWriter(campaignId, campaign, ledger);

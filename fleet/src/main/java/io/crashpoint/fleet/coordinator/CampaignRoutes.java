@@ -1,7 +1,6 @@
 package io.crashpoint.fleet.coordinator;
 
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.RunResult;
 import io.crashpoint.fleet.protocol.CampaignSpecification;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.fleet.protocol.Messages;
@@ -76,7 +75,7 @@ final class CampaignRoutes {
    */
   void sendProgress(Context context) {
     CampaignStatus status = findCampaign(context);
-    List<ResultTable.ClosedRound> rounds =
+    List<ResultTable.StoredRound> rounds =
         ledger
             .results()
             .readClosedRounds(
@@ -99,8 +98,7 @@ final class CampaignRoutes {
                 .results()
                 .loadRound(
                     findCampaign(context).id(),
-                    Integer.parseUnsignedInt(context.pathParam("round")))
-                .toArray(RunResult[]::new)));
+                    Integer.parseUnsignedInt(context.pathParam("round")))));
   }
 
   void stopCampaign(Context context, CampaignState state) {

@@ -1,11 +1,11 @@
 package io.crashpoint.fleet.protocol;
 
-import io.crashpoint.explorer.RunResult;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.ledger.CampaignStatus;
 import io.crashpoint.ledger.Codec;
 import io.crashpoint.ledger.Completion;
 import io.crashpoint.ledger.CompletionOutcome;
+import io.crashpoint.ledger.ResultTable;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -182,12 +182,11 @@ public final class CoordinatorClient {
   }
 
   /** Returns the stored results of a round that may still be open, in run id order. */
-  public List<RunResult> fetchRoundResults(String campaignId, int roundIndex)
+  public ResultTable.StoredRound fetchRound(String campaignId, int roundIndex)
       throws IOException, InterruptedException {
-    return List.of(
-        fetchValue(
-            formatCampaignPath(campaignId) + "/rounds/" + roundIndex + "/results",
-            RunResult[].class));
+    return fetchValue(
+        formatCampaignPath(campaignId) + "/rounds/" + roundIndex + "/results",
+        ResultTable.StoredRound.class);
   }
 
   /**

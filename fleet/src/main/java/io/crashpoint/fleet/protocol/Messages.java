@@ -38,7 +38,7 @@ public final class Messages {
    */
   public record CampaignProgress(
       CampaignStatus status,
-      List<ResultTable.ClosedRound> rounds,
+      List<ResultTable.StoredRound> rounds,
       List<ResultTable.Conflict> conflicts,
       long workerContactStamp) {}
 

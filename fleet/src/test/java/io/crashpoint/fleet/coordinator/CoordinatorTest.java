@@ -361,8 +361,15 @@ final class CoordinatorTest {
     // The first batch is never completed, so no round closes.
     leaseAssignment(client);
     Completion completed = createResults(leaseAssignment(client));
-    client.completeBatches(List.of(completed));
+    Path log = directory.resolve("log");
+    Acknowledgement.createEntry(completed, client.completeBatches(List.of(completed)).get(0), 0, 0)
+        .appendLine(log);
+    assertThatThrownBy(
+            () -> LedgerAudit.auditCampaign(client, campaignId, List.of(log), Duration.ZERO))
+        .hasMessageContaining("is running");
     client.changeCampaign(campaignId, "expire");
+    assertThat(LedgerAudit.auditCampaign(client, campaignId, List.of(log), Duration.ZERO))
+        .isEqualTo(new LedgerAudit(1, 1, 0, 0, 0, 0));
     List<Long> reportedRunIds = new ArrayList<>();
     RemoteRunner runner =
         new RemoteRunner(
