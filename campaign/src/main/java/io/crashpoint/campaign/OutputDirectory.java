@@ -104,8 +104,8 @@ public final class OutputDirectory implements Closeable {
 
   public void appendRuns(List<RunResult> results) {
     try {
-      for (RunResult result : results) {
-        runWriter.write(SummaryWriter.formatRun(result) + "\n");
+      for (String line : results.parallelStream().map(SummaryWriter::formatRun).toList()) {
+        runWriter.write(line + "\n");
       }
       runWriter.flush();
     } catch (IOException exception) {
