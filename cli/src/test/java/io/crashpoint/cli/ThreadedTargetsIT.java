@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the bundled releases of SOFAJRaft and jgroups-raft. No test depends on one seed. */
 class ThreadedTargetsIT {
@@ -121,6 +122,33 @@ class ThreadedTargetsIT {
 
     // One copy for each heartbeat interval of the slow call would be 24.
     assertThat(snapshots).hasSizeBetween(1, 12);
+  }
+
+  /** Reads 1 and 2 scan the log, 3 and 4 apply its entry, and the rest are the adapter's. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6, 7})
+  void reportsNoHoleAfterAnErrorInTheReadBack(int occurrence) {
+    Build build = loadBuild("jgroups-raft");
+    Scenario scenario =
+        build.createScenario(
+            ConfigReader.parse(
+                "scenario",
+                """
+                cluster: {voters: 1, spares: 0}
+                steps:
+                  - write: 1
+                  - wait: 100ms
+                  - crash: {nodes: A, kind: process-kill, downtime: 10ms}
+                  - wait: 1s
+                addressed_faults:
+                  - {node: A, incarnation: 2, phase: recovery, role: entries.raft, call: read,
+                    occurrence: %d, kind: eio}
+                """
+                    .formatted(occurrence)));
+    RunOutcome outcome = Simulation.runScenario(build.target(), scenario, RunListener.NONE);
+
+    assertThat(outcome.violation()).isNull();
+    assertThat(outcome.unreachedFaultCount()).isZero();
   }
 
   private static Build loadBuild(String target) {

@@ -28,6 +28,7 @@ import org.jgroups.protocols.raft.LogEntry;
 import org.jgroups.protocols.raft.RAFT;
 import org.jgroups.protocols.raft.Role;
 import org.jgroups.raft.StateMachine;
+import org.jgroups.raft.filelog.LogEntryStorage;
 import org.jgroups.util.Bits;
 import org.jgroups.util.ByteArrayDataInputStream;
 import org.jgroups.util.ExtendedUUID;
@@ -56,6 +57,14 @@ final class ObservedRaft extends RAFT implements StateMachine {
   private final KeyValueStateMachine values;
   private long applyingIndex;
   private @Nullable Configuration snapshotConfiguration;
+  private final FileBasedLog fileLog =
+      new FileBasedLog() {
+        @Override
+        public LogEntry get(long index) {
+          applyingIndex = recovered ? applyingIndex : index;
+          return super.get(index);
+        }
+      };
 
   ObservedRaft(NodeEnvironment environment) {
     this.environment = environment;
@@ -107,15 +116,8 @@ final class ObservedRaft extends RAFT implements StateMachine {
 
   @Override
   public void start() throws Exception {
-    log(
-        new FileBasedLog() {
-          @Override
-          public LogEntry get(long index) {
-            applyingIndex = recovered ? applyingIndex : index;
-            return super.get(index);
-          }
-        });
-    log().init(environment.getDataDirectory().toString(), null);
+    log(fileLog);
+    fileLog.init(environment.getDataDirectory().toString(), null);
     super.start();
     environment.getObserver().reportRecovered(readState());
     recovered = true;
@@ -186,7 +188,7 @@ final class ObservedRaft extends RAFT implements StateMachine {
     long startIndex = Math.max(1, snapshot == null ? firstIndex : firstIndex + 1);
     List<io.crashpoint.trace.LogEntry> entries = new ArrayList<>();
     for (long index = startIndex; index <= lastAppended(); index++) {
-      LogEntry entry = log().get(index);
+      LogEntry entry = readEntry(index);
       if (entry != null) {
         byte[] command =
             entry.length() == 0
@@ -218,8 +220,16 @@ final class ObservedRaft extends RAFT implements StateMachine {
         values.getDigest());
   }
 
-  private long readTerm(long index) {
-    LogEntry entry = log().get(index);
+  /**
+   * {@link FileBasedLog#get} returns null after an I/O error, which would be read back as a hole.
+   */
+  private @Nullable LogEntry readEntry(long index) throws IOException {
+    Object storage = Util.getField(Util.getField(FileBasedLog.class, "logEntryStorage"), fileLog);
+    return ((LogEntryStorage) storage).getLogEntry(index);
+  }
+
+  private long readTerm(long index) throws IOException {
+    LogEntry entry = readEntry(index);
     return entry == null ? 0 : entry.term();
   }
 

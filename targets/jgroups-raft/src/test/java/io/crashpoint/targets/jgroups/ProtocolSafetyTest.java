@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jgroups.Address;
 import org.jgroups.EmptyMessage;
 import org.jgroups.Event;
@@ -31,6 +32,7 @@ class ProtocolSafetyTest {
   private final List<RealMember> members = new ArrayList<>();
   private final List<Message> sentMessages = new ArrayList<>();
   private List<RealMember> connectedMembers = List.of();
+  private Consumer<Message> transport = this::deliverMessage;
   private long viewCount;
   private RealMember memberA;
   private RealMember memberB;
@@ -119,8 +121,32 @@ class ProtocolSafetyTest {
         .allMatch(raft -> raft.isLeader() && raft.currentTerm() == 2);
   }
 
+  @Test
+  void j24ElectsASecondLeaderWithAVoteOfAnEarlierTerm() {
+    // B's vote arrives in A's second round, whose request B does not receive.
+    List<Message> delayedVotes = new ArrayList<>();
+    transport =
+        message -> {
+          if (message.getSrc().equals(memberB.raft.getAddress())) {
+            delayedVotes.add(message);
+            connectedMembers = List.of(memberA);
+          } else {
+            delayedVotes.forEach(this::deliverMessage);
+            delayedVotes.clear();
+            deliverMessage(message);
+          }
+        };
+    installView(memberA, memberB);
+    transport = this::deliverMessage;
+    installView(memberB);
+    installView(memberB, memberC);
+
+    assertThat(List.of(memberA.raft, memberB.raft))
+        .allMatch(raft -> raft.isLeader() && raft.currentTerm() == 2);
+  }
+
   private RealMember startMember(String name) throws Exception {
-    RealMember member = new RealMember(directory, name, this::deliverMessage);
+    RealMember member = new RealMember(directory, name, message -> transport.accept(message));
     members.add(member);
     return member;
   }
