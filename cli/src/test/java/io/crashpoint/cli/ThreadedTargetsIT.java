@@ -10,6 +10,7 @@ import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
@@ -89,6 +90,31 @@ class ThreadedTargetsIT {
         .singleElement()
         .asString()
         .contains("write of metadata.raft");
+  }
+
+  @Test
+  void attributesNothingToAFileThatAMaskTreatsAsSynced() {
+    Build build = loadBuild("jgroups-raft");
+    Scenario scenario =
+        build
+            .createScenario(
+                ConfigReader.parse(
+                    "scenario",
+                    """
+                cluster: {voters: 1, spares: 0}
+                steps:
+                  - write: 3
+                  - snapshot: A
+                  - wait: 100ms
+                  - crash: {nodes: A, loss: size-before-data}
+                """))
+            .withMasks(List.of(Mask.createSyncedFiles("metadata.raft")));
+    RunOutcome outcome = Simulation.runScenario(build.target(), scenario, RunListener.NONE);
+
+    assertThat(Attributor.findCauses(build.target(), scenario, outcome))
+        .extracting(Cause::summary)
+        .isNotEmpty()
+        .noneMatch(summary -> summary.contains("metadata.raft"));
   }
 
   @Test

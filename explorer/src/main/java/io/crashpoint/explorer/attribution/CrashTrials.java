@@ -9,11 +9,13 @@ import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.fault.FileRoles;
 import io.crashpoint.simulator.node.IsolatedNode;
 import io.crashpoint.trace.Event;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -71,7 +73,14 @@ final class CrashTrials {
 
   private @Nullable Symptom runRecovery(
       Checkpoint checkpoint, FaultEffect crash, List<LostEffect> keptEffects) {
-    DiskImage image = checkpoint.disk().createImage(getModel(crash), crash.loss(), keptEffects);
+    List<LostEffect> kept = new ArrayList<>(keptEffects);
+    List<Mask> masks = history.listMasks(checkpoint);
+    if (!masks.isEmpty()) {
+      listLostEffects(checkpoint, crash).stream()
+          .filter(effect -> masks.contains(Mask.createSyncedFiles(getRole(effect))))
+          .forEach(kept::add);
+    }
+    DiskImage image = checkpoint.disk().createImage(getModel(crash), crash.loss(), kept);
     RecoveryObligation obligation = checkpoint.obligation();
     // Consecutive checkpoints often differ only in their obligation.
     if (lastRecovery == null || lastFingerprint != image.getFingerprint()) {

@@ -12,6 +12,7 @@ import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.fault.CrashPoint;
@@ -45,6 +46,7 @@ final class NodeHistory implements RunListener {
   private final LoadedTarget target;
   private final Violation violation;
   private final long maxSnapshotCount;
+  private final List<Mask> masks;
   private final ArrayDeque<Checkpoint> checkpoints = new ArrayDeque<>();
   private final ArrayDeque<Checkpoint> snapshotCheckpoints = new ArrayDeque<>();
   private final Map<String, NodeAction> creations = new HashMap<>();
@@ -80,10 +82,12 @@ final class NodeHistory implements RunListener {
   private boolean powerLostAfterSave;
   private long eventCount;
   private int incarnation;
+  private int firstUnmaskedIncarnation = Integer.MAX_VALUE;
 
   NodeHistory(LoadedTarget target, Scenario scenario, Violation violation) {
     this.target = target;
     this.violation = violation;
+    masks = scenario.masks();
     maxSnapshotCount =
         1 + MAX_SNAPSHOT_BYTES / (1 + scenario.settings().getLong(Setting.SNAPSHOT_BYTES));
   }
@@ -95,7 +99,15 @@ final class NodeHistory implements RunListener {
       finishCall();
       lastPoint = point;
       nextCall = NodeAction.captureCall(target, point, eventCount);
+      if (!masks.isEmpty() && masks.contains(Mask.createUnmasking(point.address()))) {
+        firstUnmaskedIncarnation = Math.min(firstUnmaskedIncarnation, incarnation);
+      }
     }
+  }
+
+  /** Returns the masks that apply to a crash at {@code checkpoint}. */
+  List<Mask> listMasks(Checkpoint checkpoint) {
+    return checkpoint.incarnation() < firstUnmaskedIncarnation ? masks : List.of();
   }
 
   @Override
