@@ -1,5 +1,19 @@
 package io.crashpoint.targets.sofajraft;
 
+import org.rocksdb.WriteOptions;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import java.nio.file.StandardCopyOption;
+import com.alipay.sofa.jraft.util.Utils;
+import com.alipay.sofa.jraft.storage.impl.LogManagerImpl;
+import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.option.LogManagerOptions;
+import com.alipay.sofa.jraft.error.RaftException;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.core.NodeMetrics;
+import com.alipay.sofa.jraft.core.FSMCallerImpl;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.Status;
@@ -137,12 +151,56 @@ class DataLossTest {
   }
 
   @Test
+  void s10DeletesItsVoteFileAfterAFailedRename() throws Exception {
+    openVoteStore().setTermAndVotedFor(7, SofaConversions.createPeer(1));
+    Path voteFile = directory.resolve("raft_meta");
+    // The rename of a directory over a file fails: with ENOTDIR here, with EIO in a finding.
+    Path temporary = Files.createDirectory(directory.resolve("raft_meta.tmp"));
+    assertThatIOException()
+        .isThrownBy(() -> Files.move(temporary, voteFile, StandardCopyOption.ATOMIC_MOVE));
+    assertThat(openVoteStore().getTerm()).isEqualTo(7);
+
+    Utils.atomicMoveFile(temporary.toFile(), voteFile.toFile(), true);
+    // Undoes the fallback's second call, which gives the state of a kill before it.
+    Files.move(voteFile, temporary);
+    assertThat(openVoteStore().getTerm()).isZero();
+  }
+
+  @Test
   void s11StartsWithoutASnapshotThatItCannotRead() throws Exception {
     copySnapshot(openSnapshots(), 9, session -> {});
     Path metadata = directory.resolve("snapshot_9/__raft_snapshot_meta");
     Files.delete(metadata);
     Files.createDirectory(metadata);
     assertThat(openSnapshots().open()).isNull();
+  }
+
+  @Test
+  void s12AcknowledgesARepeatedAppendWhoseWriteFailed() throws Exception {
+    RocksDBLogStorage log = new RocksDBLogStorage(directory.toString(), new RaftOptions());
+    LogManager manager = openLogManager(log);
+    PrivateMembers members = new PrivateMembers(RocksDBLogStorage.class, log);
+    // RocksDB fails a synced write without a write-ahead log, as it does after an I/O error.
+    members.readField("writeOptions", WriteOptions.class).setDisableWAL(true);
+    Lock storageLock = members.readField("writeLock", Lock.class);
+    CompletableFuture<Status> firstAppend;
+    CompletableFuture<Status> repeatedAppend;
+    storageLock.lock();
+    try {
+      firstAppend = appendFirstEntry(manager);
+      repeatedAppend = appendFirstEntry(manager);
+    } finally {
+      storageLock.unlock();
+    }
+    assertThat(firstAppend.get().getRaftError()).isEqualTo(RaftError.EIO);
+    assertThat(repeatedAppend.get().isOk()).isTrue();
+    manager.shutdown();
+    manager.join();
+    log.shutdown();
+
+    log = openLog(new ConfigurationManager());
+    assertThat(log.getLastLogIndex()).isZero();
+    log.shutdown();
   }
 
   @Test
@@ -186,6 +244,40 @@ class DataLossTest {
     entry.setPeers(List.of(SofaConversions.createPeer(3)));
     log.appendEntry(entry);
     return entry;
+  }
+
+  private static CompletableFuture<Status> appendFirstEntry(LogManager manager) {
+    LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_NO_OP);
+    entry.setId(new LogId(1, 1));
+    CompletableFuture<Status> result = new CompletableFuture<>();
+    manager.appendEntries(
+        new ArrayList<>(List.of(entry)),
+        new LogManager.StableClosure() {
+          @Override
+          public void run(Status status) {
+            result.complete(status);
+          }
+        });
+    return result;
+  }
+
+  private static LogManager openLogManager(RocksDBLogStorage log) {
+    LogManagerOptions options = new LogManagerOptions();
+    options.setGroupId("group");
+    options.setLogStorage(log);
+    options.setConfigurationManager(new ConfigurationManager());
+    options.setRaftOptions(new RaftOptions());
+    options.setNodeMetrics(new NodeMetrics(false));
+    options.setFsmCaller(
+        new FSMCallerImpl() {
+          @Override
+          public boolean onError(RaftException error) {
+            return true; // The library's method only queues the error for another thread.
+          }
+        });
+    LogManager manager = new LogManagerImpl();
+    assertThat(manager.init(options)).isTrue();
+    return manager;
   }
 
   private RocksDBLogStorage openLog(ConfigurationManager configurations) {
