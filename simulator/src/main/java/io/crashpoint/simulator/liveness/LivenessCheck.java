@@ -113,12 +113,15 @@ public final class LivenessCheck {
 
   /** Returns the virtual time within which the cluster must have made progress. */
   long getBoundMicros() {
-    long blockedMicros =
-        context.startedSteps().getSteps().stream()
-            .mapToLong(LivenessCheck::getBlockedMicros)
-            .max()
-            .orElse(0);
-    return context.getRecoveryBoundMicros() + blockedMicros + getBacklogMicros();
+    return context.getRecoveryBoundMicros() + getBlockedMicros() + getBacklogMicros();
+  }
+
+  /** Returns how long the started steps may still hold up tasks or messages. */
+  long getBlockedMicros() {
+    return context.startedSteps().getSteps().stream()
+        .mapToLong(LivenessCheck::getBlockedMicros)
+        .max()
+        .orElse(0);
   }
 
   /** Returns how long {@code step} may still hold up tasks or messages when faults end. */

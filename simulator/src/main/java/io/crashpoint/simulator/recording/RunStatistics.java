@@ -235,6 +235,11 @@ public final class RunStatistics {
     work = runWork;
   }
 
+  /** Returns the number of events other than heartbeats and timers. */
+  public long getActiveEventCount() {
+    return eventCount - idleEventCount;
+  }
+
   public long getCrashCount() {
     return crashCount;
   }

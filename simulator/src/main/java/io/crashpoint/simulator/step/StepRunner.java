@@ -50,7 +50,7 @@ public final class StepRunner {
     progressSteps = new ProgressSteps(context, cluster, clients, validator, monitor);
     faultSteps = new FaultSteps(cluster);
     lifecycleSteps = new LifecycleSteps(context, cluster, clients);
-    voterChangeSteps = new VoterChangeSteps(context, cluster, validator, monitor);
+    voterChangeSteps = new VoterChangeSteps(context, cluster, clients, recorder, monitor);
   }
 
   public void runStep(Step step, int stepIndex) {

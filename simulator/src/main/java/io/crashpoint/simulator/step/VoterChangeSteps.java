@@ -1,5 +1,8 @@
 package io.crashpoint.simulator.step;
 
+import io.crashpoint.simulator.workload.Clients;
+import io.crashpoint.simulator.recording.Recorder;
+import io.crashpoint.simulator.liveness.IdleVoterChangeCheck;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.ChangeStage;
 import io.crashpoint.scenario.step.Nodes;
@@ -19,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class VoterChangeSteps {
   private final RunContext context;
   private final Cluster cluster;
+  private final Clients clients;
+  private final Recorder recorder;
   private final TraceValidator validator;
   private final ScriptMonitor monitor;
 
@@ -26,10 +31,12 @@ final class VoterChangeSteps {
   private long removedNodes;
 
   VoterChangeSteps(
-      RunContext context, Cluster cluster, TraceValidator validator, ScriptMonitor monitor) {
+      RunContext context, Cluster cluster, Clients clients, Recorder recorder, ScriptMonitor monitor) {
     this.context = context;
     this.cluster = cluster;
-    this.validator = validator;
+    this.clients = clients;
+    this.recorder = recorder;
+    validator = recorder.getValidator();
     this.monitor = monitor;
   }
 
@@ -114,15 +121,22 @@ final class VoterChangeSteps {
                 || (appendOnly && hasLeaderOtherVoters(previousVoters))
                 || (stage == ChangeStage.FIRST_COMMITTED
                     && cluster.getSavedVoters() != previousVoters);
+    IdleVoterChangeCheck idleCheck = new IdleVoterChangeCheck(context, cluster, clients, recorder);
     context
         .queue()
         .repeatUntil(
-            () -> requestChange(voters),
+            () -> {
+              idleCheck.sampleActivity();
+              requestChange(voters);
+            },
             context.getMicros(Setting.HEARTBEAT_INTERVAL),
             () -> reached.getAsBoolean() || (appendOnly && cluster.getLeader() == null),
             appendOnly
                 ? context.getElectionTimeouts(1)
                 : context.getElectionTimeouts(8) + context.getSnapshotTimeMicros());
+    if (!appendOnly) {
+      idleCheck.requireCompletion(reached, () -> requestChange(voters));
+    }
     if (reached.getAsBoolean()) {
       return null;
     }

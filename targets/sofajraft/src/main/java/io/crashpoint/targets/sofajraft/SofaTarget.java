@@ -46,7 +46,8 @@ public final class SofaTarget implements Target {
         Capability.IO_ERROR_HANDLING,
         Capability.STATE_MACHINE_ERROR_HANDLING,
         Capability.CLEAN_STOP,
-        Capability.WALL_CLOCK_JUMPS);
+        Capability.WALL_CLOCK_JUMPS,
+        Capability.STEADY_STATE);
   }
 
   @Override

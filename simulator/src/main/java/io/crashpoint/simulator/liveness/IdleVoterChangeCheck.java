@@ -1,0 +1,94 @@
+package io.crashpoint.simulator.liveness;
+
+import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.simulator.cluster.Cluster;
+import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.recording.Recorder;
+import io.crashpoint.simulator.recording.RunStatistics;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.simulator.workload.Clients;
+import io.crashpoint.target.Capability;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Requires a voter change that an idle cluster without faults has left incomplete. The next write
+ * could complete it, so the end of the run would not show the stall.
+ */
+public final class IdleVoterChangeCheck {
+  private static final int IDLE_ELECTION_TIMEOUTS = 4;
+
+  private final RunContext context;
+  private final Cluster cluster;
+  private final RunStatistics statistics;
+  private final LivenessCheck liveness;
+  private final FaultMonitor faults;
+  private long activeEventCount = -1;
+  private long lastActivityMicros;
+
+  /** Must be created before the change is first requested. */
+  public IdleVoterChangeCheck(
+      RunContext context, Cluster cluster, Clients clients, Recorder recorder) {
+    this.context = context;
+    this.cluster = cluster;
+    statistics = recorder.getStatistics();
+    liveness = new LivenessCheck(context, cluster, clients, recorder);
+    faults = new FaultMonitor(context, cluster);
+  }
+
+  /** Records the current time if any event but a heartbeat or a timer followed the last call. */
+  public void sampleActivity() {
+    if (statistics.getActiveEventCount() != activeEventCount) {
+      activeEventCount = statistics.getActiveEventCount();
+      lastActivityMicros = context.queue().getNowMicros();
+    }
+  }
+
+  /**
+   * If the cluster is idle without faults, repeats {@code request} until {@code completed} holds or
+   * a fault occurs. Otherwise it does not affect the run.
+   */
+  public void requireCompletion(BooleanSupplier completed, Runnable request) {
+    sampleActivity();
+    if (completed.getAsBoolean()
+        || !context.target().getTarget().getCapabilities().contains(Capability.STEADY_STATE)
+        || !isIdle()
+        || !isFaultFree()) {
+      return;
+    }
+    long timeoutMicros = liveness.getBoundMicros();
+    cluster.setSettling(true);
+    if (!liveness.waitUntil(
+        () -> completed.getAsBoolean() || !faults.isFaultFree(), request, timeoutMicros)) {
+      liveness.failNode(
+          cluster.getLeader(),
+          "the requested voter change did not commit in an idle cluster",
+          liveness.describeWaitEnd(timeoutMicros));
+    }
+    cluster.setSettling(false);
+  }
+
+  /** An injected pause or stall must not explain the lack of activity. */
+  private boolean isIdle() {
+    return context.queue().getNowMicros() - lastActivityMicros
+        > context.getElectionTimeouts(IDLE_ELECTION_TIMEOUTS)
+            + context.getMicros(Setting.DISK_STALL)
+            + liveness.getBlockedMicros();
+  }
+
+  /** A node that lost its disk may wait for a write before it counts in a quorum. */
+  private boolean isFaultFree() {
+    List<ClusterNode> nodes = cluster.selectNodes(Nodes.ALL);
+    return faults.isFaultFree()
+        && cluster.getLeader() != null
+        && nodes.stream()
+            .allMatch(
+                node -> node.isRunning() && !node.wasDiskReplaced() && isConnected(node, nodes));
+  }
+
+  private boolean isConnected(ClusterNode node, List<ClusterNode> peers) {
+    return peers.stream()
+        .allMatch(peer -> cluster.getNetwork().isConnected(node.getId(), peer.getId()));
+  }
+}
