@@ -1,5 +1,7 @@
 package io.crashpoint.sandbox.concurrent;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.crashpoint.sandbox.threads.StaticFields;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +10,7 @@ public final class ProcessState extends StaticFields {
   /** The index of this class among those with static fields per incarnation. */
   public static final int INDEX = 0;
 
+  final Map<String, String> properties = new HashMap<>();
   int unnamedThreadCount;
   SimulatedThread.@Nullable UncaughtExceptionHandler defaultExceptionHandler;
 

@@ -1,6 +1,6 @@
 package io.crashpoint.sandbox.rewriting;
 
-import io.crashpoint.sandbox.files.DirectoryProperties;
+import io.crashpoint.sandbox.concurrent.SystemProperties;
 import io.crashpoint.sandbox.files.FileCalls;
 import io.crashpoint.sandbox.files.PathCalls;
 import io.crashpoint.sandbox.files.PermissionCalls;
@@ -100,7 +100,6 @@ final class Replacements {
   private static final Map<String, String> METHODS =
       indexMethods(
           ClockCalls.class,
-          DirectoryProperties.class,
           FileCalls.class,
           HashCodes.class,
           OrderedCollections.class,
@@ -108,7 +107,8 @@ final class Replacements {
           PermissionCalls.class,
           ProcessCalls.class,
           SimulatedRandom.class,
-          StreamCalls.class);
+          StreamCalls.class,
+          SystemProperties.class);
 
   private Replacements() {}
 

@@ -95,6 +95,13 @@ public final class ThreadedLibrary {
     }
   }
 
+  public static void useProperty(Path directory, Consumer<Object> log) {
+    System.setProperty("fake.size", "own");
+    log.accept("set");
+    log.accept(System.clearProperty("fake.size"));
+    log.accept(System.getProperty("fake.size", "cleared"));
+  }
+
   public static void retryTwice(Path directory, Consumer<Object> log) {
     startThread("retry", () -> retryAppend(2));
   }

@@ -66,6 +66,20 @@ class NodeThreadsTest {
   }
 
   @Test
+  void parallelRunDoesNotChangeAPropertyThatTheNodeHasSet() {
+    logger =
+        value -> {
+          log.add(value);
+          if (value.equals("set")) {
+            System.setProperty("fake.size", "other");
+          }
+        };
+    runProgram(SIMULATED, "useProperty", WAIT);
+
+    assertThat(log).containsExactly("set", "own", "cleared");
+  }
+
+  @Test
   void eachIncarnationHasItsOwnStaticFields() {
     runProgram(SIMULATED, "countStarts", "steps: [{wait: 1s}, {crash: {nodes: A}}, {wait: 5s}]");
 

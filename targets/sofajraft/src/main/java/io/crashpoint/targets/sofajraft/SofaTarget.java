@@ -102,6 +102,10 @@ public final class SofaTarget implements Target {
   @Override
   public TargetNode startNode(NodeEnvironment environment) throws IOException {
     NodeSettings settings = environment.getSettings();
+    // The buffer of a chunk grows in steps of this size, and each step copies it. At the default of
+    // 1 KiB, one chunk of 20 MB copies 200 GB.
+    System.setProperty(
+        "jraft.byte_buf.size", String.valueOf(Math.max(1024, settings.snapshotChunkBytes() / 2)));
     int timeoutMillis = Math.toIntExact(settings.electionTimeoutMillis());
     NodeOptions options = new NodeOptions();
     options.setElectionTimeoutMs(timeoutMillis);
