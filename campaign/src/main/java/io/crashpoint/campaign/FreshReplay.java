@@ -1,5 +1,6 @@
 package io.crashpoint.campaign;
 
+import java.lang.management.ManagementFactory;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;
@@ -82,6 +83,9 @@ public final class FreshReplay {
             "-Dsun.misc.unsafe.memory.access=allow",
             "-XX:-OmitStackTraceInFastThrow",
             "-XX:-UsePerfData"));
+    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(option -> option.startsWith("--add-opens="))
+        .forEach(command::add);
     command.add("-Xmx" + Runtime.getRuntime().maxMemory());
     String classArchive = System.getProperty("crashpoint.archive");
     if (classArchive != null) {

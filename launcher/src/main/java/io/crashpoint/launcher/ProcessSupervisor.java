@@ -36,7 +36,8 @@ public final class ProcessSupervisor implements AutoCloseable {
   private static final Pattern TUNING_OPTION =
       Pattern.compile(
           "-XX:(Tier4\\w+=.*|\\w*Inline\\w+=.*|[+-]UseTransparentHugePages)"
-              + "|--(add-exports|enable-native-access)=.*|-Dsun.misc.unsafe.memory.access=.*");
+              + "|--(add-exports|add-opens|enable-native-access)=.*"
+ + "|-Dsun.misc.unsafe.memory.access=.*");
 
   private static final class Child {
     final String role;

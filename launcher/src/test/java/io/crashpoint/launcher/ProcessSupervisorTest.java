@@ -46,6 +46,12 @@ class ProcessSupervisorTest {
     }
   }
 
+  @Test
+  void childJvmOpensThePackagesThatThisOneOpens() {
+    assertThat(ProcessSupervisor.createJavaCommand(List.of(), "Main", List.of()))
+        .contains("--add-opens=java.base/java.util=ALL-UNNAMED");
+  }
+
   private ProcessHandle waitForOtherPid(long previousPid) throws Exception {
     File file = directory.resolve("processes.json").toFile();
     for (int attempt = 0; attempt < 1200; attempt++) {

@@ -74,6 +74,10 @@ final class FailureClassifier {
     if (exception instanceof InvalidSettingException badInput) {
       throw badInput;
     }
+    if (findLinkageError(exception) instanceof ExceptionInInitializerError) {
+      throw new IllegalStateException(
+          "a static initializer of the target failed: " + findRootCause(exception), exception);
+    }
     throw new IllegalStateException(
         "the target's jars are incomplete or do not match (--library replaces every library jar): "
             + findLinkageError(exception),

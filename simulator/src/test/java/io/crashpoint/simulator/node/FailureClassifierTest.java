@@ -33,6 +33,14 @@ class FailureClassifierTest {
   }
 
   @Test
+  void failedInitializerIsAnErrorThatNamesItsCause() {
+    Error error = new ExceptionInInitializerError(new IllegalAccessException("not opened"));
+
+    assertThatThrownBy(() -> reportFailure(error))
+        .hasMessageContainingAll("a static initializer", "not opened");
+  }
+
+  @Test
   void missingHostDirectoryIsAnErrorOfTheRun() {
     assertThatThrownBy(
             () -> reportFailure(new IllegalStateException(new NoSuchFileException("/tmp/spill"))))
