@@ -13,7 +13,6 @@ library:
   filter_before_copy_remote: false
   max_entries_size: 1024
   replicator_pipeline: true
-  sync_meta: true
 steps:
   - elect: all
   - write: 1

@@ -1,6 +1,5 @@
 package io.crashpoint.campaign;
 
-import java.lang.management.ManagementFactory;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;
@@ -11,6 +10,7 @@ import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -37,7 +37,7 @@ public final class ProcessSupervisor implements AutoCloseable {
       Pattern.compile(
           "-XX:(Tier4\\w+=.*|\\w*Inline\\w+=.*|[+-]UseTransparentHugePages)"
               + "|--(add-exports|add-opens|enable-native-access)=.*"
- + "|-Dsun.misc.unsafe.memory.access=.*");
+              + "|-Dsun.misc.unsafe.memory.access=.*");
 
   private static final class Child {
     final String role;

@@ -52,7 +52,8 @@ public enum Capability {
   PROGRESS_WITH_MAJORITY,
   /**
    * Without faults, a leader stays in office, the snapshot interval takes effect, and a request for
-   * a snapshot, a leadership transfer or a voter change is carried out if it is repeated, with no further write.
+   * a snapshot, a leadership transfer or a voter change is carried out if it is repeated, with no
+   * further write.
    */
   STEADY_STATE
 }

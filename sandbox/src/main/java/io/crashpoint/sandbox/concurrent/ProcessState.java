@@ -1,8 +1,8 @@
 package io.crashpoint.sandbox.concurrent;
 
+import io.crashpoint.sandbox.threads.StaticFields;
 import java.util.HashMap;
 import java.util.Map;
-import io.crashpoint.sandbox.threads.StaticFields;
 import org.jspecify.annotations.Nullable;
 
 /** The JDK's own static fields that a target can change, for one incarnation. */

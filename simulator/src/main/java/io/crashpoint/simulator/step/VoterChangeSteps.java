@@ -1,8 +1,5 @@
 package io.crashpoint.simulator.step;
 
-import io.crashpoint.simulator.workload.Clients;
-import io.crashpoint.simulator.recording.Recorder;
-import io.crashpoint.simulator.liveness.IdleVoterChangeCheck;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.ChangeStage;
 import io.crashpoint.scenario.step.Nodes;
@@ -10,7 +7,10 @@ import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.liveness.IdleVoterChangeCheck;
+import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.simulator.workload.Clients;
 import io.crashpoint.target.Capability;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Configuration;
@@ -31,7 +31,11 @@ final class VoterChangeSteps {
   private long removedNodes;
 
   VoterChangeSteps(
-      RunContext context, Cluster cluster, Clients clients, Recorder recorder, ScriptMonitor monitor) {
+      RunContext context,
+      Cluster cluster,
+      Clients clients,
+      Recorder recorder,
+      ScriptMonitor monitor) {
     this.context = context;
     this.cluster = cluster;
     this.clients = clients;

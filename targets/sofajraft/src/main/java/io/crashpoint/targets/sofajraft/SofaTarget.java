@@ -75,15 +75,13 @@ public final class SofaTarget implements Target {
     return new LogRetention(0, 64 << 20, false);
   }
 
-  /** The library's default for {@code sync_meta} is false, which promises no durable vote. */
   @Override
   public SortedMap<String, List<String>> getSettingChoices() {
     return new TreeMap<>(
         Map.of(
             "replicator_pipeline", List.of("true", "true", "false"),
             "max_entries_size", List.of("1024", "1", "8"),
-            "filter_before_copy_remote", List.of("false", "false", "true"),
-            "sync_meta", List.of("true")));
+            "filter_before_copy_remote", List.of("false", "false", "true")));
   }
 
   @Override
@@ -126,7 +124,6 @@ public final class SofaTarget implements Target {
     raftOptions.setMaxByteCountPerRpc(settings.snapshotChunkBytes());
     raftOptions.setReplicatorPipeline(settings.isLibraryEnabled("replicator_pipeline"));
     raftOptions.setMaxEntriesSize(settings.getLibraryInteger("max_entries_size", 1));
-    raftOptions.setSyncMeta(settings.isLibraryEnabled("sync_meta"));
     raftOptions.setDisruptorBufferSize(QUEUE_CAPACITY);
     return new SofaNode(environment, options);
   }
