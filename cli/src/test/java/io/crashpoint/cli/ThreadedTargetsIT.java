@@ -6,6 +6,7 @@ import io.crashpoint.campaign.Build;
 import io.crashpoint.explorer.attribution.Attributor;
 import io.crashpoint.explorer.finding.Cause;
 import io.crashpoint.model.Violation;
+import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
@@ -68,12 +69,9 @@ class ThreadedTargetsIT {
 
   @Test
   void attributesAZeroedVoteToItsWriteInsideTheWindowOfAnotherBug() {
-    Build build = loadBuild("jgroups-raft");
     Scenario scenario =
-        build.createScenario(
-            ConfigReader.parse(
-                "scenario",
-                """
+        createJGroupsScenario(
+            """
                 cluster: {voters: 1, spares: 0}
                 steps:
                   - write: 3
@@ -82,11 +80,9 @@ class ThreadedTargetsIT {
                 addressed_faults:
                   - {node: A, incarnation: 1, phase: leader, role: state_snapshot.raft, call: write,
                     occurrence: 1, kind: power-loss, loss: size-before-data}
-                """));
-    RunOutcome outcome = Simulation.runScenario(build.target(), scenario, RunListener.NONE);
+                """);
 
-    assertThat(Attributor.findCauses(build.target(), scenario, outcome))
-        .extracting(Cause::summary)
+    assertThat(summarizeCauses(scenario))
         .singleElement()
         .asString()
         .contains("write of metadata.raft");
@@ -94,37 +90,52 @@ class ThreadedTargetsIT {
 
   @Test
   void attributesNothingToAFileThatAMaskTreatsAsSynced() {
-    Build build = loadBuild("jgroups-raft");
     Scenario scenario =
-        build
-            .createScenario(
-                ConfigReader.parse(
-                    "scenario",
-                    """
+        createJGroupsScenario(
+                """
                 cluster: {voters: 1, spares: 0}
                 steps:
                   - write: 3
                   - snapshot: A
                   - wait: 100ms
                   - crash: {nodes: A, loss: size-before-data}
-                """))
+                """)
             .withMasks(List.of(Mask.createSyncedFiles("metadata.raft")));
-    RunOutcome outcome = Simulation.runScenario(build.target(), scenario, RunListener.NONE);
 
-    assertThat(Attributor.findCauses(build.target(), scenario, outcome))
-        .extracting(Cause::summary)
+    assertThat(summarizeCauses(scenario))
         .isNotEmpty()
         .noneMatch(summary -> summary.contains("metadata.raft"));
   }
 
   @Test
-  void sendsFewCopiesOfALargeSnapshotToASlowFollower() {
-    Build build = loadBuild("jgroups-raft");
+  void namesTheWriteWhoseSlowSyncACrashInterrupted() {
     Scenario scenario =
-        build.createScenario(
-            ConfigReader.parse(
-                "scenario",
-                """
+        createJGroupsScenario(
+            """
+                cluster: {voters: 1, spares: 0}
+                traffic: {value_bytes: 8KiB}
+                steps:
+                  - elect: A
+                  - burst: {count: 8, nodes: A}
+                  - wait: 100ms
+                  - crash: {nodes: A, loss: zero-tail}
+                addressed_faults:
+                  - {node: A, incarnation: 1, phase: leader, role: entries.raft, call: sync,
+                    occurrence: 1, kind: slow-call, downtime: 1s}
+                """);
+
+    assertThat(summarizeCauses(scenario))
+        .singleElement()
+        .asString()
+        .contains("write of entries.raft")
+        .doesNotContain("by formatting");
+  }
+
+  @Test
+  void sendsFewCopiesOfALargeSnapshotToASlowFollower() {
+    Scenario scenario =
+        createJGroupsScenario(
+            """
                 snapshot: {bytes: 10MB}
                 steps:
                   - write: 3
@@ -135,16 +146,17 @@ class ThreadedTargetsIT {
                   - heal: B
                   - crash: {nodes: B, kind: slow-call, phase: install, at_call: 1, downtime: 1200ms}
                   - catch_up: B
-                """));
+                """);
     List<Event> snapshots = new ArrayList<>();
-    build.collectEvidence(
-        scenario,
-        (node, incarnation, sequence, event) -> {
-          if (event instanceof Event.MessageReceived received
-              && received.message().kind() == Message.Kind.SNAPSHOT_CHUNK) {
-            snapshots.add(event);
-          }
-        });
+    loadBuild("jgroups-raft")
+        .collectEvidence(
+            scenario,
+            (node, incarnation, sequence, event) -> {
+              if (event instanceof Event.MessageReceived received
+                  && received.message().kind() == Message.Kind.SNAPSHOT_CHUNK) {
+                snapshots.add(event);
+              }
+            });
 
     // One copy for each heartbeat interval of the slow call would be 24.
     assertThat(snapshots).hasSizeBetween(1, 12);
@@ -154,12 +166,9 @@ class ThreadedTargetsIT {
   @ParameterizedTest
   @ValueSource(ints = {5, 6, 7})
   void reportsNoHoleAfterAnErrorInTheReadBack(int occurrence) {
-    Build build = loadBuild("jgroups-raft");
     Scenario scenario =
-        build.createScenario(
-            ConfigReader.parse(
-                "scenario",
-                """
+        createJGroupsScenario(
+            """
                 cluster: {voters: 1, spares: 0}
                 steps:
                   - write: 1
@@ -170,11 +179,22 @@ class ThreadedTargetsIT {
                   - {node: A, incarnation: 2, phase: recovery, role: entries.raft, call: read,
                     occurrence: %d, kind: eio}
                 """
-                    .formatted(occurrence)));
-    RunOutcome outcome = Simulation.runScenario(build.target(), scenario, RunListener.NONE);
+                .formatted(occurrence));
+    RunOutcome outcome =
+        Simulation.runScenario(loadBuild("jgroups-raft").target(), scenario, RunListener.NONE);
 
     assertThat(outcome.violation()).isNull();
     assertThat(outcome.unreachedFaultCount()).isZero();
+  }
+
+  private static Scenario createJGroupsScenario(String text) {
+    return loadBuild("jgroups-raft").createScenario(ConfigReader.parse("scenario", text));
+  }
+
+  private static List<String> summarizeCauses(Scenario scenario) {
+    LoadedTarget target = loadBuild("jgroups-raft").target();
+    RunOutcome outcome = Simulation.runScenario(target, scenario, RunListener.NONE);
+    return Attributor.findCauses(target, scenario, outcome).stream().map(Cause::summary).toList();
   }
 
   private static Build loadBuild(String target) {

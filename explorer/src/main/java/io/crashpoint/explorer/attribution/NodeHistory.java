@@ -43,6 +43,9 @@ final class NodeHistory implements RunListener {
   /** No relative path starts with this. */
   private static final String REPLACED_PREFIX = "/";
 
+  /** Marks the write that a file's last sync covers, since a crash can interrupt a slow sync. */
+  private static final String SYNCED_PREFIX = "//";
+
   private final LoadedTarget target;
   private final Violation violation;
   private final long maxSnapshotCount;
@@ -286,7 +289,10 @@ final class NodeHistory implements RunListener {
       }
     } else if (!failed) {
       switch (call.kind()) {
-        case SYNC, DATA_SYNC -> setFirstWrite(call.path(), null);
+        case SYNC, DATA_SYNC -> {
+          setFirstWrite(SYNCED_PREFIX + call.path(), firstWrites.get(call.path()));
+          setFirstWrite(call.path(), null);
+        }
         case SYNC_DIRECTORY -> {}
         case RENAME -> trackRename(action, call);
         case CREATE, CREATE_DIRECTORY -> {
@@ -352,7 +358,9 @@ final class NodeHistory implements RunListener {
     Map<String, NodeAction> writes = checkpoint.firstWrites();
     NodeAction write =
         writes.getOrDefault(effect.path(), writes.get(REPLACED_PREFIX + effect.path()));
-    return write != null ? write : restoredWrites.get(effect.path());
+    return write != null
+        ? write
+        : restoredWrites.getOrDefault(effect.path(), writes.get(SYNCED_PREFIX + effect.path()));
   }
 
   /** Returns the last write to a file with {@code role} before {@code end}, or null. */
