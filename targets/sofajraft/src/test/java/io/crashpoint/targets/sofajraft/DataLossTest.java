@@ -238,6 +238,23 @@ class DataLossTest {
     log.shutdown();
   }
 
+  @Test
+  void s21LoadsAConfigurationThatAnInstallHadDiscarded() {
+    RocksDBLogStorage log = openLog(new ConfigurationManager());
+    LogEntry discarded = appendConfiguration(log);
+    log.reset(1);
+    LogEntry replacement = new LogEntry(EntryType.ENTRY_TYPE_DATA);
+    replacement.setId(new LogId(1, 2));
+    log.appendEntries(List.of(replacement));
+    log.shutdown();
+
+    ConfigurationManager configurations = new ConfigurationManager();
+    log = openLog(configurations);
+    assertThat(log.getEntry(1).getId()).isEqualTo(replacement.getId());
+    assertThat(configurations.getLastConfiguration().getId()).isEqualTo(discarded.getId());
+    log.shutdown();
+  }
+
   private static LogEntry appendConfiguration(RocksDBLogStorage log) {
     LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_CONFIGURATION);
     entry.setId(new LogId(1, 1));
