@@ -37,6 +37,7 @@ public final class LivenessCheck {
   static final String LIVELOCK_DETAIL =
       " before a livelock without faults exhausted the run's work budget";
 
+  private static final String LAGGING_NODE_PROBLEM = "the node did not apply a saved write";
   private static final int QUORUM_ATTEMPT_COUNT = 10;
 
   private static final int SYNCS_PER_ENTRY = 10;
@@ -81,7 +82,7 @@ public final class LivenessCheck {
     if (!waitUntil(() -> isWriteSaved() && findLaggingMember() == null, this::addWrite, bound)) {
       reportStall(
           isWriteSaved() ? findLaggingMember() : findBlockingNode(),
-          isWriteSaved() ? "the node did not apply a saved write" : "the cluster saved no write",
+          isWriteSaved() ? LAGGING_NODE_PROBLEM : "the cluster saved no write",
           bound);
     } else if (!corrupted) {
       requireRead(bound);
@@ -89,6 +90,7 @@ public final class LivenessCheck {
           .filter(ClusterNode::wasDiskReplaced)
           .forEach(this::requireQuorumWith);
       cluster.getNodes().forEach(node -> requireCompletion(node, bound));
+      cluster.getNodes().forEach(node -> requireRecovery(node, bound));
     }
     cluster.setSettling(false);
     if (restartRequired) {
@@ -211,6 +213,14 @@ public final class LivenessCheck {
       clients.callLeader(false);
     } else if (node.getRunningTarget().getCapabilities().contains(Capability.CLEAN_STOP)) {
       node.requestStop(0);
+    }
+  }
+
+  /** A restarted node must recover even if it is no member, as it must in a probe. */
+  private void requireRecovery(ClusterNode node, long timeoutMicros) {
+    if (node.getIncarnationNumber() > 1
+        && !waitUntil(() -> !node.isRecovering(), () -> {}, timeoutMicros)) {
+      reportStall(node, LAGGING_NODE_PROBLEM, timeoutMicros);
     }
   }
 

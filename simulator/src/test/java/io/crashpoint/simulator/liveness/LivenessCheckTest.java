@@ -5,11 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.model.Verdict;
 import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.fake.FakeRuns;
+import io.crashpoint.simulator.fake.FakeTarget;
+import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.Target;
+import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.Event;
+import io.crashpoint.trace.ProtocolProfile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +74,39 @@ class LivenessCheckTest {
   void nodeThatIsDownIsRestarted() {
     assertThat(runScript("steps: [{write: 1}, {crash: {nodes: A, downtime: 1h}}]").verdict())
         .isEqualTo(Verdict.PASS);
+  }
+
+  @Test
+  void nonMemberThatNeverFinishesItsRecoveryIsAViolation() {
+    Set<Integer> startedNodes = new HashSet<>();
+    TargetNode hungNode =
+        (TargetNode)
+            Proxy.newProxyInstance(
+                TargetNode.class.getClassLoader(),
+                new Class<?>[] {TargetNode.class},
+                (proxy, method, arguments) -> null);
+    Target target =
+        new Target() {
+          @Override
+          public ProtocolProfile getProtocolProfile() {
+            return ProtocolProfile.JOINT_CONSENSUS;
+          }
+
+          @Override
+          public TargetNode startNode(NodeEnvironment environment) throws IOException {
+            return startedNodes.add(environment.getNodeId())
+                ? new FakeTarget().startNode(environment)
+                : hungNode;
+          }
+        };
+    RunOutcome outcome =
+        Simulation.runScenario(
+            FakeRuns.TARGET.withTarget(target),
+            FakeRuns.createScenario(
+                "steps: [{change_voters: {to: [A, B], until: requested}}, {wait: 1s}, {crash: B}]"),
+            RunListener.NONE);
+
+    assertThat(outcome.violation().message()).startsWith("B stalled during recovery");
   }
 
   @Test
