@@ -103,7 +103,19 @@ class RatisIT {
     assertThat(listCauseSummaries(scenario)).anyMatch(summary -> summary.contains("the failed "));
   }
 
-  private static List<String> listCauseSummaries(Scenario scenario) {
+  @Test
+void doesNotBlameATornWriteOnAnEarlierError() {
+Scenario scenario = BUILD.createScenario(ConfigReader.parse("torn.yaml", """
+                library: {log_segment_size_max: 1000000}
+                steps: [{elect: A}, {write: 1}, {catch_up: all}, {wait: 500ms},
+                  {crash: {nodes: B, kind: enospc, at_call: 1}}, {snapshot: {nodes: B, wait: false}}, {wait: 4s},
+                  {crash: {nodes: B, kind: power-loss, loss: "zero-tail:20", at_call: 3}},
+                  {write_sized: {bytes: 20000}}]
+                """));
+assertThat(listCauseSummaries(scenario)).isNotEmpty().noneMatch(summary -> summary.contains("the failed "));
+}
+
+private static List<String> listCauseSummaries(Scenario scenario) {
     RunOutcome outcome = Simulation.runScenario(BUILD.target(), scenario, RunListener.NONE);
     return Attributor.findCauses(BUILD.target(), scenario, outcome).stream()
         .map(Cause::summary)

@@ -33,8 +33,10 @@ public final class PreemptionTrial {
   private static final int MAX_METHOD_COUNT = 16;
   private static final int MIN_REPRODUCTION_COUNT = 2;
 
-  /** Bounds the number of tested methods times the event count of the shrunk run. */
-  private static final long EVENT_BUDGET = 500_000;
+  /** Bounds the number of tested methods times the work of the shrunk run. */ private static final long WORK_BUDGET = 600_000;
+
+/** The control of a costlier run, such as a livelock, would take minutes. */
+private static final long MAX_RUN_WORK = 2_000_000;
 
   private static final Pattern SITE = Pattern.compile("(.+)\\.([^.]+)\\((.*):([0-9]+)\\)");
 
@@ -52,7 +54,7 @@ public final class PreemptionTrial {
     Scenario unpreempted =
         scenario.withSettings(scenario.settings().withValue(Setting.PREEMPTION, Preemption.NONE));
     Cause cause = finding.cause();
-    if (allSites.isEmpty()
+    if (allSites.isEmpty() || statistics.getWork() > MAX_RUN_WORK
         || streamSchedules(unpreempted)
             .anyMatch(control -> Attributor.showsCause(target, control, cause.id()))) {
       return finding;
@@ -98,7 +100,7 @@ public final class PreemptionTrial {
     List<List<ThreadSwitch>> candidates =
         switchesByMethod.values().stream()
             .sorted(Comparator.comparingInt(switches -> -switches.size()))
-            .limit(Math.min(MAX_METHOD_COUNT, EVENT_BUDGET / (1 + statistics.getEventCount())))
+            .limit(Math.min(MAX_METHOD_COUNT, WORK_BUDGET / (1 + statistics.getWork())))
             .toList();
     List<ThreadSwitch> bestSwitches = List.of();
     long bestCount = 0;

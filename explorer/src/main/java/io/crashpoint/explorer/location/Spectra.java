@@ -1,4 +1,5 @@
 package io.crashpoint.explorer.location;
+import io.crashpoint.explorer.finding.FindingId;
 
 import io.crashpoint.explorer.attribution.Attributor;
 import io.crashpoint.explorer.finding.Cause;
@@ -22,13 +23,14 @@ import java.util.stream.Stream;
  */
 final class Spectra {
   private static final int ANCHOR_COUNT = 3;
+private static final int REPLAYS_PER_RUN = 3;
   private static final int MAX_FAILING_RUN_COUNT = 20;
 
   /** The events that each list of scenarios may execute. */
   private static final long EVENT_BUDGET = 120_000;
 
-  /** An event of a library with its own threads executes that much more code. */
-  private static final int THREADED_EVENT_COST = 8;
+  /** A library with its own threads is charged by its work, of which an event takes about 35. */
+private static final int THREADED_WORK_PER_EVENT = 4;
 
   /** A prime, so that the samples do not follow the period of the heartbeats. */
   private static final int SAMPLE_INTERVAL = 199;
@@ -57,6 +59,7 @@ final class Spectra {
 
   private final LoadedTarget target;
   private final String findingId;
+private final Set<String> symptomIds;
   private final List<Anchor> anchors =
       Stream.generate(() -> new Anchor(new Ages(), new Ages(), new HashSet<>()))
           .limit(ANCHOR_COUNT)
@@ -65,39 +68,41 @@ final class Spectra {
   private final Ages ordinaryRunEnds = new Ages();
   private int failingRunCount;
 
-  Spectra(LoadedTarget target, String findingId) {
-    this.target = target;
+  Spectra(LoadedTarget target, String findingId, Set<String> symptomIds) { this.target = target; this.symptomIds = symptomIds;
     this.findingId = findingId;
   }
 
   /** Failing runs must come first, because they select the events that passing runs sample. */
   void addRuns(List<Scenario> scenarios, boolean areOrdinary) {
-    long budget =
-        EVENT_BUDGET / (target.getThreadMode() == ThreadMode.SIMULATED ? THREADED_EVENT_COST : 1);
-    long eventCount = 0;
-    for (int index = 0; index < scenarios.size() && eventCount < budget; index++) {
+    long cost = 0;
+    for (int index = 0; index < scenarios.size() && cost < EVENT_BUDGET; index++) {
       try {
-        eventCount += addRun(scenarios.get(index), areOrdinary);
+        cost += addRun(scenarios.get(index), areOrdinary);
       } catch (IllegalStateException | IllegalArgumentException exception) {
         // An edited scenario that cannot run must not cost the finding.
       }
     }
   }
 
-  private long addRun(Scenario scenario, boolean isOrdinary) {
+  /** Returns the cost of the run, in events. */
+private long addRun(Scenario scenario, boolean isOrdinary) {
     RunOutcome outcome = Simulation.runScenario(target, scenario, RunListener.NONE);
     long eventCount = outcome.statistics().getEventCount();
-    if (outcome.violation() == null) {
+    boolean threaded = target.getThreadMode() == ThreadMode.SIMULATED;
+long cost = threaded ? outcome.statistics().getWork() / THREADED_WORK_PER_EVENT : eventCount;
+if (threaded && cost > EVENT_BUDGET && failingRunCount > 0) {
+return cost / REPLAYS_PER_RUN;
+}
+if (outcome.violation() == null) {
       samplePassingEvents(scenario, eventCount, isOrdinary);
     } else if (isOrdinary) {
       samplePassingEvents(scenario, eventCount - FAILURE_EVENT_COUNT, false);
     }
-    if (failingRunCount < MAX_FAILING_RUN_COUNT) {
+    if (failingRunCount < MAX_FAILING_RUN_COUNT && symptomIds.contains(FindingId.compute(outcome))) {
       Attributor.findCause(target, scenario, outcome, findingId)
           .ifPresent(cause -> sampleAnchors(scenario, cause, eventCount - 1));
     }
-    return eventCount;
-  }
+    return cost; }
 
   private void samplePassingEvents(Scenario scenario, long endIndex, boolean withEnd) {
     Map<String, Integer> countsByKind = new HashMap<>();

@@ -94,7 +94,7 @@ public final class SuspectRanker {
   public static List<CodeLocation> rankLocations(
       LoadedTarget target, ScenarioFactory factory, Finding finding, List<Scenario> otherRuns) {
     Scenario scenario = finding.scenario();
-    Spectra spectra = new Spectra(target, finding.cause().id());
+    Spectra spectra = new Spectra(target, finding.cause().id(), finding.group().symptomIds());
     spectra.addRuns(
         Stream.concat(
                 Stream.of(scenario),

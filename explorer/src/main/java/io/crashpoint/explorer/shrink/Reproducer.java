@@ -41,7 +41,10 @@ final class Reproducer {
   /** That of 20 MB, so that a run with larger snapshots leaves budget to try smaller ones. */
   private static final long MAX_SNAPSHOT_WORK = 40_000;
 
-  private static final int MAX_PROBED_POINT_COUNT = 16;
+  private static final long RUN_WORK_PER_EVENT = 16;
+private static final long MAX_LIVELOCK_WORK = WORK_BUDGET / 8;
+
+private static final int MAX_PROBED_POINT_COUNT = 16;
   private static final int MAX_RERUN_POINT_COUNT = 2;
 
   /**
@@ -112,18 +115,15 @@ final class Reproducer {
     if (!hasBudget()) {
       return null;
     }
-    Trial trial = runSchedule(schedule, faults);
-    if (isReproduced(trial)) {
-      return trial;
-    }
-    if (faults.isEmpty()) {
-      return null;
-    }
-    return moveFault(
-        schedule,
-        faults.subList(0, faults.size() - 1),
-        faults.get(faults.size() - 1),
-        MAX_RERUN_POINT_COUNT);
+    StepRelativeFault lastFault = faults.isEmpty() ? null : faults.get(faults.size() - 1);
+StepRelativeRun run = new StepRelativeRun(getReduction(schedule), faults, lastFault);
+Trial trial = runSchedule(schedule, run); if (isReproduced(trial)) { return trial; } if (lastFault == null) { return null; }
+if (run.isPending(lastFault)) {
+// That was already the run without the last fault.
+return rerunAtPoints(schedule, trial.scenario(), run, lastFault, MAX_RERUN_POINT_COUNT);
+}
+run.releasePoints();
+return moveFault( schedule, faults.subList(0, faults.size() - 1), lastFault, MAX_RERUN_POINT_COUNT);
   }
 
   /**
@@ -141,11 +141,10 @@ final class Reproducer {
     }
     StepRelativeRun run = new StepRelativeRun(getReduction(schedule), earlierFaults, fault);
     Trial trial = runSchedule(schedule, run);
-    if (isReproduced(trial)) {
-      return trial;
-    }
-    List<Schedule> movedSchedules =
-        choosePoints(trial.scenario(), run, fault, rerunCount).stream()
+    return isReproduced(trial) ? trial : rerunAtPoints(schedule, trial.scenario(), run, fault, rerunCount); }
+
+private @Nullable Trial rerunAtPoints(Schedule schedule, Scenario scenario, StepRelativeRun run, StepRelativeFault fault, int rerunCount) {
+List<Schedule> movedSchedules = choosePoints(scenario, run, fault, rerunCount).stream()
             .map(
                 point ->
                     schedule
@@ -155,7 +154,7 @@ final class Reproducer {
             .toList();
     run.releasePoints();
     for (Schedule moved : movedSchedules) {
-      trial = runSchedule(moved, List.of());
+      Trial trial = runSchedule(moved, List.of());
       if (isReproduced(trial)) {
         return trial;
       }
@@ -197,10 +196,8 @@ final class Reproducer {
     RunOutcome outcome =
         Simulation.runScenario(executor.getTarget(), scenario, run, run.getFaultPolicy());
     RunStatistics statistics = outcome.statistics();
-    work +=
-        statistics.getEventCount() * getEventCost()
-            + (statistics.getSavedSnapshotCount() + statistics.getRestoreCount())
-                * getSnapshotWork(scenario);
+    // A livelock of failed transfers or starts has few events, and restores no snapshot.
+work += Math.max(statistics.getEventCount() * getEventCost() + (statistics.getSavedSnapshotCount() + statistics.getRestoreCount()) * getSnapshotWork(scenario), Math.min(MAX_LIVELOCK_WORK, statistics.getWork() / RUN_WORK_PER_EVENT));
     List<Fault> scripted =
         scenario.faults().subList(0, scenario.faults().size() - schedule.faults().size());
     List<StepRelativeFault> faults =

@@ -118,9 +118,7 @@ public final class Shrinker {
       return new LeakShrinker(reproducer, state.getBest()).shrinkTrial();
     }
     state.pinFaults();
-    settingShrinker.removeSwitches(ThreadSwitch::methodId);
-    faultShrinker.advanceLastFault();
-    settingShrinker.shrinkSnapshots();
+    settingShrinker.shrinkSnapshots(); settingShrinker.removeSwitches(ThreadSwitch::methodId); faultShrinker.advanceLastFault(); settingShrinker.shrinkSnapshots();
     shrinkGreedily();
     for (int round = 0; round < MAX_ROUND_COUNT && isLarge() && reproducer.hasBudget(); round++) {
       if (removeRandomly()) {

@@ -135,7 +135,10 @@ final class StepRelativeRun implements RunListener {
     return stepIndex < steps.size() ? steps.get(stepIndex).index() : Integer.MAX_VALUE;
   }
 
-  int getStepIndex() {
+  /** Returns whether the run never reached {@code fault}. */
+boolean isPending(StepRelativeFault fault) { return pendingFaults.stream().anyMatch(pending -> pending.fault.equals(fault)); }
+
+int getStepIndex() {
     return stepIndex;
   }
 
