@@ -1,4 +1,5 @@
 package io.crashpoint.explorer.shrink;
+import io.crashpoint.explorer.probe.CaptureBudget;
 
 import io.crashpoint.explorer.probe.CapturedCrashPoint;
 import io.crashpoint.explorer.probe.CrashContext;
@@ -43,7 +44,8 @@ final class StepRelativeRun implements RunListener {
   private final List<FaultEffect> injectedEffects = new ArrayList<>();
   private final List<CapturedCrashPoint> sitePoints = new ArrayList<>();
   private final List<CapturedCrashPoint> pointsAfterFaults = new ArrayList<>();
-  private int stepIndex;
+  private final CaptureBudget captureBudget = new CaptureBudget();
+private int stepIndex;
   private final ReadTracker reads = new ReadTracker();
   private long currentSite;
   private int currentCallCount;
@@ -71,14 +73,15 @@ final class StepRelativeRun implements RunListener {
     if (movedFault == null) {
       return;
     }
-    if (currentSite == movedFault.site() && reads.isLatestCallStable()) {
+    captureBudget.countCall(point);
+if (currentSite == movedFault.site() && reads.isLatestCallStable() && captureBudget.reserveCapture(point)) {
       sitePoints.add(CapturedCrashPoint.capturePoint(point, faultPolicy.getPosition(stepIndex)));
     }
     if (address.call().isMutation()
         && address.phase() != Phase.RECOVERY
         && callsSinceFault[address.node()] > 0) {
       int callCount = callsSinceFault[address.node()]++;
-      if (callCount == 1 || callCount == 4 || callCount == 16) {
+      if ((callCount == 1 || callCount == 4 || callCount == 16) && captureBudget.reserveCapture(point)) {
         pointsAfterFaults.add(
             CapturedCrashPoint.capturePoint(point, faultPolicy.getPosition(stepIndex)));
       }

@@ -1,4 +1,5 @@
 package io.crashpoint.explorer.strategy;
+import io.crashpoint.explorer.probe.CaptureBudget;
 
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.explorer.Feature;
@@ -62,7 +63,8 @@ final class ContextFilter {
   private final Map<String, int[]> lastKindsByRole = new HashMap<>();
 
   private final long[] lastWriteBytes = new long[NodeSet.MAX_NODE_COUNT];
-  private final HashCounters contextCounts = new HashCounters();
+  private final CaptureBudget captureBudget = new CaptureBudget();
+private final HashCounters contextCounts = new HashCounters();
   private final List<Context> contexts = new ArrayList<>();
 
   /**
@@ -97,7 +99,8 @@ final class ContextFilter {
                 + (positional
                     ? CrashContext.hashPosition(address.node(), position.stepIndex())
                     : 0));
-    long sequence = appendToSequence(point);
+    captureBudget.countCall(point);
+long sequence = appendToSequence(point);
     sequenceCounts.incrementCount(sequence);
     long writeSize = CrashContext.classifySize(lastWriteBytes[address.node()]);
     lastWriteBytes[address.node()] = address.call() == CallKind.WRITE ? point.call().length() : 0;
@@ -116,7 +119,7 @@ final class ContextFilter {
             early && address.node() == originNode ? originSignature : 0);
     return contextCounts.incrementCount(fine) == 1
         && !knownBefore.test(new Feature(Feature.Kind.CRASH_CONTEXT, fine))
-        && contexts.add(
+        && captureBudget.reserveCapture(point) && contexts.add(
             new Context(
                 CapturedCrashPoint.capturePoint(point, position),
                 new ContextHashes(
