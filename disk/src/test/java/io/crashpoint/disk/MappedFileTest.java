@@ -1,4 +1,5 @@
 package io.crashpoint.disk;
+import java.nio.file.StandardOpenOption;
 
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -66,7 +67,20 @@ class MappedFileTest {
   }
 
   @Test
-  void forceSyncsOnlyThePagesOfItsRange() throws IOException {
+void readOnlyMappingOfALargeFileStaysCoherentAfterOthersAreCollected() throws IOException {
+try (FileChannel channel = FileChannel.open(disk.getPath("g"), StandardOpenOption.CREATE, READ, WRITE)) {
+channel.write(ByteBuffer.allocate(1), 64 << 20);
+ByteBuffer retained = channel.map(FileChannel.MapMode.READ_ONLY, 0, PAGE_SIZE).slice(8, 8);
+channel.map(FileChannel.MapMode.READ_ONLY, 0, PAGE_SIZE);
+System.gc();
+
+channel.write(ByteBuffer.wrap(new byte[] {'X'}), 8);
+
+assertThat(retained.get(0)).isEqualTo((byte) 'X');
+}
+}
+
+@Test void forceSyncsOnlyThePagesOfItsRange() throws IOException {
     storeInBothPages();
 
     mappedBuffers.forceRange(buffer, 0, 0);

@@ -1,4 +1,5 @@
 package io.crashpoint.disk.internal.live;
+import java.lang.ref.WeakReference;
 
 import io.crashpoint.disk.internal.content.Content;
 import io.crashpoint.disk.internal.content.Range;
@@ -20,20 +21,22 @@ final class Mapping {
   /** While true, the changed bytes belong to a storage call that has not taken effect. */
   boolean isStoring;
 
-  private final ByteBuffer memory;
+  /** Each buffer of the library references it too. */
+private final WeakReference<ByteBuffer> memoryReference;
+
+/** Null if the memory is freed as soon as the library has no buffer of it. */
+private final @Nullable ByteBuffer pinnedMemory;
 
   /** The range as the file holds it; null until a writable buffer exists. */
   private @Nullable ByteBuffer fileBytes;
 
-  Mapping(OpenFile file, long start, ByteBuffer memory) {
-    this.file = file;
-    this.memory = memory;
+  Mapping(OpenFile file, long start, ByteBuffer memory, boolean isPinned) { this.file = file; memoryReference = new WeakReference<>(memory); pinnedMemory = isPinned ? memory : null;
     range = new Range(start, start + memory.capacity());
   }
 
-  ByteBuffer sliceMemory(Range part) {
-    return slicePart(memory, part);
-  }
+  boolean isPinned() { return pinnedMemory != null; }
+
+ByteBuffer sliceMemory(Range part) { return slicePart(Objects.requireNonNull(pinnedMemory), part); }
 
   private ByteBuffer slicePart(ByteBuffer buffer, Range part) {
     return buffer.slice((int) (part.start() - range.start()), (int) (part.end() - part.start()));
@@ -48,8 +51,7 @@ final class Mapping {
   }
 
   void allowStores() {
-    if (fileBytes == null) {
-      fileBytes = ByteBuffer.allocate(memory.capacity()).put(0, memory, 0, memory.capacity());
+    if (fileBytes == null) { ByteBuffer memory = sliceMemory(range); fileBytes = ByteBuffer.allocate(memory.capacity()).put(0, memory, 0, memory.capacity());
     }
   }
 
@@ -57,13 +59,14 @@ final class Mapping {
    * Returns the file range that {@code view} shows, or null if it is not a view of this mapping.
    */
   @Nullable Range locateView(ByteBuffer view) {
-    long distance =
+    ByteBuffer memory = memoryReference.get(); if (memory == null) { return null; }
+long distance =
         view.alignmentOffset(0, ADDRESS_MODULUS)
             - (long) memory.alignmentOffset(0, ADDRESS_MODULUS);
     for (long offset = Math.floorMod(distance, ADDRESS_MODULUS);
         view.capacity() > 0 && offset + view.capacity() <= memory.capacity();
         offset += ADDRESS_MODULUS) {
-      if (sharesByte(view.duplicate().clear(), (int) offset)) {
+      if (sharesByte(memory, view.duplicate().clear(), (int) offset)) {
         return new Range(range.start() + offset, range.start() + offset + view.capacity());
       }
     }
@@ -71,7 +74,7 @@ final class Mapping {
   }
 
   /** Addresses that are equal modulo 2^30 may differ, so this changes the byte and observes it. */
-  private boolean sharesByte(ByteBuffer view, int offset) {
+  private static boolean sharesByte(ByteBuffer memory, ByteBuffer view, int offset) {
     byte viewValue = view.get(0);
     byte value = memory.get(offset);
     memory.put(offset, (byte) ~value);
@@ -119,10 +122,7 @@ final class Mapping {
   void loadBytes(Range changed) {
     Range part =
         new Range(Math.max(changed.start(), range.start()), Math.min(changed.end(), range.end()));
-    if (part.start() >= part.end()) {
-      return;
-    }
-    ByteBuffer target = sliceMemory(part);
+    ByteBuffer memory = memoryReference.get(); if (memory == null || part.start() >= part.end()) { return; } ByteBuffer target = slicePart(memory, part);
     Content content = file.getInode().state.visible();
     if (fileBytes == null) {
       content.readBytes(part.start(), target.capacity(), target);

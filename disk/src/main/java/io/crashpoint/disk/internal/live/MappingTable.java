@@ -13,8 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The mappings of one volume, which it keeps coherent with their files in both directions. */
 public final class MappingTable implements MappedBuffers {
-  private final List<Mapping> mappings = new ArrayList<>();
+  /** A larger file is often read through many read-only mappings, which are never unmapped. */
+private static final long MAX_PINNED_FILE_BYTES = 32 << 20;
+
+/** Direct buffers fill no heap, so the JVM would not collect them before its limit. */
+private static final long COLLECTION_INTERVAL_BYTES = 256 << 20;
+
+private final List<Mapping> mappings = new ArrayList<>();
   private final CallGate gate;
+private long uncollectedBytes;
 
   private record View(Mapping mapping, Range range) {}
 
@@ -29,16 +36,17 @@ public final class MappingTable implements MappedBuffers {
   ByteBuffer addMapping(OpenFile file, long start, ByteBuffer memory, boolean isWritable) {
     // A library may leave the unmapping to the garbage collector, which can then free these.
     mappings.stream().filter(Mapping::isImmutable).toList().forEach(this::removeMapping);
-    Range range = new Range(start, start + memory.capacity());
+    if (!isWritable && file.getInode().peekSize() > MAX_PINNED_FILE_BYTES && file.getInode().mappings.stream().noneMatch(Mapping::isPinned)) {
+return addUnpinnedMapping(file, start, memory);
+}
+Range range = new Range(start, start + memory.capacity());
     Mapping mapping =
         file.getInode().mappings.stream()
-            .filter(other -> other.range.start() <= start && range.end() <= other.range.end())
+            .filter(Mapping::isPinned).filter(other -> other.range.start() <= start && range.end() <= other.range.end())
             .findFirst()
             .orElse(null);
     if (mapping == null) {
-      mapping = new Mapping(file.duplicateHandle(), start, memory);
-      mappings.add(mapping);
-      file.getInode().mappings.add(mapping);
+      mapping = createMapping(file, start, memory, /* isPinned= */ true);
     }
     mapping.referenceCount++;
     // A slice has no cleaner, so the library cannot free memory that the table still reads.
@@ -50,7 +58,18 @@ public final class MappingTable implements MappedBuffers {
     return buffer;
   }
 
-  private @Nullable View findView(ByteBuffer buffer) {
+  private ByteBuffer addUnpinnedMapping(OpenFile file, long start, ByteBuffer memory) {
+createMapping(file, start, memory, /* isPinned= */ false);
+uncollectedBytes += memory.capacity();
+if (uncollectedBytes > COLLECTION_INTERVAL_BYTES) { uncollectedBytes = 0; System.gc(); }
+return memory.asReadOnlyBuffer();
+}
+
+private Mapping createMapping(OpenFile file, long start, ByteBuffer memory, boolean isPinned) {
+Mapping mapping = new Mapping(file.duplicateHandle(), start, memory, isPinned); mappings.add(mapping); file.getInode().mappings.add(mapping); return mapping;
+}
+
+private @Nullable View findView(ByteBuffer buffer) {
     for (int index = mappings.size() - 1; index >= 0 && buffer.isDirect(); index--) {
       Range range = mappings.get(index).locateView(buffer);
       if (range != null) {

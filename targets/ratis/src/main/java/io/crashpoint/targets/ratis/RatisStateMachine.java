@@ -1,4 +1,5 @@
 package io.crashpoint.targets.ratis;
+import io.crashpoint.target.SnapshotSource;
 
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.SnapshotSink;
@@ -135,10 +136,9 @@ final class RatisStateMachine extends BaseStateMachine {
     File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
     Path temporaryFile = file.toPath().resolveSibling("snapshot.tmp");
     try (FileOutputStream stream = new FileOutputStream(temporaryFile.toFile())) {
-      for (byte[] chunk :
-          environment.getStateMachine().captureSnapshot().readChunks(BUFFER_BYTES)) {
-        stream.write(chunk);
-      }
+      SnapshotSource source = environment.getStateMachine().captureSnapshot();
+ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, source.getTotalBytes()));
+while (source.readBytes(buffer.clear()) >= 0) { stream.write(buffer.array(), 0, buffer.position()); }
       stream.getFD().sync();
     }
     Files.move(temporaryFile, file.toPath(), StandardCopyOption.ATOMIC_MOVE);
