@@ -101,7 +101,7 @@ final class NodeHistory implements RunListener {
     if (point.address().node() == violation.node() && offendingAction == null) {
       finishCall();
       lastPoint = point;
-      nextCall = NodeAction.captureCall(target, point, eventCount);
+      nextCall = null;
       if (!masks.isEmpty() && masks.contains(Mask.createUnmasking(point.address()))) {
         firstUnmaskedIncarnation = Math.min(firstUnmaskedIncarnation, incarnation);
       }
@@ -130,7 +130,7 @@ final class NodeHistory implements RunListener {
               && lastPoint.validator().getSavedIndex() > 0;
       firstWrites = effect.kind() == FaultKind.POWER_LOSS ? Map.of() : firstWrites;
     } else if (effect.kind().getIoFault() != null) {
-      ioError = nextCall;
+      ioError = captureNextCall();
       if (effect.kind() == FaultKind.SHORT_WRITE) {
         shortWrites.add(nextCall);
       }
@@ -158,7 +158,13 @@ final class NodeHistory implements RunListener {
     eventCount++;
   }
 
-  private void recordOwnEvent(int number, long sequence, Event event) {
+  /** A stack is costly, and a read needs one only if it fails. The call must not have returned. */
+private NodeAction captureNextCall() {
+if (nextCall == null) { nextCall = NodeAction.captureCall(target, Objects.requireNonNull(lastPoint), eventCount); }
+return nextCall;
+}
+
+private void recordOwnEvent(int number, long sequence, Event event) {
     finishCall();
     if (number == violation.incarnation() && sequence == violation.sequence()) {
       offendingAction = NodeAction.captureEvent(target, event, eventCount);
@@ -191,7 +197,7 @@ final class NodeHistory implements RunListener {
     }
     if (event instanceof Event.StorageCalled called) {
       // The event precedes the call's effect, so the checkpoint waits for the next callback.
-      runningCall = nextCall;
+      runningCall = captureNextCall();
       // A full disk or a descriptor limit fails a call without an injected fault.
       ioError = called.failed() ? nextCall : ioError;
       callObligation = point.validator().captureObligation(violation.node());

@@ -97,7 +97,8 @@ public final class Recorder {
   public @Nullable FaultEffect reportCrashPoint(CrashPoint point, boolean faultDue) {
     try {
       if (!stopped) {
-        listener.onCrashPoint(point);
+        budget.chargeCall(point.address());
+listener.onCrashPoint(point);
         return faultDue ? null : faultPolicy.chooseFault(point);
       }
     } catch (RuntimeException exception) {
