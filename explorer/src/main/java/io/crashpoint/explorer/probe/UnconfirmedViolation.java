@@ -1,4 +1,5 @@
 package io.crashpoint.explorer.probe;
+import io.crashpoint.model.Rule;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
@@ -65,7 +66,10 @@ public record UnconfirmedViolation(
             FindingId.createFeature(findingId).hash(), context + (secondCrash == null ? 0 : 1)));
   }
 
-  public Fault getFault() {
+  /** Returns whether the probe was judged by entries that were saved after its crash point, which the crash may prevent. */
+public boolean dependsOnLaterEvents() { return findingId.startsWith(Rule.DURABLE_ENTRY_LOST.getId()); }
+
+public Fault getFault() {
     return new Fault(crashPoint.address(), effect);
   }
 

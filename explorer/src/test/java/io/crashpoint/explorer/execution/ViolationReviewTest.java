@@ -1,0 +1,69 @@
+package io.crashpoint.explorer.execution;
+
+import static io.crashpoint.explorer.TestTargets.CORRECT;
+import static io.crashpoint.explorer.TestTargets.createExecutor;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.disk.Loss;
+import io.crashpoint.explorer.Feature;
+import io.crashpoint.explorer.probe.CapturedCrashPoint;
+import io.crashpoint.explorer.probe.RunPosition;
+import io.crashpoint.explorer.probe.UnconfirmedViolation;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.recording.RunListener;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ViolationReviewTest {
+  private static final String CONFIG = "steps: [{elect: A}, {write: 3}]";
+
+  @Test
+  void probeThatTheClusterRefutesIsInconclusive() {
+    assertThat(reviewRefutedProbe("cannot-restart-000000").getVerdict())
+        .isEqualTo(Verdict.INCONCLUSIVE);
+  }
+
+  @Test
+  void lostEntryThatTheCrashKeepsFromBeingSavedIsDeferred() {
+    ViolationReview review = reviewRefutedProbe("durable-entry-lost-000000");
+
+    assertThat(review.getVerdict()).isEqualTo(Verdict.PASS);
+    assertThat(review.getFeatures())
+        .extracting(Feature::kind)
+        .containsExactly(Feature.Kind.DEFERRED_VIOLATION);
+  }
+
+  private static ViolationReview reviewRefutedProbe(String symptomId) {
+    ScenarioFactory factory = createExecutor(CORRECT, CONFIG).getScenarioFactory();
+    Schedule schedule = Schedule.createFresh(0, 1);
+    List<CapturedCrashPoint> points = new ArrayList<>();
+    RunOutcome outcome =
+        Simulation.runScenario(
+            CORRECT,
+            factory.createScenario(schedule),
+            new RunListener() {
+              @Override
+              public void onCrashPoint(CrashPoint point) {
+                points.add(CapturedCrashPoint.capturePoint(point, new RunPosition(0, 0)));
+              }
+            });
+    FaultEffect kill = FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL);
+    ViolationReview review =
+        new ViolationReview(
+            CORRECT, factory, ConfigReader.parse("test.yaml", CONFIG).policy(), schedule, outcome, List.of());
+    review.confirmViolations(
+        List.of(new UnconfirmedViolation(symptomId, points.get(points.size() / 2), kill, null)),
+        violation -> schedule.withFault(violation.getFault(), null),
+        feature -> false);
+    return review;
+  }
+}
