@@ -1,5 +1,4 @@
 package io.crashpoint.explorer.shrink;
-import java.util.stream.IntStream;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.scenario.seed.Reduction;
@@ -75,8 +74,11 @@ final class SettingShrinker {
     if (!differing.isEmpty() && !trySettings(differing, List.of())) {
       differing.forEach(setting -> trySettings(List.of(setting), List.of()));
     }
-    List<Integer> libraryIndexes = IntStream.range(0, Math.min(Long.SIZE, state.getScenario().library().size())).boxed().toList();
-if (!trySettings(List.of(), libraryIndexes)) { libraryIndexes.forEach(index -> trySettings(List.of(), List.of(index))); }
+    for (int index = 0;
+        index < Math.min(Long.SIZE, state.getScenario().library().size());
+        index++) {
+      trySettings(List.of(), List.of(index));
+    }
   }
 
   private boolean trySettings(List<Setting<?>> settings, List<Integer> library) {
