@@ -104,18 +104,41 @@ class RatisIT {
   }
 
   @Test
-void doesNotBlameATornWriteOnAnEarlierError() {
-Scenario scenario = BUILD.createScenario(ConfigReader.parse("torn.yaml", """
+  void doesNotBlameATornWriteOnAnEarlierError() {
+    Scenario scenario =
+        BUILD.createScenario(
+            ConfigReader.parse(
+                "torn.yaml",
+                """
                 library: {log_segment_size_max: 1000000}
                 steps: [{elect: A}, {write: 1}, {catch_up: all}, {wait: 500ms},
                   {crash: {nodes: B, kind: enospc, at_call: 1}}, {snapshot: {nodes: B, wait: false}}, {wait: 4s},
-                  {crash: {nodes: B, kind: power-loss, loss: "zero-tail:20", at_call: 3}},
-                  {write_sized: {bytes: 20000}}]
+                  {crash: {nodes: B, kind: power-loss, loss: "zero-tail:1", at_call: 2}},
+                  {write_sized: {bytes: 2000}}]
                 """));
-assertThat(listCauseSummaries(scenario)).isNotEmpty().noneMatch(summary -> summary.contains("the failed "));
-}
+    assertThat(listCauseSummaries(scenario))
+        .isNotEmpty()
+        .noneMatch(summary -> summary.contains("the failed "));
+  }
 
-private static List<String> listCauseSummaries(Scenario scenario) {
+  @Test
+  void namesAnExceptionOfADependencyByItsCaller() {
+    Scenario scenario =
+        BUILD.createScenario(
+            ConfigReader.parse(
+                "short.yaml",
+                """
+                steps: [{elect: A}, {write: 1}, {wait: 1s}, {crash: {nodes: B, kind: process-kill}}]
+                addressed_faults: [{node: B, incarnation: 1, phase: follower,
+                  role: ID/current/raft-meta.conf.tmp, call: write, occurrence: 1, kind: short-write},
+                  {node: B, incarnation: 1, phase: follower,
+                  role: ID/current/raft-meta.conf.tmp, call: write, occurrence: 2, kind: enospc}]
+                """));
+    assertThat(Simulation.runScenario(BUILD.target(), scenario, RunListener.NONE).failureSite())
+        .startsWith("InvalidProtocolBufferException in ");
+  }
+
+  private static List<String> listCauseSummaries(Scenario scenario) {
     RunOutcome outcome = Simulation.runScenario(BUILD.target(), scenario, RunListener.NONE);
     return Attributor.findCauses(BUILD.target(), scenario, outcome).stream()
         .map(Cause::summary)

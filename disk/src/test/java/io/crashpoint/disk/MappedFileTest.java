@@ -1,5 +1,4 @@
 package io.crashpoint.disk;
-import java.nio.file.StandardOpenOption;
 
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,20 +67,22 @@ class MappedFileTest {
   }
 
   @Test
-void readOnlyMappingOfALargeFileStaysCoherentAfterOthersAreCollected() throws IOException {
-try (FileChannel channel = FileChannel.open(disk.getPath("g"), StandardOpenOption.CREATE, READ, WRITE)) {
-channel.write(ByteBuffer.allocate(1), 64 << 20);
-ByteBuffer retained = channel.map(FileChannel.MapMode.READ_ONLY, 0, PAGE_SIZE).slice(8, 8);
-channel.map(FileChannel.MapMode.READ_ONLY, 0, PAGE_SIZE);
-System.gc();
+  void readOnlyMappingOfALargeFileStaysCoherentAfterOthersAreCollected() throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(disk.getPath("g"), StandardOpenOption.CREATE, READ, WRITE)) {
+      channel.write(ByteBuffer.allocate(1), 64 << 20);
+      ByteBuffer retained = channel.map(FileChannel.MapMode.READ_ONLY, 0, PAGE_SIZE).slice(8, 8);
+      channel.map(FileChannel.MapMode.READ_ONLY, 0, PAGE_SIZE);
+      System.gc();
 
-channel.write(ByteBuffer.wrap(new byte[] {'X'}), 8);
+      channel.write(ByteBuffer.wrap(new byte[] {'X'}), 8);
 
-assertThat(retained.get(0)).isEqualTo((byte) 'X');
-}
-}
+      assertThat(retained.get(0)).isEqualTo((byte) 'X');
+    }
+  }
 
-@Test void forceSyncsOnlyThePagesOfItsRange() throws IOException {
+  @Test
+  void forceSyncsOnlyThePagesOfItsRange() throws IOException {
     storeInBothPages();
 
     mappedBuffers.forceRange(buffer, 0, 0);

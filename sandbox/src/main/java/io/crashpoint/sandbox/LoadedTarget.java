@@ -3,6 +3,7 @@ package io.crashpoint.sandbox;
 import io.crashpoint.sandbox.coverage.CoverageLevel;
 import io.crashpoint.sandbox.coverage.CoverageSite;
 import io.crashpoint.sandbox.coverage.LibraryCoverage;
+import io.crashpoint.sandbox.rewriting.ClassOrigin;
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.workload.Workload;
@@ -135,6 +136,10 @@ public final class LoadedTarget implements Closeable {
   public boolean isLibraryClass(String className) {
     return loader.isLibraryClass(className)
         || (workload != null && className.startsWith(workload.getClass().getPackageName() + "."));
+  }
+
+  public boolean isAdapterClass(String className) {
+    return !isLibraryClass(className) && loader.getOrigin(className) == ClassOrigin.ADAPTER;
   }
 
   public ClassLoader getClassLoader() {

@@ -73,7 +73,7 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader, Li
     return policy.threads();
   }
 
-  private ClassOrigin getOrigin(String className) {
+  ClassOrigin getOrigin(String className) {
     if (isLibraryClass(className)) {
       return ClassOrigin.LIBRARY;
     }

@@ -159,12 +159,14 @@ final class NodeHistory implements RunListener {
   }
 
   /** A stack is costly, and a read needs one only if it fails. The call must not have returned. */
-private NodeAction captureNextCall() {
-if (nextCall == null) { nextCall = NodeAction.captureCall(target, Objects.requireNonNull(lastPoint), eventCount); }
-return nextCall;
-}
+  private NodeAction captureNextCall() {
+    if (nextCall == null) {
+      nextCall = NodeAction.captureCall(target, Objects.requireNonNull(lastPoint), eventCount);
+    }
+    return nextCall;
+  }
 
-private void recordOwnEvent(int number, long sequence, Event event) {
+  private void recordOwnEvent(int number, long sequence, Event event) {
     finishCall();
     if (number == violation.incarnation() && sequence == violation.sequence()) {
       offendingAction = NodeAction.captureEvent(target, event, eventCount);

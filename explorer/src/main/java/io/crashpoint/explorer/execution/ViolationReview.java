@@ -79,17 +79,18 @@ final class ViolationReview {
         features.add(violation.createFeature(Feature.Kind.DEFERRED_VIOLATION));
         continue;
       }
-      
+
       ConfirmationRun.Result explicit =
           ConfirmationRun.confirmViolation(
               target, factory, violation, scheduleOfViolation.apply(violation));
       if (explicit.outcome().violation() == null && violation.dependsOnLaterEvents()) {
-// The campaign stays incomplete unless another run shows the symptom.
-features.add(violation.createFeature(Feature.Kind.DEFERRED_VIOLATION));
-continue;
-}
-features.add(violation.createFeature(Feature.Kind.REPEATED_VIOLATION)); features.add(violation.createContextFeature());
-schedule = explicit.schedule();
+        // The campaign stays incomplete unless another run shows the symptom.
+        features.add(violation.createFeature(Feature.Kind.DEFERRED_VIOLATION));
+        continue;
+      }
+      features.add(violation.createFeature(Feature.Kind.REPEATED_VIOLATION));
+      features.add(violation.createContextFeature());
+      schedule = explicit.schedule();
       outcome = explicit.outcome();
       refuted = outcome.violation() == null;
       attributeOutcome();

@@ -33,10 +33,11 @@ public final class PreemptionTrial {
   private static final int MAX_METHOD_COUNT = 16;
   private static final int MIN_REPRODUCTION_COUNT = 2;
 
-  /** Bounds the number of tested methods times the work of the shrunk run. */ private static final long WORK_BUDGET = 600_000;
+  /** Bounds the number of tested methods times the work of the shrunk run. */
+  private static final long WORK_BUDGET = 600_000;
 
-/** The control of a costlier run, such as a livelock, would take minutes. */
-private static final long MAX_RUN_WORK = 2_000_000;
+  /** The control of a costlier run, such as a livelock, would take minutes. */
+  private static final long MAX_RUN_WORK = 2_000_000;
 
   private static final Pattern SITE = Pattern.compile("(.+)\\.([^.]+)\\((.*):([0-9]+)\\)");
 
@@ -54,7 +55,8 @@ private static final long MAX_RUN_WORK = 2_000_000;
     Scenario unpreempted =
         scenario.withSettings(scenario.settings().withValue(Setting.PREEMPTION, Preemption.NONE));
     Cause cause = finding.cause();
-    if (allSites.isEmpty() || statistics.getWork() > MAX_RUN_WORK
+    if (allSites.isEmpty()
+        || statistics.getWork() > MAX_RUN_WORK
         || streamSchedules(unpreempted)
             .anyMatch(control -> Attributor.showsCause(target, control, cause.id()))) {
       return finding;

@@ -1,8 +1,8 @@
 package io.crashpoint.explorer.location;
-import io.crashpoint.explorer.finding.FindingId;
 
 import io.crashpoint.explorer.attribution.Attributor;
 import io.crashpoint.explorer.finding.Cause;
+import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.scenario.step.Scenario;
@@ -23,14 +23,14 @@ import java.util.stream.Stream;
  */
 final class Spectra {
   private static final int ANCHOR_COUNT = 3;
-private static final int REPLAYS_PER_RUN = 3;
+  private static final int REPLAYS_PER_RUN = 3;
   private static final int MAX_FAILING_RUN_COUNT = 20;
 
   /** The events that each list of scenarios may execute. */
   private static final long EVENT_BUDGET = 120_000;
 
   /** A library with its own threads is charged by its work, of which an event takes about 35. */
-private static final int THREADED_WORK_PER_EVENT = 4;
+  private static final int THREADED_WORK_PER_EVENT = 4;
 
   /** A prime, so that the samples do not follow the period of the heartbeats. */
   private static final int SAMPLE_INTERVAL = 199;
@@ -59,7 +59,7 @@ private static final int THREADED_WORK_PER_EVENT = 4;
 
   private final LoadedTarget target;
   private final String findingId;
-private final Set<String> symptomIds;
+  private final Set<String> symptomIds;
   private final List<Anchor> anchors =
       Stream.generate(() -> new Anchor(new Ages(), new Ages(), new HashSet<>()))
           .limit(ANCHOR_COUNT)
@@ -68,7 +68,9 @@ private final Set<String> symptomIds;
   private final Ages ordinaryRunEnds = new Ages();
   private int failingRunCount;
 
-  Spectra(LoadedTarget target, String findingId, Set<String> symptomIds) { this.target = target; this.symptomIds = symptomIds;
+  Spectra(LoadedTarget target, String findingId, Set<String> symptomIds) {
+    this.target = target;
+    this.symptomIds = symptomIds;
     this.findingId = findingId;
   }
 
@@ -85,24 +87,26 @@ private final Set<String> symptomIds;
   }
 
   /** Returns the cost of the run, in events. */
-private long addRun(Scenario scenario, boolean isOrdinary) {
+  private long addRun(Scenario scenario, boolean isOrdinary) {
     RunOutcome outcome = Simulation.runScenario(target, scenario, RunListener.NONE);
     long eventCount = outcome.statistics().getEventCount();
     boolean threaded = target.getThreadMode() == ThreadMode.SIMULATED;
-long cost = threaded ? outcome.statistics().getWork() / THREADED_WORK_PER_EVENT : eventCount;
-if (threaded && cost > EVENT_BUDGET && failingRunCount > 0) {
-return cost / REPLAYS_PER_RUN;
-}
-if (outcome.violation() == null) {
+    long cost = threaded ? outcome.statistics().getWork() / THREADED_WORK_PER_EVENT : eventCount;
+    if (threaded && cost > EVENT_BUDGET && failingRunCount > 0) {
+      return cost / REPLAYS_PER_RUN;
+    }
+    if (outcome.violation() == null) {
       samplePassingEvents(scenario, eventCount, isOrdinary);
     } else if (isOrdinary) {
       samplePassingEvents(scenario, eventCount - FAILURE_EVENT_COUNT, false);
     }
-    if (failingRunCount < MAX_FAILING_RUN_COUNT && symptomIds.contains(FindingId.compute(outcome))) {
+    if (failingRunCount < MAX_FAILING_RUN_COUNT
+        && symptomIds.contains(FindingId.compute(outcome))) {
       Attributor.findCause(target, scenario, outcome, findingId)
           .ifPresent(cause -> sampleAnchors(scenario, cause, eventCount - 1));
     }
-    return cost; }
+    return cost;
+  }
 
   private void samplePassingEvents(Scenario scenario, long endIndex, boolean withEnd) {
     Map<String, Integer> countsByKind = new HashMap<>();

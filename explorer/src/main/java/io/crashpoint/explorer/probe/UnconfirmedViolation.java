@@ -1,11 +1,11 @@
 package io.crashpoint.explorer.probe;
-import io.crashpoint.model.Rule;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.LostEffect;
 import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.finding.FindingId;
+import io.crashpoint.model.Rule;
 import io.crashpoint.scenario.seed.Branch;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.CallAddress;
@@ -66,10 +66,15 @@ public record UnconfirmedViolation(
             FindingId.createFeature(findingId).hash(), context + (secondCrash == null ? 0 : 1)));
   }
 
-  /** Returns whether the probe was judged by entries that were saved after its crash point, which the crash may prevent. */
-public boolean dependsOnLaterEvents() { return findingId.startsWith(Rule.DURABLE_ENTRY_LOST.getId()); }
+  /**
+   * Returns whether the probe was judged by entries that were saved after its crash point, which
+   * the crash may prevent.
+   */
+  public boolean dependsOnLaterEvents() {
+    return findingId.startsWith(Rule.DURABLE_ENTRY_LOST.getId());
+  }
 
-public Fault getFault() {
+  public Fault getFault() {
     return new Fault(crashPoint.address(), effect);
   }
 

@@ -42,9 +42,9 @@ final class Reproducer {
   private static final long MAX_SNAPSHOT_WORK = 40_000;
 
   private static final long RUN_WORK_PER_EVENT = 16;
-private static final long MAX_LIVELOCK_WORK = WORK_BUDGET / 8;
+  private static final long MAX_LIVELOCK_WORK = WORK_BUDGET / 8;
 
-private static final int MAX_PROBED_POINT_COUNT = 16;
+  private static final int MAX_PROBED_POINT_COUNT = 16;
   private static final int MAX_RERUN_POINT_COUNT = 2;
 
   /**
@@ -116,14 +116,21 @@ private static final int MAX_PROBED_POINT_COUNT = 16;
       return null;
     }
     StepRelativeFault lastFault = faults.isEmpty() ? null : faults.get(faults.size() - 1);
-StepRelativeRun run = new StepRelativeRun(getReduction(schedule), faults, lastFault);
-Trial trial = runSchedule(schedule, run); if (isReproduced(trial)) { return trial; } if (lastFault == null) { return null; }
-if (run.isPending(lastFault)) {
-// That was already the run without the last fault.
-return rerunAtPoints(schedule, trial.scenario(), run, lastFault, MAX_RERUN_POINT_COUNT);
-}
-run.releasePoints();
-return moveFault( schedule, faults.subList(0, faults.size() - 1), lastFault, MAX_RERUN_POINT_COUNT);
+    StepRelativeRun run = new StepRelativeRun(getReduction(schedule), faults, lastFault);
+    Trial trial = runSchedule(schedule, run);
+    if (isReproduced(trial)) {
+      return trial;
+    }
+    if (lastFault == null) {
+      return null;
+    }
+    if (run.isPending(lastFault)) {
+      // That was already the run without the last fault.
+      return rerunAtPoints(schedule, trial.scenario(), run, lastFault, MAX_RERUN_POINT_COUNT);
+    }
+    run.releasePoints();
+    return moveFault(
+        schedule, faults.subList(0, faults.size() - 1), lastFault, MAX_RERUN_POINT_COUNT);
   }
 
   /**
@@ -141,10 +148,19 @@ return moveFault( schedule, faults.subList(0, faults.size() - 1), lastFault, MAX
     }
     StepRelativeRun run = new StepRelativeRun(getReduction(schedule), earlierFaults, fault);
     Trial trial = runSchedule(schedule, run);
-    return isReproduced(trial) ? trial : rerunAtPoints(schedule, trial.scenario(), run, fault, rerunCount); }
+    return isReproduced(trial)
+        ? trial
+        : rerunAtPoints(schedule, trial.scenario(), run, fault, rerunCount);
+  }
 
-private @Nullable Trial rerunAtPoints(Schedule schedule, Scenario scenario, StepRelativeRun run, StepRelativeFault fault, int rerunCount) {
-List<Schedule> movedSchedules = choosePoints(scenario, run, fault, rerunCount).stream()
+  private @Nullable Trial rerunAtPoints(
+      Schedule schedule,
+      Scenario scenario,
+      StepRelativeRun run,
+      StepRelativeFault fault,
+      int rerunCount) {
+    List<Schedule> movedSchedules =
+        choosePoints(scenario, run, fault, rerunCount).stream()
             .map(
                 point ->
                     schedule
@@ -197,7 +213,12 @@ List<Schedule> movedSchedules = choosePoints(scenario, run, fault, rerunCount).s
         Simulation.runScenario(executor.getTarget(), scenario, run, run.getFaultPolicy());
     RunStatistics statistics = outcome.statistics();
     // A livelock of failed transfers or starts has few events, and restores no snapshot.
-work += Math.max(statistics.getEventCount() * getEventCost() + (statistics.getSavedSnapshotCount() + statistics.getRestoreCount()) * getSnapshotWork(scenario), Math.min(MAX_LIVELOCK_WORK, statistics.getWork() / RUN_WORK_PER_EVENT));
+    work +=
+        Math.max(
+            statistics.getEventCount() * getEventCost()
+                + (statistics.getSavedSnapshotCount() + statistics.getRestoreCount())
+                    * getSnapshotWork(scenario),
+            Math.min(MAX_LIVELOCK_WORK, statistics.getWork() / RUN_WORK_PER_EVENT));
     List<Fault> scripted =
         scenario.faults().subList(0, scenario.faults().size() - schedule.faults().size());
     List<StepRelativeFault> faults =

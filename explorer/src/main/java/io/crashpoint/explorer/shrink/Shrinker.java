@@ -34,8 +34,8 @@ public final class Shrinker {
   private static final int SMALL_FAULT_COUNT = 4;
   private static final int KILL_LEVEL = 3;
 
-/** The budget allows few such runs, so the edit that makes them cheaper goes first. */
-private static final long COSTLY_RUN_WORK = 2_000_000;
+  /** The budget allows few such runs, so the edit that makes them cheaper goes first. */
+  private static final long COSTLY_RUN_WORK = 2_000_000;
 
   private final Reproducer reproducer;
   private final RandomStream random = new RandomStream(0, "shrinker", 0);
@@ -120,7 +120,13 @@ private static final long COSTLY_RUN_WORK = 2_000_000;
         == Rule.RESOURCE_LEAK) {
       return new LeakShrinker(reproducer, state.getBest()).shrinkTrial();
     }
-    state.pinFaults(); if (state.getBest().outcome().statistics().getWork() > COSTLY_RUN_WORK) { settingShrinker.shrinkSnapshots(); } settingShrinker.removeSwitches(ThreadSwitch::methodId); faultShrinker.advanceLastFault(); settingShrinker.shrinkSnapshots();
+    state.pinFaults();
+    if (state.getBest().outcome().statistics().getWork() > COSTLY_RUN_WORK) {
+      settingShrinker.shrinkSnapshots();
+    }
+    settingShrinker.removeSwitches(ThreadSwitch::methodId);
+    faultShrinker.advanceLastFault();
+    settingShrinker.shrinkSnapshots();
     shrinkGreedily();
     for (int round = 0; round < MAX_ROUND_COUNT && isLarge() && reproducer.hasBudget(); round++) {
       if (removeRandomly()) {

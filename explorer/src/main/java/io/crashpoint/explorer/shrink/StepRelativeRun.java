@@ -1,6 +1,6 @@
 package io.crashpoint.explorer.shrink;
-import io.crashpoint.explorer.probe.CaptureBudget;
 
+import io.crashpoint.explorer.probe.CaptureBudget;
 import io.crashpoint.explorer.probe.CapturedCrashPoint;
 import io.crashpoint.explorer.probe.CrashContext;
 import io.crashpoint.explorer.probe.ReadTracker;
@@ -45,7 +45,7 @@ final class StepRelativeRun implements RunListener {
   private final List<CapturedCrashPoint> sitePoints = new ArrayList<>();
   private final List<CapturedCrashPoint> pointsAfterFaults = new ArrayList<>();
   private final CaptureBudget captureBudget = new CaptureBudget();
-private int stepIndex;
+  private int stepIndex;
   private final ReadTracker reads = new ReadTracker();
   private long currentSite;
   private int currentCallCount;
@@ -74,14 +74,17 @@ private int stepIndex;
       return;
     }
     captureBudget.countCall(point);
-if (currentSite == movedFault.site() && reads.isLatestCallStable() && captureBudget.reserveCapture(point)) {
+    if (currentSite == movedFault.site()
+        && reads.isLatestCallStable()
+        && captureBudget.reserveCapture(point)) {
       sitePoints.add(CapturedCrashPoint.capturePoint(point, faultPolicy.getPosition(stepIndex)));
     }
     if (address.call().isMutation()
         && address.phase() != Phase.RECOVERY
         && callsSinceFault[address.node()] > 0) {
       int callCount = callsSinceFault[address.node()]++;
-      if ((callCount == 1 || callCount == 4 || callCount == 16) && captureBudget.reserveCapture(point)) {
+      if ((callCount == 1 || callCount == 4 || callCount == 16)
+          && captureBudget.reserveCapture(point)) {
         pointsAfterFaults.add(
             CapturedCrashPoint.capturePoint(point, faultPolicy.getPosition(stepIndex)));
       }
@@ -139,9 +142,11 @@ if (currentSite == movedFault.site() && reads.isLatestCallStable() && captureBud
   }
 
   /** Returns whether the run never reached {@code fault}. */
-boolean isPending(StepRelativeFault fault) { return pendingFaults.stream().anyMatch(pending -> pending.fault.equals(fault)); }
+  boolean isPending(StepRelativeFault fault) {
+    return pendingFaults.stream().anyMatch(pending -> pending.fault.equals(fault));
+  }
 
-int getStepIndex() {
+  int getStepIndex() {
     return stepIndex;
   }
 

@@ -1,9 +1,9 @@
 package io.crashpoint.explorer.strategy;
-import io.crashpoint.explorer.probe.CaptureBudget;
 
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.probe.CaptureBudget;
 import io.crashpoint.explorer.probe.CapturedCrashPoint;
 import io.crashpoint.explorer.probe.CrashContext;
 import io.crashpoint.explorer.probe.RunPosition;
@@ -64,7 +64,7 @@ final class ContextFilter {
 
   private final long[] lastWriteBytes = new long[NodeSet.MAX_NODE_COUNT];
   private final CaptureBudget captureBudget = new CaptureBudget();
-private final HashCounters contextCounts = new HashCounters();
+  private final HashCounters contextCounts = new HashCounters();
   private final List<Context> contexts = new ArrayList<>();
 
   /**
@@ -100,7 +100,7 @@ private final HashCounters contextCounts = new HashCounters();
                     ? CrashContext.hashPosition(address.node(), position.stepIndex())
                     : 0));
     captureBudget.countCall(point);
-long sequence = appendToSequence(point);
+    long sequence = appendToSequence(point);
     sequenceCounts.incrementCount(sequence);
     long writeSize = CrashContext.classifySize(lastWriteBytes[address.node()]);
     lastWriteBytes[address.node()] = address.call() == CallKind.WRITE ? point.call().length() : 0;
@@ -119,7 +119,8 @@ long sequence = appendToSequence(point);
             early && address.node() == originNode ? originSignature : 0);
     return contextCounts.incrementCount(fine) == 1
         && !knownBefore.test(new Feature(Feature.Kind.CRASH_CONTEXT, fine))
-        && captureBudget.reserveCapture(point) && contexts.add(
+        && captureBudget.reserveCapture(point)
+        && contexts.add(
             new Context(
                 CapturedCrashPoint.capturePoint(point, position),
                 new ContextHashes(

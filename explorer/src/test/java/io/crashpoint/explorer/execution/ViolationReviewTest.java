@@ -59,7 +59,12 @@ class ViolationReviewTest {
     FaultEffect kill = FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL);
     ViolationReview review =
         new ViolationReview(
-            CORRECT, factory, ConfigReader.parse("test.yaml", CONFIG).policy(), schedule, outcome, List.of());
+            CORRECT,
+            factory,
+            ConfigReader.parse("test.yaml", CONFIG).policy(),
+            schedule,
+            outcome,
+            List.of());
     review.confirmViolations(
         List.of(new UnconfirmedViolation(symptomId, points.get(points.size() / 2), kill, null)),
         violation -> schedule.withFault(violation.getFault(), null),

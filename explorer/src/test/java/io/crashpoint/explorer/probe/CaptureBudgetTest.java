@@ -31,7 +31,9 @@ class CaptureBudgetTest {
     List<Boolean> results = new ArrayList<>();
     Simulation.runScenario(
         CORRECT,
-        createExecutor(CORRECT, config).getScenarioFactory().createScenario(Schedule.createFresh(0, 1)),
+        createExecutor(CORRECT, config)
+            .getScenarioFactory()
+            .createScenario(Schedule.createFresh(0, 1)),
         new RunListener() {
           @Override
           public void onCrashPoint(CrashPoint point) {

@@ -39,6 +39,11 @@ import org.jspecify.annotations.Nullable;
  * ended, nothing that it does has an effect.
  */
 public final class Incarnation implements NodeEnvironment, NodeObserver {
+  /** Further failed calls take time, so that a thread that retries at once outlasts the fault. */
+  private static final int MAX_INSTANT_FAILURE_COUNT = 256;
+
+  private static final long FAILED_CALL_MICROS = 1_000;
+
   private final RunContext context;
   private final IncarnationHost host;
   private final int nodeId;
@@ -55,6 +60,7 @@ public final class Incarnation implements NodeEnvironment, NodeObserver {
   private @Nullable TargetNode targetNode;
   private @Nullable String storageRole;
   private boolean quorumEligible = true;
+  private int failedCallCount;
 
   /** {@code number} counts the node's starts; formatting and probes use 0. */
   public Incarnation(
@@ -216,6 +222,12 @@ public final class Incarnation implements NodeEnvironment, NodeObserver {
     IoFault fault = host.interceptCall(call);
     if (!isAlive()) {
       throw new CrashSignal();
+    }
+    if (fault != null
+        && scheduler.hasLibraryThreads()
+        && ++failedCallCount > MAX_INSTANT_FAILURE_COUNT) {
+      scheduler.delayTask(FAILED_CALL_MICROS);
+      suspends = true;
     }
     if (suspends) {
       storageRole = null;

@@ -59,7 +59,7 @@ final class RecentExceptions {
 
   /** Adds the library's last exception to a {@code failure} that the adapter created. */
   FailureCause explainFailure(FailureCause failure) {
-    return failure.stack().isEmpty() || isThrownByLibrary(failure)
+    return failure.stack().isEmpty() || isThrownBelowLibrary(failure)
         ? failure
         : findCaught(
                 STOP_WINDOW,
@@ -98,6 +98,14 @@ final class RecentExceptions {
   Optional<FailureCause> findUncaught() {
     return Optional.ofNullable(uncaught)
         .map(exception -> FailureClassifier.describeException(exception, context.target()));
+  }
+
+  /** Returns whether the library threw {@code failure}, or a dependency that it called. */
+  private boolean isThrownBelowLibrary(FailureCause failure) {
+    return failure.stack().stream()
+        .map(StackTraceElement::getClassName)
+        .takeWhile(name -> !context.target().isAdapterClass(name))
+        .anyMatch(context.target()::isLibraryClass);
   }
 
   /** The adapter's own exceptions, such as a timeout of its transport, name no cause. */

@@ -98,7 +98,7 @@ public final class Recorder {
     try {
       if (!stopped) {
         budget.chargeCall(point.address());
-listener.onCrashPoint(point);
+        listener.onCrashPoint(point);
         return faultDue ? null : faultPolicy.chooseFault(point);
       }
     } catch (RuntimeException exception) {

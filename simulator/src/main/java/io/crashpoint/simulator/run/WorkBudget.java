@@ -1,6 +1,6 @@
 package io.crashpoint.simulator.run;
-import io.crashpoint.scenario.step.CallAddress;
 
+import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
@@ -20,11 +20,11 @@ public final class WorkBudget {
   public static final int SLICE_WORK = 16;
 
   private static final int EVENT_WORK = 3;
-  
-/** Includes the reads and stats that follow an open or a listing. */
-private static final int OPEN_WORK = 40;
 
-private static final int START_WORK = 2_000;
+  /** Includes the reads and stats that follow an open or a listing. */
+  private static final int OPEN_WORK = 40;
+
+  private static final int START_WORK = 2_000;
   private static final int BYTES_PER_WORK = 500;
 
   private static final long BASE_CAPACITY = 4_000_000;
@@ -124,12 +124,16 @@ private static final int START_WORK = 2_000;
     queue.addWork(work);
   }
 
-  /** Charges a storage call that is no event, unless the number of such calls depends on the JDK. */
-public void chargeCall(CallAddress address) {
-if (!address.call().isMutation() && address.isJdkIndependent()) { queue.addWork(OPEN_WORK); }
-}
+  /**
+   * Charges a storage call that is no event, unless the number of such calls depends on the JDK.
+   */
+  public void chargeCall(CallAddress address) {
+    if (!address.call().isMutation() && address.isJdkIndependent()) {
+      queue.addWork(OPEN_WORK);
+    }
+  }
 
-private void creditSnapshot(int node, StateDigest state) {
+  private void creditSnapshot(int node, StateDigest state) {
     if (state.lastCommandIndex() > snapshotIndexes[node]) {
       snapshotIndexes[node] = state.lastCommandIndex();
       addCredit(2 * transferWork);

@@ -1,6 +1,8 @@
 package io.crashpoint.simulator.fake;
 
+import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
@@ -233,6 +235,24 @@ public final class ThreadedLibrary {
       // A busy loop.
     }
     log.accept((System.nanoTime() - start) / 1_000_000_000);
+  }
+
+  public static void retryWithoutPause(Path directory, Consumer<Object> log) {
+    startThread(
+        "writer",
+        () -> {
+          Thread.sleep(1000);
+          boolean written = false;
+          while (!written) {
+            try {
+              Files.write(directory.resolve("file"), new byte[1]);
+              written = true;
+            } catch (IOException exception) {
+              // The next attempt follows at once.
+            }
+          }
+          log.accept("written");
+        });
   }
 
   public static synchronized void countStarts(Path directory, Consumer<Object> log) {

@@ -80,6 +80,16 @@ class NodeThreadsTest {
   }
 
   @Test
+  void threadThatRetriesAFailingCallOutlastsTheFault() {
+    runProgram(
+        SIMULATED,
+        "retryWithoutPause",
+        "steps: [{wait: 500ms}, {limit_descriptors: {nodes: A, duration: 1s}}, {wait: 2s}]",
+        Capability.IO_ERROR_HANDLING);
+    assertThat(log).containsExactly("written");
+  }
+
+  @Test
   void eachIncarnationHasItsOwnStaticFields() {
     runProgram(SIMULATED, "countStarts", "steps: [{wait: 1s}, {crash: {nodes: A}}, {wait: 5s}]");
 

@@ -1,8 +1,8 @@
 package io.crashpoint.disk.internal.live;
-import java.lang.ref.WeakReference;
 
 import io.crashpoint.disk.internal.content.Content;
 import io.crashpoint.disk.internal.content.Range;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,21 +22,28 @@ final class Mapping {
   boolean isStoring;
 
   /** Each buffer of the library references it too. */
-private final WeakReference<ByteBuffer> memoryReference;
+  private final WeakReference<ByteBuffer> memoryReference;
 
-/** Null if the memory is freed as soon as the library has no buffer of it. */
-private final @Nullable ByteBuffer pinnedMemory;
+  /** Null if the memory is freed as soon as the library has no buffer of it. */
+  private final @Nullable ByteBuffer pinnedMemory;
 
   /** The range as the file holds it; null until a writable buffer exists. */
   private @Nullable ByteBuffer fileBytes;
 
-  Mapping(OpenFile file, long start, ByteBuffer memory, boolean isPinned) { this.file = file; memoryReference = new WeakReference<>(memory); pinnedMemory = isPinned ? memory : null;
+  Mapping(OpenFile file, long start, ByteBuffer memory, boolean isPinned) {
+    this.file = file;
+    memoryReference = new WeakReference<>(memory);
+    pinnedMemory = isPinned ? memory : null;
     range = new Range(start, start + memory.capacity());
   }
 
-  boolean isPinned() { return pinnedMemory != null; }
+  boolean isPinned() {
+    return pinnedMemory != null;
+  }
 
-ByteBuffer sliceMemory(Range part) { return slicePart(Objects.requireNonNull(pinnedMemory), part); }
+  ByteBuffer sliceMemory(Range part) {
+    return slicePart(Objects.requireNonNull(pinnedMemory), part);
+  }
 
   private ByteBuffer slicePart(ByteBuffer buffer, Range part) {
     return buffer.slice((int) (part.start() - range.start()), (int) (part.end() - part.start()));
@@ -51,7 +58,9 @@ ByteBuffer sliceMemory(Range part) { return slicePart(Objects.requireNonNull(pin
   }
 
   void allowStores() {
-    if (fileBytes == null) { ByteBuffer memory = sliceMemory(range); fileBytes = ByteBuffer.allocate(memory.capacity()).put(0, memory, 0, memory.capacity());
+    if (fileBytes == null) {
+      ByteBuffer memory = sliceMemory(range);
+      fileBytes = ByteBuffer.allocate(memory.capacity()).put(0, memory, 0, memory.capacity());
     }
   }
 
@@ -59,8 +68,11 @@ ByteBuffer sliceMemory(Range part) { return slicePart(Objects.requireNonNull(pin
    * Returns the file range that {@code view} shows, or null if it is not a view of this mapping.
    */
   @Nullable Range locateView(ByteBuffer view) {
-    ByteBuffer memory = memoryReference.get(); if (memory == null) { return null; }
-long distance =
+    ByteBuffer memory = memoryReference.get();
+    if (memory == null) {
+      return null;
+    }
+    long distance =
         view.alignmentOffset(0, ADDRESS_MODULUS)
             - (long) memory.alignmentOffset(0, ADDRESS_MODULUS);
     for (long offset = Math.floorMod(distance, ADDRESS_MODULUS);
@@ -122,7 +134,11 @@ long distance =
   void loadBytes(Range changed) {
     Range part =
         new Range(Math.max(changed.start(), range.start()), Math.min(changed.end(), range.end()));
-    ByteBuffer memory = memoryReference.get(); if (memory == null || part.start() >= part.end()) { return; } ByteBuffer target = slicePart(memory, part);
+    ByteBuffer memory = memoryReference.get();
+    if (memory == null || part.start() >= part.end()) {
+      return;
+    }
+    ByteBuffer target = slicePart(memory, part);
     Content content = file.getInode().state.visible();
     if (fileBytes == null) {
       content.readBytes(part.start(), target.capacity(), target);

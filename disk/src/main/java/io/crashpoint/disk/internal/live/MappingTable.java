@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
 /** The mappings of one volume, which it keeps coherent with their files in both directions. */
 public final class MappingTable implements MappedBuffers {
   /** A larger file is often read through many read-only mappings, which are never unmapped. */
-private static final long MAX_PINNED_FILE_BYTES = 32 << 20;
+  private static final long MAX_PINNED_FILE_BYTES = 32 << 20;
 
-/** Direct buffers fill no heap, so the JVM would not collect them before its limit. */
-private static final long COLLECTION_INTERVAL_BYTES = 256 << 20;
+  /** Direct buffers fill no heap, so the JVM would not collect them before its limit. */
+  private static final long COLLECTION_INTERVAL_BYTES = 256 << 20;
 
-private final List<Mapping> mappings = new ArrayList<>();
+  private final List<Mapping> mappings = new ArrayList<>();
   private final CallGate gate;
-private long uncollectedBytes;
+  private long uncollectedBytes;
 
   private record View(Mapping mapping, Range range) {}
 
@@ -36,13 +36,16 @@ private long uncollectedBytes;
   ByteBuffer addMapping(OpenFile file, long start, ByteBuffer memory, boolean isWritable) {
     // A library may leave the unmapping to the garbage collector, which can then free these.
     mappings.stream().filter(Mapping::isImmutable).toList().forEach(this::removeMapping);
-    if (!isWritable && file.getInode().peekSize() > MAX_PINNED_FILE_BYTES && file.getInode().mappings.stream().noneMatch(Mapping::isPinned)) {
-return addUnpinnedMapping(file, start, memory);
-}
-Range range = new Range(start, start + memory.capacity());
+    if (!isWritable
+        && file.getInode().peekSize() > MAX_PINNED_FILE_BYTES
+        && file.getInode().mappings.stream().noneMatch(Mapping::isPinned)) {
+      return addUnpinnedMapping(file, start, memory);
+    }
+    Range range = new Range(start, start + memory.capacity());
     Mapping mapping =
         file.getInode().mappings.stream()
-            .filter(Mapping::isPinned).filter(other -> other.range.start() <= start && range.end() <= other.range.end())
+            .filter(Mapping::isPinned)
+            .filter(other -> other.range.start() <= start && range.end() <= other.range.end())
             .findFirst()
             .orElse(null);
     if (mapping == null) {
@@ -59,17 +62,23 @@ Range range = new Range(start, start + memory.capacity());
   }
 
   private ByteBuffer addUnpinnedMapping(OpenFile file, long start, ByteBuffer memory) {
-createMapping(file, start, memory, /* isPinned= */ false);
-uncollectedBytes += memory.capacity();
-if (uncollectedBytes > COLLECTION_INTERVAL_BYTES) { uncollectedBytes = 0; System.gc(); }
-return memory.asReadOnlyBuffer();
-}
+    createMapping(file, start, memory, /* isPinned= */ false);
+    uncollectedBytes += memory.capacity();
+    if (uncollectedBytes > COLLECTION_INTERVAL_BYTES) {
+      uncollectedBytes = 0;
+      System.gc();
+    }
+    return memory.asReadOnlyBuffer();
+  }
 
-private Mapping createMapping(OpenFile file, long start, ByteBuffer memory, boolean isPinned) {
-Mapping mapping = new Mapping(file.duplicateHandle(), start, memory, isPinned); mappings.add(mapping); file.getInode().mappings.add(mapping); return mapping;
-}
+  private Mapping createMapping(OpenFile file, long start, ByteBuffer memory, boolean isPinned) {
+    Mapping mapping = new Mapping(file.duplicateHandle(), start, memory, isPinned);
+    mappings.add(mapping);
+    file.getInode().mappings.add(mapping);
+    return mapping;
+  }
 
-private @Nullable View findView(ByteBuffer buffer) {
+  private @Nullable View findView(ByteBuffer buffer) {
     for (int index = mappings.size() - 1; index >= 0 && buffer.isDirect(); index--) {
       Range range = mappings.get(index).locateView(buffer);
       if (range != null) {

@@ -1,8 +1,8 @@
 package io.crashpoint.targets.ratis;
-import io.crashpoint.target.SnapshotSource;
 
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.SnapshotSink;
+import io.crashpoint.target.SnapshotSource;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import java.io.File;
@@ -137,8 +137,10 @@ final class RatisStateMachine extends BaseStateMachine {
     Path temporaryFile = file.toPath().resolveSibling("snapshot.tmp");
     try (FileOutputStream stream = new FileOutputStream(temporaryFile.toFile())) {
       SnapshotSource source = environment.getStateMachine().captureSnapshot();
-ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, source.getTotalBytes()));
-while (source.readBytes(buffer.clear()) >= 0) { stream.write(buffer.array(), 0, buffer.position()); }
+      ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(BUFFER_BYTES, source.getTotalBytes()));
+      while (source.readBytes(buffer.clear()) >= 0) {
+        stream.write(buffer.array(), 0, buffer.position());
+      }
       stream.getFD().sync();
     }
     Files.move(temporaryFile, file.toPath(), StandardCopyOption.ATOMIC_MOVE);

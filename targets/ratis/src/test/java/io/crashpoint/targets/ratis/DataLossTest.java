@@ -1,7 +1,4 @@
 package io.crashpoint.targets.ratis;
-import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
-import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
-import org.apache.ratis.server.RaftServer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,15 +24,18 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.FileChunkProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadataFile;
 import org.apache.ratis.server.storage.StorageImplUtils;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.ProtoUtils;
@@ -52,8 +52,8 @@ import org.junit.jupiter.api.io.TempDir;
 class DataLossTest {
   private static final UUID GROUP = new UUID(1, 1);
   private static final long INITIAL_VOTERS = 0b0111;
-private static final long NEW_VOTERS = 0b1011;
-private static final RaftRpcRequestProto HEADER =
+  private static final long NEW_VOTERS = 0b1011;
+  private static final RaftRpcRequestProto HEADER =
       RaftRpcRequestProto.newBuilder()
           .setRequestorId(ByteString.copyFromUtf8("A"))
           .setReplyId(ByteString.copyFromUtf8("B"))
@@ -107,17 +107,20 @@ private static final RaftRpcRequestProto HEADER =
   }
 
   @Test
-void r4RecoversTheVotersOfAnInstallThatNeverFinished() throws Exception {
-InstallSnapshotRequestProto.Builder request = createInstall().toBuilder().setLastRaftConfigurationLogEntryProto(createConfiguration(1, 8, NEW_VOTERS));
-request.getSnapshotChunkBuilder().setDone(false);
-follower.sendRequest(request.build());
+  void r4RecoversTheVotersOfAnInstallThatNeverFinished() throws Exception {
+    InstallSnapshotRequestProto.Builder request =
+        createInstall().toBuilder()
+            .setLastRaftConfigurationLogEntryProto(createConfiguration(1, 8, NEW_VOTERS));
+    request.getSnapshotChunkBuilder().setDone(false);
+    follower.sendRequest(request.build());
 
-RecoveredState state = restartOn(follower.copyDirectory("killed"));
-assertThat(state.lastIndex()).isZero();
-assertThat(state.configuration().voters()).isEqualTo(NEW_VOTERS);
-}
+    RecoveredState state = restartOn(follower.copyDirectory("killed"));
+    assertThat(state.lastIndex()).isZero();
+    assertThat(state.configuration().voters()).isEqualTo(NEW_VOTERS);
+  }
 
-@Test void r5AcknowledgesARecoveredEntryWithoutASync() throws Exception {
+  @Test
+  void r5AcknowledgesARecoveredEntryWithoutASync() throws Exception {
     assertThat(follower.sendRequest(createAppend(0)).syncedNames()).contains("log_inprogress_0");
     Path copy = follower.copyDirectory("unsynced");
     RealFollower restarted = new RealFollower(copy);
@@ -199,20 +202,21 @@ assertThat(state.configuration().voters()).isEqualTo(NEW_VOTERS);
   }
 
   @Test
-void r16ReportsNoSnapshotWhileAListingFails() throws Exception {
-follower.sendRequest(createInstall());
-follower.waitForStateMachineEvent();
-SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
-Path snapshots = follower.getDirectory().resolve(GROUP + "/sm");
-Path movedSnapshots = Files.move(snapshots, snapshots.resolveSibling("unlistable"));
+  void r16ReportsNoSnapshotWhileAListingFails() throws Exception {
+    follower.sendRequest(createInstall());
+    follower.waitForStateMachineEvent();
+    SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+    Path snapshots = follower.getDirectory().resolve(GROUP + "/sm");
+    Path movedSnapshots = Files.move(snapshots, snapshots.resolveSibling("unlistable"));
 
-storage.init(follower.readWorkerField("storage", RaftStorage.class));
-assertThat(storage.getLatestSnapshot()).isNull();
-Files.move(movedSnapshots, snapshots);
-assertThat(storage.getLatestSnapshot().getIndex()).isEqualTo(9);
-}
+    storage.init(follower.readWorkerField("storage", RaftStorage.class));
+    assertThat(storage.getLatestSnapshot()).isNull();
+    Files.move(movedSnapshots, snapshots);
+    assertThat(storage.getLatestSnapshot().getIndex()).isEqualTo(9);
+  }
 
-@Test void r18AcknowledgesAnEntryWhoseSyncFailed() throws Exception {
+  @Test
+  void r18AcknowledgesAnEntryWhoseSyncFailed() throws Exception {
     RealFollower asynchronous = startWithAsynchronousFlush();
     asynchronous.sendRequest(createAppend(0, 2));
     CompletableFuture<Void> delayEnd = asynchronous.delaySyncs();
@@ -258,33 +262,52 @@ assertThat(storage.getLatestSnapshot().getIndex()).isEqualTo(9);
   }
 
   @Test
-void r26ForgetsAVoterChangeAfterALateAppend() throws Exception {
-follower.sendRequest(createAppend(0).toBuilder().addEntries(createConfiguration(1, 1, NEW_VOTERS)).build());
-RaftServer.Division division = follower.readWorkerField("server", RaftServer.Division.class);
-assertThat(division.getRaftConf().getLogEntryIndex()).isEqualTo(1);
+  void r26ForgetsAVoterChangeAfterALateAppend() throws Exception {
+    follower.sendRequest(
+        createAppend(0).toBuilder().addEntries(createConfiguration(1, 1, NEW_VOTERS)).build());
+    RaftServer.Division division = follower.readWorkerField("server", RaftServer.Division.class);
+    assertThat(division.getRaftConf().getLogEntryIndex()).isEqualTo(1);
 
-follower.sendRequest(createAppend(0));
+    follower.sendRequest(createAppend(0));
 
-assertThat(division.getRaftLog().get(1).hasConfigurationEntry()).isTrue();
-assertThat(division.getRaftConf().getCurrentPeers()).containsExactlyInAnyOrderElementsOf(RatisConversions.createPeers(INITIAL_VOTERS));
-}
+    assertThat(division.getRaftLog().get(1).hasConfigurationEntry()).isTrue();
+    assertThat(division.getRaftConf().getCurrentPeers())
+        .containsExactlyInAnyOrderElementsOf(RatisConversions.createPeers(INITIAL_VOTERS));
+  }
 
-@Test void r26TakesItsVotersFromARequestThatItRejects() throws Exception {
-follower.sendRequest(createAppend(0, 0).toBuilder().setLeaderTerm(2).addEntries(createConfiguration(1, 0, INITIAL_VOTERS)).addEntries(createConfiguration(2, 1, NEW_VOTERS)).build());
-RaftServer.Division division = follower.readWorkerField("server", RaftServer.Division.class);
-assertThat(division.getRaftConf().getLogEntryIndex()).isEqualTo(1);
+  @Test
+  void r26TakesItsVotersFromARequestThatItRejects() throws Exception {
+    follower.sendRequest(
+        createAppend(0, 0).toBuilder()
+            .setLeaderTerm(2)
+            .addEntries(createConfiguration(1, 0, INITIAL_VOTERS))
+            .addEntries(createConfiguration(2, 1, NEW_VOTERS))
+            .build());
+    RaftServer.Division division = follower.readWorkerField("server", RaftServer.Division.class);
+    assertThat(division.getRaftConf().getLogEntryIndex()).isEqualTo(1);
 
-RealFollower.Exchange exchange = follower.sendRequest(createInstall().toBuilder().setLastRaftConfigurationLogEntryProto(createConfiguration(1, 0, INITIAL_VOTERS)).build());
+    RealFollower.Exchange exchange =
+        follower.sendRequest(
+            createInstall().toBuilder()
+                .setLastRaftConfigurationLogEntryProto(createConfiguration(1, 0, INITIAL_VOTERS))
+                .build());
 
-assertThat(exchange.reply().success()).isFalse();
-assertThat(division.getRaftConf().getCurrentPeers()).containsExactlyInAnyOrderElementsOf(RatisConversions.createPeers(INITIAL_VOTERS));
-}
+    assertThat(exchange.reply().success()).isFalse();
+    assertThat(division.getRaftConf().getCurrentPeers())
+        .containsExactlyInAnyOrderElementsOf(RatisConversions.createPeers(INITIAL_VOTERS));
+  }
 
-private static LogEntryProto createConfiguration(long term, long index, long voters) {
-return LogEntryProto.newBuilder().setTerm(term).setIndex(index).setConfigurationEntry(RaftConfigurationProto.newBuilder().addAllPeers(ProtoUtils.toRaftPeerProtos(RatisConversions.createPeers(voters)))).build();
-}
+  private static LogEntryProto createConfiguration(long term, long index, long voters) {
+    return LogEntryProto.newBuilder()
+        .setTerm(term)
+        .setIndex(index)
+        .setConfigurationEntry(
+            RaftConfigurationProto.newBuilder()
+                .addAllPeers(ProtoUtils.toRaftPeerProtos(RatisConversions.createPeers(voters))))
+        .build();
+  }
 
-/** Suspends the next writer before it opens the temporary file, as a preemption does. */
+  /** Suspends the next writer before it opens the temporary file, as a preemption does. */
   private static void delayNextWrite(
       RaftStorageMetadataFile metadataFile, Semaphore writeStart, CompletableFuture<Void> delayEnd)
       throws ReflectiveOperationException {
