@@ -1,5 +1,7 @@
 package io.crashpoint.targets.jgroups;
 
+import java.io.EOFException;
+import java.util.Arrays;
 import static java.nio.file.StandardWatchEventKinds.ENTRY_CREATE;
 import static java.nio.file.StandardWatchEventKinds.ENTRY_DELETE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -87,6 +89,15 @@ class DataLossTest {
     member.appendEntries(3, 1, 1, "d", 1);
     restartMember();
     assertThat(member.raft.currentTerm()).isEqualTo(1);
+  }
+
+  @Test
+  void j7CannotRestartIfTheSizeOfAVoteWasStoredWithoutItsBytes() throws Exception {
+    Path metadata = resolveFile("metadata.raft");
+    byte[] bytesBeforeVote = Files.readAllBytes(metadata);
+    member.raft.votedFor(RealMember.LEADER);
+    Files.write(metadata, Arrays.copyOf(bytesBeforeVote, (int) Files.size(metadata)));
+    assertThatThrownBy(this::restartMember).isInstanceOf(EOFException.class);
   }
 
   @Test

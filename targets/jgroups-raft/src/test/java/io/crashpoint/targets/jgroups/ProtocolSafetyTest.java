@@ -145,6 +145,21 @@ class ProtocolSafetyTest {
         .allMatch(raft -> raft.isLeader() && raft.currentTerm() == 2);
   }
 
+  @Test
+  void j25KeepsALeaderWhoseFollowersHaveAHigherTerm() {
+    installView(memberA, memberB);
+    memberB.raft.currentTerm(2);
+    memberC.raft.currentTerm(2);
+    installView(memberA, memberB, memberC);
+
+    CompletableFuture<byte[]> write = memberA.raft.setAsync(new byte[1], 0, 1, null);
+    replicateLog(memberA);
+
+    assertThat(write).isNotDone();
+    assertThat(memberA.raft.isLeader()).isTrue();
+    assertThat(memberA.raft.currentTerm()).isEqualTo(1);
+  }
+
   private RealMember startMember(String name) throws Exception {
     RealMember member = new RealMember(directory, name, message -> transport.accept(message));
     members.add(member);
