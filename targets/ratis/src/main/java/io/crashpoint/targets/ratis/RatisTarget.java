@@ -75,8 +75,11 @@ public final class RatisTarget implements Target {
     return names;
   }
 
-  @Override
-  public PayloadCodec getPayloadCodec() {
+  /** With Ratis's default, a leader retains its log for a follower that is catching up. */
+@Override
+public Map<String, String> getLoadSettings() { return Map.of("log_purge_upto_snapshot_index", "false"); }
+
+@Override public PayloadCodec getPayloadCodec() {
     return new RatisCodec();
   }
 
