@@ -76,10 +76,13 @@ public final class RatisTarget implements Target {
   }
 
   /** With Ratis's default, a leader retains its log for a follower that is catching up. */
-@Override
-public Map<String, String> getLoadSettings() { return Map.of("log_purge_upto_snapshot_index", "false"); }
+  @Override
+  public Map<String, String> getLoadSettings() {
+    return Map.of("log_purge_upto_snapshot_index", "false");
+  }
 
-@Override public PayloadCodec getPayloadCodec() {
+  @Override
+  public PayloadCodec getPayloadCodec() {
     return new RatisCodec();
   }
 

@@ -262,16 +262,22 @@ class DataLossTest {
   }
 
   @Test
-void r26ForgetsAVoterChangeThatReplacesAnEntry() throws Exception {
-follower.sendRequest(createAppend(0));
-follower.sendRequest(createAppend(0, 0).toBuilder().setLeaderTerm(2).addEntries(createConfiguration(2, 0, NEW_VOTERS)).build());
+  void r26ForgetsAVoterChangeThatReplacesAnEntry() throws Exception {
+    follower.sendRequest(createAppend(0));
+    follower.sendRequest(
+        createAppend(0, 0).toBuilder()
+            .setLeaderTerm(2)
+            .addEntries(createConfiguration(2, 0, NEW_VOTERS))
+            .build());
 
-RaftServer.Division division = follower.readWorkerField("server", RaftServer.Division.class);
-assertThat(division.getRaftLog().get(0).hasConfigurationEntry()).isTrue();
-assertThat(division.getRaftConf().getCurrentPeers()).containsExactlyInAnyOrderElementsOf(RatisConversions.createPeers(INITIAL_VOTERS));
-}
+    RaftServer.Division division = follower.readWorkerField("server", RaftServer.Division.class);
+    assertThat(division.getRaftLog().get(0).hasConfigurationEntry()).isTrue();
+    assertThat(division.getRaftConf().getCurrentPeers())
+        .containsExactlyInAnyOrderElementsOf(RatisConversions.createPeers(INITIAL_VOTERS));
+  }
 
-@Test void r27ForgetsAVoterChangeAfterALateAppend() throws Exception {
+  @Test
+  void r27ForgetsAVoterChangeAfterALateAppend() throws Exception {
     follower.sendRequest(
         createAppend(0).toBuilder().addEntries(createConfiguration(1, 1, NEW_VOTERS)).build());
     RaftServer.Division division = follower.readWorkerField("server", RaftServer.Division.class);

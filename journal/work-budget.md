@@ -1,0 +1,45 @@
+# Runs that do not end
+
+## The problem
+
+Every wait has a bound in virtual time, and three runs still took many minutes: a SOFAJRaft follower downloaded 20 MB about 3,000 times,
+jgroups-raft 1.0.10 repeated elections without a pause, and one batch of a Ratis campaign never returned. The only other bounds counted
+events, a million in a liveness wait and five million in a run. The SOFAJRaft run had 177,000.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A CPU timeout | Not built: the verdict would depend on the machine |
+| Slow the network further, as `RetryThrottle` does | Not built. It had cut the SOFAJRaft run from 323 s to 54 s, and a delay that is long enough causes stalls of its own |
+| One limit for the whole run | Not built. A fault cycle or a script of an hour legally costs more than a livelock |
+| A token bucket that progress refills | Chosen |
+
+An exhausted budget is no violation by itself: a correct leader may resend a snapshot for as long as a follower's disk is full. So the
+run skips to its last `settle`, which ends the faults and refills the bucket. Only a second exhaustion there is a stall. It gets the id
+of the timeout, so that the shrinker can replace 20 MB by 1 KB and keep the finding.
+
+The weights come from 100 replays of Ratis, at about 2.3 microseconds a unit with a thread slice of 8; a slice now counts 16.
+2,500 default runs of `raft` have equal digests with and without the budget.
+
+Wrong guess: that events, slices and bytes are all the work. After R9 leaves an empty MD5 file, Ratis deletes no snapshot and opens every
+one at each new snapshot. That run took 161 s with 160,000 events, most of it in attribution, which captured a stack for every `stat`.
+Opens and listings now count, and a read gets a stack only if it fails; the run alone then took 29 s. Reads and stats cannot count, since
+their number depends on the JDK. Nor do loop iterations: without threads, a library's static caches outlive a run.
+
+## Memory
+
+| Run | Cause | Fix |
+|---|---|---|
+| `raft` with a 30 MB snapshot every ten entries: 1 of 6 runs exhausted 2,400 MiB | Up to 384 captured crash points each kept their snapshots | `CaptureBudget`; the live heap then peaked at 1,249 MiB |
+| Ratis, 3 of 11,800 default runs | They draw a 2 GB snapshot, which the adapter read into one list | It streams |
+| The same | Ratis maps the file in pieces of 1 MiB and never unmaps them | The disk references read-only mappings of large files weakly. The process peaks at 1.0 GB |
+
+What a library itself keeps on the heap cannot be counted, so a lack of memory is still an `error`.
+
+## Two false alarms
+
+- A leader that cannot open its snapshot retries at once. Each failed call was an event, which counts as progress, so virtual time
+  stood still, the descriptor limit never ended, and the loop budget reported `node-hung`. After 256 failures, each now takes 1 ms.
+- `settle_under_load` required a voter change that Ratis refuses, because half of the voters are new. A control without load would
+  also have excused a leader that is stuck. Instead, a change that the leader does not begin is requested one voter at a time.
