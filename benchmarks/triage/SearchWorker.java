@@ -68,7 +68,7 @@ public final class SearchWorker {
       CampaignConfig config = ConfigReader.parse("campaign", request.config());
       Campaign campaign = build.createCampaign(config);
       RunExecutor executor = new RunExecutor(campaign, build.target());
-      ViolatingRuns runs = new ViolatingRuns(config);
+      ViolatingRuns runs = new ViolatingRuns(config, id -> false);
       CampaignTotals totals = new LocalRunner(campaign, executor, ResultStore.NONE).runCampaign(1, null, (current, round, results) -> {
         runs.addResults(results);
         return current.getFindingGroups().stream().map(FindingGroup::id).noneMatch(id -> config.policy().findMute(id).isEmpty() && request.stopSignatures().contains(FindingId.getSignature(id)));

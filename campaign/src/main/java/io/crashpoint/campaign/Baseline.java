@@ -1,172 +1,125 @@
 package io.crashpoint.campaign;
 
 import io.crashpoint.campaign.reference.ReferenceBuilds;
-import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.attribution.Attributor;
-import io.crashpoint.explorer.execution.RunExecutor;
-import io.crashpoint.explorer.finding.Finding;
 import io.crashpoint.explorer.finding.FindingGroup;
 import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.explorer.finding.ViolatingRuns;
-import io.crashpoint.explorer.shrink.Shrinker;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.Check;
-import io.crashpoint.report.ReportedFinding;
-import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
-import io.crashpoint.scenario.generation.ScenarioFactory;
-import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.simulator.Simulation;
-import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.scenario.config.Policy;
 import io.crashpoint.trace.Digests;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which violations of this build are the findings of the baseline. An edit does not change
+ * Decides which violations of this build are findings of earlier builds. An edit does not change
  * the id of a finding whose scenario still shows it, and a new bug does not get that id just
  * because it has the same signature.
  */
 final class Baseline {
-  private static final int MAX_TESTED_RUN_COUNT = 3;
-  private static final int VARIANT_COUNT = 100;
-
   private final Build build;
+  private final Policy policy;
+  private final int threadCount;
   private final List<ReferenceBuilds.Reference> references;
-
   private final List<Check> checks = new ArrayList<>();
   private final Map<String, Build> buildsById = new HashMap<>();
 
   /** For each run, its new finding ids by those in its result. */
   private final Map<Long, Map<String, String>> movedRuns = new HashMap<>();
 
-  /** {@code directory} is null if the campaign has no baseline. */
-  Baseline(Build build, @Nullable Path directory) throws IOException {
+  /** Without a baseline directory, muted findings have the references of the output directory. */
+  Baseline(Build build, CampaignRequest request) throws IOException {
     this.build = build;
+    policy = request.config().policy();
+    threadCount = request.threadCount();
     references =
-        directory == null
-            ? List.of()
-            : ReferenceBuilds.readReferences(
-                directory,
-                directory.endsWith(OutputDirectory.PREVIOUS) ? directory.resolve("..") : directory);
+        request.baselineDirectory() != null
+            ? readReferences(request.baselineDirectory())
+            : readReferences(request.previousDirectory()).stream().filter(this::hasMute).toList();
   }
 
-  /** Returns the ids of the baseline's findings that this build still shows, oldest first. */
-  List<String> listInheritedIds(List<FindingFile> files, int threadCount)
-      throws InterruptedException {
-    List<FindingFile> ordered =
-        references.stream()
-            .flatMap(
-                reference ->
-                    files.stream().filter(file -> file.id().equals(reference.findingId())).limit(1))
-            .toList();
+  private static List<ReferenceBuilds.Reference> readReferences(@Nullable Path directory)
+      throws IOException {
+    return directory == null
+        ? List.of()
+        : ReferenceBuilds.readReferences(
+            directory,
+            directory.endsWith(OutputDirectory.PREVIOUS) ? directory.resolve("..") : directory);
+  }
+
+  private boolean hasMute(ReferenceBuilds.Reference reference) {
+    return policy.findMute(reference.findingId()).isPresent();
+  }
+
+  boolean hasReference(String findingId) {
+    return references.stream().anyMatch(reference -> reference.findingId().equals(findingId));
+  }
+
+  /** Returns whether {@code findingId} was first reported on another build. */
+  boolean isCompared(String findingId) {
+    return references.stream()
+        .anyMatch(
+            reference ->
+                reference.findingId().equals(findingId) && !reference.buildId().equals(build.id()));
+  }
+
+  /** Returns the ids of the earlier findings that this build still shows, oldest first. */
+  List<String> listInheritedIds() throws InterruptedException {
     return Parallel.filterElements(
-            ordered,
+            references,
             threadCount,
-            "the rerun of a finding of the baseline",
-            file -> isShown(build, file.config(), file.id()))
+            "the rerun of an earlier finding",
+            reference ->
+                reference.buildId().equals(build.id())
+                    || BuildComparison.isShown(
+                        build,
+                        ConfigReader.read(reference.locateFindingFile()),
+                        reference.findingId()))
         .stream()
-        .map(FindingFile::id)
+        .map(ReferenceBuilds.Reference::findingId)
         .toList();
   }
 
   /**
-   * Returns whether the scenario of {@code finding}, or one of its variants, shows it on {@code
-   * tested}.
+   * Divides the runs of {@code pending} among the earlier findings with its signature. A run
+   * belongs to the oldest whose reference has its bug, and else to a new finding.
    */
-  private static boolean isShown(Build tested, CampaignConfig finding, String findingId) {
-    try {
-      RecordedScenario recorded = new RecordedScenario(tested, finding, "baseline");
-      ScenarioVariants variants = new ScenarioVariants(recorded);
-      return Stream.concat(
-              Stream.of(recorded.createScenario(recorded.getSchedule())),
-              Stream.generate(variants::drawVariant).limit(VARIANT_COUNT))
-          .anyMatch(scenario -> Attributor.showsCause(tested.target(), scenario, findingId));
-    } catch (IllegalArgumentException | IllegalStateException exception) {
-      // A scenario that cannot run, such as one with an unknown setting, shows no known bug.
-      return false;
-    }
-  }
-
-  private static boolean isViolated(Build tested, Scenario scenario) {
-    try {
-      return Simulation.runScenario(tested.target(), scenario, RunListener.NONE).violation()
-          != null;
-    } catch (IllegalArgumentException | IllegalStateException exception) {
-      return false;
-    }
-  }
-
-  /**
-   * An edit that only shifts the schedule also makes runs pass, but not all variants of a shrunk
-   * one.
-   */
-  private boolean isNewBug(Campaign campaign, FindingGroup group, Build earlier) {
-    Finding shrunk = Shrinker.shrinkGroup(new RunExecutor(campaign, build.target()), group);
-    return !isShown(
-        earlier, ConfigReader.parse(group.id(), shrunk.formatFile(campaign)), group.id());
-  }
-
-  /**
-   * Divides the {@code runs} of {@code group} among the baseline's findings with its signature. A
-   * run belongs to the oldest on whose reference it fails too, and else to a new finding.
-   */
-  List<FindingConfirmer.PendingGroup> splitGroup(
-      FindingConfirmer.PendingGroup pending, int threadCount) throws InterruptedException {
+  List<FindingConfirmer.PendingGroup> splitGroup(FindingConfirmer.PendingGroup pending)
+      throws InterruptedException {
     FindingGroup group = pending.group();
-    Campaign campaign = pending.campaign();
-    List<ViolatingRuns.Run> runs = pending.runs();
+    if (!isCompared(group.id())) {
+      return List.of(pending);
+    }
     String signature = FindingId.getSignature(group.id());
     List<ReferenceBuilds.Reference> candidates =
         references.stream()
             .dropWhile(reference -> !reference.findingId().equals(group.id()))
             .filter(reference -> FindingId.getSignature(reference.findingId()).equals(signature))
             .toList();
-    if (candidates.isEmpty() || candidates.get(0).buildId().equals(build.id())) {
+    ReferenceBuilds.Reference reference = candidates.get(0);
+    BuildComparison comparison =
+        new BuildComparison(pending.campaign(), build, loadReference(reference), group.id());
+    Optional<BuildComparison.NewBug> newBug = comparison.findNewBug(pending.runs(), threadCount);
+    if (newBug.isEmpty()) {
       return List.of(pending);
     }
-    ReferenceBuilds.Reference reference = candidates.get(0);
     String newId =
         candidates.size() > 1
             ? candidates.get(1).findingId()
             : FindingId.replaceCodeHash(
                 group.id(), Digests.combine(build.id().hashCode(), group.id().hashCode()));
-    Build earlier = loadReference(reference);
-    Predicate<Scenario> passedEarlier = scenario -> !isViolated(earlier, scenario);
-    ScenarioFactory factory = new RunExecutor(campaign, build.target()).getScenarioFactory();
-    List<ViolatingRuns.Run> newRuns =
-        Parallel.filterElements(
-            runs,
-            threadCount,
-            "a run on the baseline's build",
-            run -> passedEarlier.test(run.finding().createScenario(factory)));
-    List<FindingGroup> shortestRuns =
-        newRuns.stream()
-            .sorted(Comparator.comparingLong(run -> run.finding().eventCount()))
-            .limit(MAX_TESTED_RUN_COUNT)
-            .map(run -> createGroup(newId, List.of(run)))
-            .toList();
-    List<FindingGroup> proofs =
-        Parallel.filterElements(
-            shortestRuns,
-            threadCount,
-            "a comparison with the baseline's build",
-            run -> isNewBug(campaign, run, earlier));
-    if (proofs.isEmpty()) {
-      return List.of(pending);
-    }
-
+    List<ViolatingRuns.Run> newRuns = newBug.get().runs();
     checks.add(
         new Check(
             "baseline of " + newId,
@@ -184,21 +137,23 @@ final class Baseline {
     }
     List<FindingConfirmer.PendingGroup> groups = new ArrayList<>();
     Set<ViolatingRuns.Run> moved = new HashSet<>(newRuns);
-    List<ViolatingRuns.Run> oldRuns = runs.stream().filter(run -> !moved.contains(run)).toList();
+    List<ViolatingRuns.Run> oldRuns =
+        pending.runs().stream().filter(run -> !moved.contains(run)).toList();
     if (!oldRuns.isEmpty()) {
       groups.add(
           pending.withRuns(
-              createGroup(group.id(), oldRuns).withRunCount(group.runCount() - newRuns.size()),
+              createGroup(oldRuns).withRunCount(group.runCount() - newRuns.size()),
               oldRuns,
               pending.condition()));
     }
+    List<ViolatingRuns.Run> renamedRuns =
+        newRuns.stream().map(run -> run.withFindingId(newId)).toList();
     groups.addAll(
         splitGroup(
             pending.withRuns(
-                createGroup(newId, newRuns).withExample(proofs.get(0).example()),
-                newRuns,
-                passedEarlier),
-            threadCount));
+                createGroup(renamedRuns).withExample(newBug.get().example().withId(newId)),
+                renamedRuns,
+                comparison::isPassedByEarlierBuild)));
     return groups;
   }
 
@@ -211,10 +166,16 @@ final class Baseline {
    */
   void saveReferences(OutputDirectory output, CampaignReport report) throws IOException {
     output.replaceFindingIds(movedRuns);
+    Map<String, Path> filesByFinding = new LinkedHashMap<>();
+    report.findings().forEach(finding -> filesByFinding.put(finding.getId(), finding.file()));
     output.saveBuilds(
         build.bundle(),
-        report.findings().stream().map(ReportedFinding::getId).toList(),
-        references);
+        filesByFinding,
+        references.stream()
+            .filter(
+                reference ->
+                    filesByFinding.containsKey(reference.findingId()) || hasMute(reference))
+            .toList());
   }
 
   private Build loadReference(ReferenceBuilds.Reference reference) {
@@ -229,9 +190,9 @@ final class Baseline {
     buildsById.values().forEach(Build::close);
   }
 
-  private static FindingGroup createGroup(String id, List<ViolatingRuns.Run> runs) {
+  private static FindingGroup createGroup(List<ViolatingRuns.Run> runs) {
     return runs.stream()
-        .map(run -> FindingGroup.create(run.finding().withId(id), run.runId(), run.profile()))
+        .map(run -> FindingGroup.create(run.finding(), run.runId(), run.profile()))
         .reduce(FindingGroup::mergeGroup)
         .orElseThrow();
   }

@@ -3,6 +3,7 @@ package io.crashpoint.campaign;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.explorer.attribution.Attributor;
+import io.crashpoint.explorer.execution.LocalRunner;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.finding.Cause;
 import io.crashpoint.explorer.plan.CampaignTotals;
@@ -16,7 +17,6 @@ import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.trace.EventSink;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * The build under test, loaded.
@@ -42,13 +42,13 @@ public record Build(TargetBundle bundle, String id, LoadedTarget target) impleme
     return new Campaign(bundle.name(), id, config);
   }
 
-  /** Runs {@code config} in this process, without a ledger, while {@code shouldContinue} holds. */
+  /** Runs {@code config} in this process, without a ledger, until {@code listener} stops it. */
   CampaignTotals runLocally(
-      CampaignConfig config, int threadCount, Predicate<CampaignTotals> shouldContinue)
+      CampaignConfig config, int threadCount, LocalRunner.RoundListener listener)
       throws InterruptedException {
     Campaign campaign = createCampaign(config);
     return new InMemoryRunner(campaign, new RunExecutor(campaign, target), threadCount)
-        .runCampaign(null, (totals, round, results) -> shouldContinue.test(totals));
+        .runCampaign(null, listener);
   }
 
   public Evidence collectEvidence(Scenario scenario, EventSink sink) {

@@ -56,12 +56,8 @@ public final class CampaignPipeline {
             ReferenceBuilds.createReplayCommands(build.bundle(), request.home()));
 
     CampaignInputs inputs = CampaignInputs.readInputs(build, request);
-    baseline = new Baseline(build, baselineDirectory);
-    if (inputs.earlierFindings() != null) {
-      config =
-          config.withInheritedIds(
-              baseline.listInheritedIds(inputs.earlierFindings(), request.threadCount()));
-    }
+    baseline = new Baseline(build, request);
+    config = config.withInheritedIds(baseline.listInheritedIds());
     campaign = build.createCampaign(config);
     executor = new RunExecutor(campaign, build.target());
     confirmer = new FindingConfirmer(build, request.commands(), request.findingsDirectory());

@@ -18,7 +18,6 @@ import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.report.TotalsChecks;
 import io.crashpoint.report.Usage;
 import io.crashpoint.scenario.config.CampaignConfig;
-import io.crashpoint.scenario.config.Policy;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.trace.ClaimLevel;
 import java.time.Instant;
@@ -66,7 +65,7 @@ final class CampaignReview {
     this.inputs = inputs;
     this.confirmer = confirmer;
     this.baseline = baseline;
-    violatingRuns = new ViolatingRuns(campaign.config());
+    violatingRuns = new ViolatingRuns(campaign.config(), baseline::isCompared);
     this.threadCount = threadCount;
     this.failFast = failFast;
     sample = new DeterminismSample(campaign.config().policy().repeatedRunCount());
@@ -89,16 +88,8 @@ final class CampaignReview {
     RuleCoverage.describeDisabledRules(build.target().getTarget().getProtocolProfile())
         .forEach(reason -> checks.add(new Check("rules off", Verdict.PASS, reason)));
     confirmGroups(
-        totals.getFindingGroups().stream()
-            .map(
-                group ->
-                    new FindingConfirmer.PendingGroup(
-                        group,
-                        campaign,
-                        true,
-                        violatingRuns.listRuns(group.id()),
-                        scenario -> true))
-            .toList());
+        FindingConfirmer.PendingGroup.listGroups(
+            totals.getFindingGroups(), campaign, true, violatingRuns));
     if (inputs.earlierFindings() != null) {
       rerunFindings(inputs.earlierFindings());
     }
@@ -108,20 +99,25 @@ final class CampaignReview {
       }
     }
     if (!isStopped()) {
-      campaign.config().policy().mutes().stream()
-          .map(Policy.Mute::id)
-          .filter(id -> !seenIds.contains(id))
-          .forEach(
-              id ->
-                  checks.add(
-                      new Check(
-                          "mute of " + id,
-                          Verdict.PASS,
-                          "no finding of this campaign has that id")));
+      campaign.config().policy().mutes().forEach(mute -> checkMute(mute.id()));
       sample.repeatRuns(executor, totals.getCompletedCount(), threadCount).ifPresent(checks::add);
       if (inputs.canary() != null) {
         checks.add(inputs.canary().checkCampaign(campaign.config(), threadCount));
       }
+    }
+  }
+
+  private void checkMute(String findingId) {
+    if (!seenIds.contains(findingId)) {
+      checks.add(
+          new Check(
+              "mute of " + findingId, Verdict.PASS, "no finding of this campaign has that id"));
+    } else if (!baseline.hasReference(findingId)) {
+      checks.add(
+          new Check(
+              "mute of " + findingId,
+              Verdict.PASS,
+              "only its id was compared, because neither a baseline nor the output directory holds its first build"));
     }
   }
 
@@ -155,19 +151,23 @@ final class CampaignReview {
   }
 
   private void runInclude(String name, CampaignConfig config) throws InterruptedException {
-    CampaignTotals totals = build.runLocally(config, threadCount, this::shouldContinue);
+    ViolatingRuns runs = new ViolatingRuns(config, baseline::isCompared);
+    CampaignTotals totals =
+        build.runLocally(
+            config,
+            threadCount,
+            (current, round, results) -> {
+              runs.addResults(results);
+              return shouldContinue(current);
+            });
     exemptSituations(totals);
     checks.addAll(
         TotalsChecks.listChecks(config, totals).stream()
             .map(check -> new Check(check.name() + " of " + name, check.verdict(), check.detail()))
             .toList());
     confirmGroups(
-        totals.getFindingGroups().stream()
-            .map(
-                group ->
-                    FindingConfirmer.PendingGroup.createSecondary(
-                        group, build.createCampaign(config)))
-            .toList());
+        FindingConfirmer.PendingGroup.listGroups(
+            totals.getFindingGroups(), build.createCampaign(config), false, runs));
   }
 
   private void rerunFindings(List<FindingFile> files) throws InterruptedException {
@@ -205,12 +205,7 @@ final class CampaignReview {
             result.earlier().id(),
             result.earlier(),
             (first, second) -> first.status() == FindingStatus.FIXED ? second : first);
-        result
-            .groups()
-            .forEach(
-                group ->
-                    pendingGroups.add(
-                        FindingConfirmer.PendingGroup.createSecondary(group, result.campaign())));
+        pendingGroups.addAll(result.groups());
       } catch (ExecutionException exception) {
         checks.add(
             new Check(
@@ -242,7 +237,7 @@ final class CampaignReview {
   private List<FindingConfirmer.PendingGroup> splitGroup(FindingConfirmer.PendingGroup pending)
       throws InterruptedException {
     try {
-      return baseline.splitGroup(pending, threadCount);
+      return baseline.splitGroup(pending);
     } catch (IllegalStateException | IllegalArgumentException exception) {
       checks.add(
           new Check(

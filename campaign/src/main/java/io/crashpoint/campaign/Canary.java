@@ -60,7 +60,10 @@ record Canary(String name, TargetBundle bundle, Path source) {
             .withOption(Option.RUNS, MAX_RUN_COUNT);
     try (Build build = Build.loadBuild(bundle.withLibraryJars(List.of(buildJar())))) {
       CampaignTotals totals =
-          build.runLocally(config, threadCount, current -> current.getFindingGroups().isEmpty());
+          build.runLocally(
+              config,
+              threadCount,
+              (current, round, results) -> current.getFindingGroups().isEmpty());
       if (totals.getFindingGroups().isEmpty()) {
         return Check.createRequirement(
             "canary",

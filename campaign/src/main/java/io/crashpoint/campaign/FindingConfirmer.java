@@ -28,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
@@ -52,11 +53,14 @@ final class FindingConfirmer {
       boolean isMain,
       List<ViolatingRuns.Run> runs,
       Predicate<Scenario> condition) {
-    /** Returns a group of an included or rerun file, of which only the example is known. */
-    static PendingGroup createSecondary(FindingGroup group, Campaign campaign) {
-      ViolatingRuns.Run run =
-          new ViolatingRuns.Run(group.firstRunId(), group.profiles().first(), group.example());
-      return new PendingGroup(group, campaign, false, List.of(run), scenario -> true);
+    static List<PendingGroup> listGroups(
+        Collection<FindingGroup> groups, Campaign campaign, boolean isMain, ViolatingRuns runs) {
+      return groups.stream()
+          .map(
+              group ->
+                  new PendingGroup(
+                      group, campaign, isMain, runs.listRuns(group.id()), scenario -> true))
+          .toList();
     }
 
     PendingGroup withRuns(

@@ -1,11 +1,11 @@
 package io.crashpoint.campaign;
 
-import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.RunFinding;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.finding.FindingGroup;
+import io.crashpoint.explorer.finding.ViolatingRuns;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.EarlierFinding;
 import io.crashpoint.report.FindingStatus;
@@ -26,25 +26,25 @@ final class FindingRerun {
   private static final int NEIGHBOUR_DISTANCE = 8;
 
   /**
-   * @param campaign the one whose seeds {@code groups} hold
    * @param groups the violations that the reruns showed, of this finding or another
    * @param errors the messages of the reruns that ended in an error
    */
   record Result(
       FindingFile file,
       EarlierFinding earlier,
-      Campaign campaign,
-      List<FindingGroup> groups,
+      List<FindingConfirmer.PendingGroup> groups,
       List<String> errors) {}
 
   private final FindingFile file;
   private final RecordedScenario recorded;
   private final Map<String, FindingGroup> groups = new LinkedHashMap<>();
+  private final ViolatingRuns runs;
   private final List<String> errors = new ArrayList<>();
 
   private FindingRerun(Build build, FindingFile file) {
     this.file = file;
     recorded = new RecordedScenario(build, file.config(), "rerun of " + file.id());
+    runs = new ViolatingRuns(recorded.getCampaign().config(), id -> true);
   }
 
   static Result rerunFinding(Build build, FindingFile file) {
@@ -65,15 +65,14 @@ final class FindingRerun {
           earlier.withStatus(
               FindingStatus.NOT_REPRODUCED,
               "its scenario cannot run on this build: " + exception.getMessage()),
-          build.createCampaign(file.config()),
           List.of(),
           List.of());
     }
     return new Result(
         file,
         rerun.judgeFinding(earlier),
-        rerun.recorded.getCampaign(),
-        List.copyOf(rerun.groups.values()),
+        FindingConfirmer.PendingGroup.listGroups(
+            rerun.groups.values(), rerun.recorded.getCampaign(), false, rerun.runs),
         List.copyOf(rerun.errors));
   }
 
@@ -141,6 +140,7 @@ final class FindingRerun {
     if (result.verdict() == Verdict.ERROR) {
       errors.add(result.message());
     }
+    runs.addResults(List.of(result));
     String profile = recorded.getCampaign().config().profiles().get(0).name();
     for (RunFinding finding : result.findings()) {
       groups.merge(

@@ -134,14 +134,16 @@ public final class OutputDirectory implements Closeable {
   }
 
   void saveBuilds(
-      TargetBundle bundle, List<String> findingIds, List<ReferenceBuilds.Reference> retained)
+      TargetBundle bundle,
+      Map<String, Path> filesByFinding,
+      List<ReferenceBuilds.Reference> retained)
       throws IOException {
     writeFile(
         ReferenceBuilds.INDEX,
         ReferenceBuilds.saveBuilds(
             path,
             bundle,
-            findingIds,
+            filesByFinding,
             retained,
             ReferenceBuilds.readReferences(path.resolve(PREVIOUS), path)));
   }

@@ -139,6 +139,7 @@ final class CheckCommand implements Callable<Integer> {
         baselineDirectory == null
             ? null
             : OutputDirectory.locateBaseline(baselineDirectory, outputDirectory),
+        OutputDirectory.locateBaseline(outputDirectory, outputDirectory),
         OutputDirectory.locateFindings(outputDirectory),
         threads == null
             ? CampaignPipeline.chooseThreadCount(config)

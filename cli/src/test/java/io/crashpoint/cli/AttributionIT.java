@@ -212,8 +212,46 @@ class AttributionIT {
     }
   }
 
+  /** The shortest run of the new bug keeps 22 steps, so a second one is shrunk and reported. */
   @Test
-  void aBaselineKeepsAnIdThroughEditsOfItsClassAndOfTheSchedule() throws IOException {
+  void aNewBugKeepsItsOwnIdWhicheverOfItsRunsIsShrunk() throws IOException {
+    String config =
+        """
+        runs: 100
+        strategy: random
+        cluster: {voters: 3}
+        disk: {model: portable, latency: 5ms}
+        snapshot: {interval: 0, bytes: 1KB}
+        traffic: {value_bytes: 200}
+        require: {repeated_runs: 0}
+        profiles:
+          - name: rollover
+            weight: 20
+            library: {segment_bytes: 128, max_batch_entries: 16}
+            steps: [{elect: A}, {write: {count: 6, wait: false}}, {write: 1}, {catch_up: B}, {crash: B}]
+          - name: one-step
+            library: {segment_bytes: 1000000}
+            steps: [{elect: A}, {write: 200}, {catch_up: B}, {crash: B}]
+          - name: many-steps
+            library: {segment_bytes: 1000000}
+            steps: [{elect: A}, %s {catch_up: B}, {crash: B}]
+        """
+            .formatted("{write: 1},".repeat(22));
+    String oldBug = "reported/full-segment-not-synced-at-rollover";
+    List<JsonNode> known = runCampaign(config, Launcher.buildMutant(oldBug), "out", 1);
+    Path edited =
+        Launcher.buildMutant(
+            oldBug,
+            "legal/leader-syncs-before-sending",
+            "../cli/src/test/resources/late-entries-not-synced");
+
+    assertThat(runCampaign(config + formatMutes(known), edited, "out", 1, "--baseline", "out"))
+        .extracting(finding -> finding.get("status").asText() + listTexts(finding.get("profiles")))
+        .containsExactlyInAnyOrder("ongoing[rollover]", "new[many-steps, one-step]");
+  }
+
+  @Test
+  void theOutputDirectoryKeepsAMutedIdThroughEditsOfItsClassAndOfTheSchedule() throws IOException {
     List<JsonNode> known =
         runCampaign(CAMPAIGN, Launcher.buildMutant("self-vote-not-durable"), "first", 1);
     Path edited =
@@ -223,14 +261,13 @@ class AttributionIT {
             "legal/leader-syncs-before-sending");
     String id = known.get(0).get("id").asText();
 
-    List<JsonNode> findings =
-        runCampaign(CAMPAIGN + formatMutes(known), edited, "second", 0, "--baseline", "first");
+    List<JsonNode> findings = runCampaign(CAMPAIGN + formatMutes(known), edited, "first", 0);
 
-    assertThat(findings).allMatch(finding -> finding.get("status").asText().equals("ongoing"));
+    assertThat(findings).extracting(finding -> finding.get("id").asText()).contains(id);
     assertThat(
             launcher
                 .runCommand(
-                    "replay", "second/findings/" + id + ".yaml", "--library", edited, "--json")
+                    "replay", "first/findings/" + id + ".yaml", "--library", edited, "--json")
                 .parseOutput()
                 .get("id")
                 .asText())

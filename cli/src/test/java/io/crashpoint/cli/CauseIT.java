@@ -9,6 +9,7 @@ import io.crashpoint.explorer.execution.ResultStore;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.finding.FindingGroup;
 import io.crashpoint.explorer.finding.FindingId;
+import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.ConfigReader;
@@ -20,6 +21,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CauseIT {
+  private static final int MIN_VIOLATION_COUNT = 3;
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -41,7 +44,9 @@ class CauseIT {
   @ParameterizedTest
   @CsvSource({
     "unseen/held-messages-sent-in-later-term, unseen/earlier-hard-state-write-releases-vote",
-    "ack-before-log-sync, reported/full-segment-not-synced-at-rollover"
+    "ack-before-log-sync, reported/full-segment-not-synced-at-rollover",
+    // Neither of these is in a class that the cause names.
+    "self-vote-not-durable, ../cli/src/test/resources/vote-for-peer-not-recovered"
   })
   void bugsWithOneSignatureHaveDifferentIds(String first, String second)
       throws InterruptedException {
@@ -83,13 +88,19 @@ class CauseIT {
       Campaign campaign =
           build.createCampaign(ConfigReader.parse("test", settings).withOption(Option.RUNS, 500L));
 
-      return new LocalRunner(campaign, new RunExecutor(campaign, build.target()), ResultStore.NONE)
-          .runCampaign(
-              2,
-              null,
-              (current, round, results) ->
-                  current.getCompletedCount() < 30 || current.getRunCount(Verdict.VIOLATION) < 3)
-          .getFindingGroups();
+      CampaignTotals totals =
+          new LocalRunner(campaign, new RunExecutor(campaign, build.target()), ResultStore.NONE)
+              .runCampaign(
+                  2,
+                  null,
+                  (current, round, results) ->
+                      current.getCompletedCount() < 30
+                          || current.getRunCount(Verdict.VIOLATION) < MIN_VIOLATION_COUNT);
+
+      assertThat(totals.getRunCount(Verdict.VIOLATION))
+          .as("violating runs of %s", mutant)
+          .isGreaterThanOrEqualTo(MIN_VIOLATION_COUNT);
+      return totals.getFindingGroups();
     }
   }
 }

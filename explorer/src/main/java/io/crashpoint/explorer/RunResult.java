@@ -54,7 +54,8 @@ public record RunResult(
           violation == null
               ? List.of()
               : List.of(
-                  new RunFinding(findingId, findingId, violation, seed, traceDigest, eventCount));
+                  new RunFinding(
+                      findingId, 0, findingId, violation, seed, traceDigest, eventCount));
     }
     feedback = Objects.requireNonNullElse(feedback, RunFeedback.NONE);
   }

@@ -81,6 +81,7 @@ public final class Crashpoint implements AutoCloseable {
             new ReplayCommands("crashpoint", configFile, List.of()),
             /* home= */ null,
             /* baselineDirectory= */ null,
+            /* previousDirectory= */ null,
             outputDirectory,
             CampaignPipeline.chooseThreadCount(config),
             /* timeLimit= */ null,

@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -58,10 +59,25 @@ public final class LibraryCode {
   }
 
   private record Index(
-      SortedMap<String, Method> libraryMethods, SortedMap<String, Method> adapterMethods) {}
+      SortedMap<String, Method> libraryMethods,
+      SortedMap<String, Method> adapterMethods,
+      Map<String, LibraryClass> classes) {}
+
+  /** A top-level class with its nested classes; {@code usedClasses} are simple names. */
+  private record LibraryClass(long hash, Set<String> usedClasses, boolean accessesFiles) {}
+
+  private static final Set<String> FILE_CLASSES =
+      Set.of(
+          "Files",
+          "FileChannel",
+          "RandomAccessFile",
+          "FileInputStream",
+          "FileOutputStream",
+          "File",
+          "MappedByteBuffer");
 
   private final TargetBundle bundle;
-  private final Map<String, List<String>> callersByMethod = new ConcurrentHashMap<>();
+  private final Map<String, Set<String>> neighboursByClass = new ConcurrentHashMap<>();
   private final Map<Class<?>, List<String>> reportersByType = new ConcurrentHashMap<>();
   private @Nullable Index index;
 
@@ -74,19 +90,43 @@ public final class LibraryCode {
     return getIndex().libraryMethods().getOrDefault(name, Method.ABSENT);
   }
 
-  /** Returns the hash of the top-level classes with {@code simpleName} and their nested classes. */
-  public long hashClass(String simpleName) {
-    return sumHashes(getIndex().libraryMethods().subMap(simpleName + ".", simpleName + "/"));
+  /** Returns the hash of the top-level classes whose simple names satisfy {@code isIncluded}. */
+  public long hashClasses(Predicate<String> isIncluded) {
+    return getIndex().classes().entrySet().stream()
+        .filter(entry -> isIncluded.test(entry.getKey()))
+        .mapToLong(entry -> entry.getValue().hash())
+        .sum();
   }
 
-  public long hashLibrary() {
-    return sumHashes(getIndex().libraryMethods());
+  /** Returns whether the class {@code simpleName} calls a file API itself. */
+  public boolean accessesFiles(String simpleName) {
+    LibraryClass type = getIndex().classes().get(simpleName);
+    return type != null && type.accessesFiles();
   }
 
-  /** Returns the library's methods that refer to {@code method}. */
-  public List<String> listCallers(String method) {
-    return callersByMethod.computeIfAbsent(
-        method, unused -> listUsers(getIndex().libraryMethods(), method::equals));
+  public boolean usesClass(String simpleName, String usedName) {
+    LibraryClass type = getIndex().classes().get(simpleName);
+    return type != null && type.usedClasses().contains(usedName);
+  }
+
+  /** Returns the classes that the class {@code simpleName} uses, and those that use it. */
+  public Set<String> listNeighbours(String simpleName) {
+    return neighboursByClass.computeIfAbsent(simpleName, this::findNeighbours);
+  }
+
+  private Set<String> findNeighbours(String simpleName) {
+    Set<String> neighbours = new HashSet<>();
+    getIndex()
+        .classes()
+        .forEach(
+            (name, type) -> {
+              if (name.equals(simpleName)) {
+                neighbours.addAll(type.usedClasses());
+              } else if (type.usedClasses().contains(simpleName)) {
+                neighbours.add(name);
+              }
+            });
+    return Set.copyOf(neighbours);
   }
 
   /** Returns the library's methods that call an adapter method that creates a {@code claimType}. */
@@ -112,8 +152,16 @@ public final class LibraryCode {
         .toList();
   }
 
-  private static long sumHashes(Map<String, Method> methods) {
-    return methods.values().stream().mapToLong(Method::hash).sum();
+  private static LibraryClass summarizeClass(List<Method> methods) {
+    Set<String> usedClasses =
+        methods.stream()
+            .flatMap(method -> method.references().stream())
+            .map(LibraryCode::getClassName)
+            .collect(Collectors.toUnmodifiableSet());
+    return new LibraryClass(
+        methods.stream().mapToLong(Method::hash).sum(),
+        usedClasses,
+        !Collections.disjoint(usedClasses, FILE_CLASSES));
   }
 
   public static String getClassName(String method) {
@@ -126,13 +174,24 @@ public final class LibraryCode {
 
   private synchronized Index getIndex() {
     if (index == null) {
-      index = new Index(readMethods(bundle.libraryJars()), readMethods(bundle.adapterJars()));
+      SortedMap<String, Method> libraryMethods = readMethods(bundle.libraryJars());
+      SortedMap<String, Method> adapterMethods = readMethods(bundle.adapterJars());
       Set<String> usedNames = new HashSet<>(List.of("new", "static", "<clinit>"));
-      Stream.of(index.libraryMethods(), index.adapterMethods())
+      Stream.of(libraryMethods, adapterMethods)
           .flatMap(methods -> methods.values().stream())
           .flatMap(method -> method.references().stream())
           .forEach(reference -> usedNames.add(getMemberName(reference)));
-      index.libraryMethods().keySet().removeIf(name -> !usedNames.contains(getMemberName(name)));
+      libraryMethods.keySet().removeIf(name -> !usedNames.contains(getMemberName(name)));
+      Map<String, LibraryClass> classes =
+          libraryMethods.entrySet().stream()
+              .collect(
+                  Collectors.groupingBy(
+                      entry -> getClassName(entry.getKey()),
+                      Collectors.mapping(
+                          Map.Entry::getValue,
+                          Collectors.collectingAndThen(
+                              Collectors.toList(), LibraryCode::summarizeClass))));
+      index = new Index(libraryMethods, adapterMethods, classes);
     }
     return index;
   }

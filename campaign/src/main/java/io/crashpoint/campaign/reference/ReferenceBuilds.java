@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +37,11 @@ public final class ReferenceBuilds {
   public record Reference(String findingId, String buildId, Path directory) {
     public TargetBundle locateBundle() {
       return TargetBundle.locate(directory, directory.toAbsolutePath().toString(), List.of());
+    }
+
+    /** Returns the finding's latest file, which outlasts campaigns that do not reach it. */
+    public Path locateFindingFile() {
+      return directory.resolve(findingId + ".yaml");
     }
   }
 
@@ -69,37 +73,59 @@ public final class ReferenceBuilds {
   }
 
   /**
-   * Stores the builds of {@code findingIds} in {@code output}, and deletes the others, except those
-   * of {@code previous}.
+   * Stores a build and a file for each finding in {@code output}, and deletes the other builds,
+   * except those of {@code previous}.
    *
-   * @param retained the references of the baseline; other findings get {@code bundle}
+   * @param filesByFinding the files of this campaign's findings
+   * @param retained earlier references that stay, with or without a file; other findings get {@code
+   *     bundle}
    * @return the content of {@link #INDEX}
    */
   public static String saveBuilds(
       Path output,
       TargetBundle bundle,
-      List<String> findingIds,
+      Map<String, Path> filesByFinding,
       List<Reference> retained,
       List<Reference> previous)
       throws IOException {
     Path directory = output.resolve(DIRECTORY);
-    Map<String, String> buildIdsByFinding = new LinkedHashMap<>();
-    for (Reference reference :
-        retained.stream().filter(known -> findingIds.contains(known.findingId())).toList()) {
-      buildIdsByFinding.put(reference.findingId(), reference.buildId());
-      saveBundle(reference.locateBundle(), directory.resolve(reference.buildId()));
+    Map<String, Reference> saved = new LinkedHashMap<>();
+    for (Reference reference : retained) {
+      String id = reference.findingId();
+      saved.put(
+          id,
+          saveReference(
+              new Reference(id, reference.buildId(), directory.resolve(reference.buildId())),
+              reference.locateBundle(),
+              filesByFinding.getOrDefault(id, reference.locateFindingFile())));
     }
     String buildId = bundle.computeBuildId();
-    for (String findingId : findingIds) {
-      buildIdsByFinding.putIfAbsent(findingId, buildId);
-      saveBundle(bundle, directory.resolve(buildId));
+    for (Map.Entry<String, Path> file : filesByFinding.entrySet()) {
+      String id = file.getKey();
+      if (!saved.containsKey(id)) {
+        saved.put(
+            id,
+            saveReference(
+                new Reference(id, buildId, directory.resolve(buildId)), bundle, file.getValue()));
+      }
     }
-    Set<String> neededIds = new HashSet<>(buildIdsByFinding.values());
-    previous.forEach(reference -> neededIds.add(reference.buildId()));
-    deleteOtherBuilds(directory, neededIds);
-    return buildIdsByFinding.entrySet().stream()
-        .map(entry -> entry.getKey() + " " + entry.getValue() + "\n")
+    deleteOtherBuilds(
+        directory,
+        Stream.concat(saved.values().stream(), previous.stream())
+            .map(Reference::buildId)
+            .collect(Collectors.toSet()));
+    return saved.values().stream()
+        .map(reference -> reference.findingId() + " " + reference.buildId() + "\n")
         .collect(Collectors.joining());
+  }
+
+  private static Reference saveReference(Reference reference, TargetBundle bundle, Path findingFile)
+      throws IOException {
+    saveBundle(bundle, reference.directory());
+    Path partial = reference.directory().resolve("finding.partial");
+    Files.copy(findingFile, partial, StandardCopyOption.REPLACE_EXISTING);
+    Files.move(partial, reference.locateFindingFile(), StandardCopyOption.ATOMIC_MOVE);
+    return reference;
   }
 
   /**

@@ -8,7 +8,9 @@ import io.crashpoint.scenario.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
@@ -32,9 +34,13 @@ class ReferenceBuildsTest {
       String... findingIds)
       throws IOException {
     Path output = Files.createDirectories(directory.resolve(outputName));
+    Map<String, Path> files = new LinkedHashMap<>();
+    for (String findingId : findingIds) {
+      files.put(findingId, Files.writeString(output.resolve(findingId + ".yaml"), outputName));
+    }
     Files.writeString(
         output.resolve(ReferenceBuilds.INDEX),
-        ReferenceBuilds.saveBuilds(output, bundle, List.of(findingIds), baseline, List.of()));
+        ReferenceBuilds.saveBuilds(output, bundle, files, baseline, List.of()));
     return ReferenceBuilds.readReferences(output, output);
   }
 
@@ -53,12 +59,22 @@ class ReferenceBuildsTest {
   }
 
   @Test
+  void aReferenceKeepsItsLatestFindingFile() throws IOException {
+    List<ReferenceBuilds.Reference> baseline =
+        saveBuilds("first", createBundle("First"), List.of(), "rare", "frequent");
+
+    assertThat(saveBuilds("second", createBundle("Second"), baseline, "frequent"))
+        .map(reference -> Files.readString(reference.locateFindingFile()))
+        .containsExactly("first", "second");
+  }
+
+  @Test
   void onlyBuildsWithoutAFindingAreDeleted() throws IOException {
     List<ReferenceBuilds.Reference> baseline =
         saveBuilds("output", createBundle("First"), List.of(), "old");
     Path foreignFile = Files.createFile(directory.resolve("output/builds/notes.txt"));
 
-    saveBuilds("output", createBundle("Second"), baseline);
+    saveBuilds("output", createBundle("Second"), List.of());
 
     assertThat(baseline.get(0).directory()).doesNotExist();
     assertThat(foreignFile).exists();

@@ -17,7 +17,6 @@ import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -25,7 +24,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,13 +38,6 @@ public final class Attributor {
   /** The events after a crash within which the uncrashed node must show the same defect. */
   private static final int MAX_EVENT_DISTANCE = 500;
 
-  private static final int MAX_CONTROL_WINDOW_COUNT = 16;
-  private static final int MAX_KEPT_ERROR_COUNT = 3;
-  private static final int SECTOR_BYTES = 512;
-
-  /** From {@code action} on, {@code powerLoss} or else a kill shows {@code symptom}. */
-  private record Window(NodeAction action, Symptom symptom, @Nullable FaultEffect powerLoss) {}
-
   private final LoadedTarget target;
   private final Scenario scenario;
   private final NodeHistory history;
@@ -54,12 +45,13 @@ public final class Attributor {
   private final Symptom symptom;
   private final List<Checkpoint> checkpoints;
   private final CrashTrials trials;
+  private final ErrorTrials errorTrials;
 
   /** Replays {@code scenario}, and records the node of {@code violation} up to that event. */
   private Attributor(LoadedTarget target, Scenario scenario, Violation violation) {
     this.target = target;
     this.scenario = scenario;
-    history = new NodeHistory(target, scenario, violation);
+    history = new NodeHistory(target, scenario, NodeHistory.End.createAt(violation));
     outcome = Simulation.runScenario(target, scenario, history);
     Violation actual = outcome.violation();
     boolean endsRun =
@@ -70,6 +62,7 @@ public final class Attributor {
     symptom = new Symptom(violation, endsRun ? outcome.failureSite() : history.getFailureSite());
     checkpoints = history.listCheckpoints();
     trials = new CrashTrials(target, scenario, history, symptom);
+    errorTrials = new ErrorTrials(target, scenario, history, symptom);
   }
 
   /**
@@ -137,7 +130,8 @@ public final class Attributor {
       }
       NodeAction ioError = history.getIoError();
       if (ioError != null) {
-        return List.of(createBuilder().createRecoveryError(ioError, symptom));
+        return List.of(
+            createBuilder().createRecoveryError(errorTrials.findRecoveryError(ioError), symptom));
       }
     }
     return List.of(createBuilder().createProtocolCause(symptom));
@@ -212,7 +206,7 @@ public final class Attributor {
       }
       Symptom firstSymptom = trials.findPowerLossSymptom(first, crash);
       if (firstSymptom != null && trials.findPowerLossSymptom(previous, crash) == null) {
-        return explainWindowStart(first, origin, firstSymptom, crash);
+        return explainWindowStart(first, origin, firstSymptom);
       }
     }
     return List.of(
@@ -262,21 +256,17 @@ public final class Attributor {
           new LostEffect(null, call.path(), 0),
           first.firstWrites().get(call.path()));
     }
-    return explainWindowStart(first, action, firstSymptom, null);
+    return explainWindowStart(first, action, firstSymptom);
   }
 
-  /**
-   * Tests whether the window that {@code action} opens needs its crash, and an earlier error.
-   *
-   * @param powerLoss the crash of a window that a kill does not show; otherwise null
-   */
+  /** Tests whether the window that {@code action} opens needs its crash, and an earlier error. */
   private List<Cause> explainWindowStart(
-      Checkpoint first, NodeAction action, Symptom firstSymptom, @Nullable FaultEffect powerLoss) {
+      Checkpoint first, NodeAction action, Symptom firstSymptom) {
     int node = symptom.violation().node();
     Mask noCrash = Mask.createSkippedRestarts(node, first.incarnation());
     if (!scenario.masks().contains(noCrash) && firstSymptom.isWrongContent()) {
       // The node may have been about to report the wrong snapshot that its recovery found.
-      Scenario uncrashed = addMasks(Stream.of(noCrash));
+      Scenario uncrashed = scenario.withAddedMasks(List.of(noCrash));
       RunOutcome result = Simulation.runScenario(target, uncrashed, RunListener.NONE);
       Violation violation = result.violation();
       if (violation != null
@@ -288,92 +278,15 @@ public final class Attributor {
         return findCauses(target, uncrashed, result);
       }
     }
-    return List.of(
-        createBuilder()
-            .createWindow(
-                first,
-                action,
-                firstSymptom,
-                findNeededError(first, new Window(action, firstSymptom, powerLoss))));
-  }
-
-  /**
-   * Returns the last I/O error that the window at {@code first} needs, or null. A replay omits the
-   * errors from some index on; a shifted schedule can only fail to show the window, which keeps the
-   * causes apart.
-   */
-  private @Nullable NodeAction findNeededError(Checkpoint first, Window window) {
-    NodeAction lastError = first.ioError();
-    if (lastError == null
-        || lastError.equals(window.action())
-        || (window.powerLoss() != null && hasWindow(0, window, null))) {
-      return null;
+    Optional<NodeAction> failedSync = trials.findDiscardingSync(first);
+    if (failedSync.isPresent()) {
+      return List.of(
+          createBuilder().createFailedSync(failedSync.get(), first, action, firstSymptom));
     }
-    List<NodeAction> errors = history.listFailedCalls(first.incarnation());
-    for (int keptCount = 0;
-        keptCount <= Math.min(errors.indexOf(lastError), MAX_KEPT_ERROR_COUNT);
-        keptCount++) {
-      Stream<Mask> masks =
-          errors.stream().skip(keptCount).map(error -> Mask.createSkippedFault(error.getAddress()));
-      Attributor control = new Attributor(target, addMasks(masks), symptom.violation());
-      NodeAction kept = keptCount == 0 ? null : errors.get(keptCount - 1);
-      if (control.hasWindow(first.incarnation(), window, kept)) {
-        return kept;
-      }
-    }
-    return lastError;
-  }
-
-  /**
-   * Returns whether the site of {@code window} opens it, with {@code lastError} or without any
-   * error.
-   */
-  private boolean hasWindow(int incarnation, Window window, @Nullable NodeAction lastError) {
-    return IntStream.range(1, checkpoints.size())
-        .filter(
-            index -> {
-              Checkpoint checkpoint = checkpoints.get(index);
-              NodeAction candidate = checkpoint.action();
-              NodeAction ioError = checkpoint.ioError();
-              return candidate != null
-                  && checkpoint.incarnation() >= incarnation
-                  && candidate.hasSiteOf(window.action())
-                  && (lastError == null
-                      ? ioError == null
-                      : ioError != null && ioError.getAddress().equals(lastError.getAddress()));
-            })
-        .boxed()
-        // Only a write that spans sectors can be torn.
-        .sorted(
-            Comparator.comparingLong(
-                index -> window.powerLoss() == null ? 0 : -countSectors(checkpoints.get(index))))
-        .limit(MAX_CONTROL_WINDOW_COUNT)
-        .anyMatch(index -> opensWindow(index, window));
-  }
-
-  private static long countSectors(Checkpoint checkpoint) {
-    StorageCall call = Objects.requireNonNull(checkpoint.action()).getCall();
-    return call == null
-        ? 0
-        : (call.offset() + call.length() - 1) / SECTOR_BYTES - call.offset() / SECTOR_BYTES;
-  }
-
-  private boolean opensWindow(int index, Window window) {
-    Checkpoint checkpoint = checkpoints.get(index);
-    Checkpoint previous = checkpoints.get(index - 1);
-    FaultEffect powerLoss = window.powerLoss();
-    if (powerLoss != null) {
-      return trials.findPowerLoss(checkpoint, powerLoss, window.symptom()).isPresent()
-          && trials.findPowerLossSymptom(previous, powerLoss) == null;
-    }
-    Symptom actual = trials.findSymptom(checkpoint, CrashTrials.KILL, List.of());
-    return actual != null
-        && actual.formatKey().equals(window.symptom().formatKey())
-        && !trials.isViolated(previous, CrashTrials.KILL);
-  }
-
-  private Scenario addMasks(Stream<Mask> masks) {
-    return scenario.withMasks(Stream.concat(scenario.masks().stream(), masks).toList());
+    NodeAction error =
+        errorTrials.findWindowError(
+            first, action, firstSymptom, !trials.isViolated(first, CrashTrials.KILL));
+    return List.of(createBuilder().createWindow(first, action, firstSymptom, error));
   }
 
   /**
@@ -416,6 +329,6 @@ public final class Attributor {
   }
 
   private CauseBuilder createBuilder() {
-    return new CauseBuilder(target.getLibraryCode(), history);
+    return new CauseBuilder(target.getLibraryCode(), history, symptom);
   }
 }

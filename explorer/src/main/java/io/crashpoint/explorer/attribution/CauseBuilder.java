@@ -4,6 +4,7 @@ import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.LostEffect;
 import io.crashpoint.explorer.finding.Cause;
 import io.crashpoint.explorer.finding.CodeLocation;
+import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.model.Rule;
 import io.crashpoint.sandbox.LibraryCode;
 import io.crashpoint.scenario.step.ValueType;
@@ -11,29 +12,22 @@ import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Formats the summary of one cause, and computes its id.
- *
- * <p>Different bugs can give the same site and symptom, so the id also covers code: the methods
- * that the cause names, their callers and their classes. An edit there gives a new finding instead
- * of hiding behind a muted one.
+ * Formats the summary of one cause, and computes its id from its key and its {@link CoveredCode}.
  */
 final class CauseBuilder {
-  private final LibraryCode code;
+  private final CoveredCode code;
   private final NodeHistory history;
+  private final String symptomId;
   private final List<String> keyParts = new ArrayList<>();
-  private final Set<String> classNames = new TreeSet<>();
-  private final Set<String> methodNames = new TreeSet<>();
+
   private final List<Cause.Stack> stacks = new ArrayList<>();
 
-  CauseBuilder(LibraryCode code, NodeHistory history) {
-    this.code = code;
+  CauseBuilder(LibraryCode code, NodeHistory history, Symptom observed) {
+    symptomId = FindingId.compute(observed.violation(), observed.failureSite());
+    this.code = new CoveredCode(code);
     this.history = history;
   }
 
@@ -52,9 +46,14 @@ final class CauseBuilder {
       boolean afterRestart) {
     CallKind callKind = effect.operation() == null ? CallKind.WRITE : effect.operation().kind();
     String kind = ValueType.formatName(callKind);
-    keyParts.add(kind + " of " + role + (afterRestart ? " before a restart" : ""));
+    keyParts.add(
+        (origin == null ? kind + " of " + role : origin.formatKey())
+            + (afterRestart ? " before a restart" : ""));
     if (origin != null) {
       addCall("unsynced", origin);
+    }
+    if (origin == null || afterRestart || origin.listSite().isEmpty()) {
+      code.addStorageClasses();
     }
 
     NodeAction lastWrite = reliance == null ? null : history.findLastWrite(role, reliance);
@@ -91,15 +90,22 @@ final class CauseBuilder {
    */
   Cause createWindow(
       Checkpoint start, NodeAction action, Symptom symptom, @Nullable NodeAction ioError) {
+    code.addStorageClasses();
     if (ioError != null && history.isShortWrite(ioError) && !ioError.listSite().isEmpty()) {
       return createShortWrite(ioError, symptom);
     }
     if (ioError != null) {
       // One handler in a recovery often catches the errors of many calls, and then removes data.
       boolean anyError =
-          ioError.isInRecovery() && action.isCall(CallKind.DELETE, CallKind.TRUNCATE);
+          ioError.isInRecovery()
+              && action.isCall(CallKind.DELETE, CallKind.TRUNCATE)
+              && !ioError.formatSite().equals(action.formatSite());
       keyParts.add(anyError ? "error in recovery" : "error on " + ioError.getRole());
       stacks.add(ioError.createStack("failed", Cause.StackKind.FAULT));
+      if (!anyError) {
+        // Any caller, in any later task, may have ignored the error.
+        code.addProtocolClasses();
+      }
       addAction("then", action);
       return createCause(
           Cause.MISHANDLED_ERROR,
@@ -116,9 +122,9 @@ final class CauseBuilder {
       }
       if (request != null && request.getName().startsWith("install")) {
         keyParts.add("during an install");
-        addCode(request);
+        code.addSite(request);
       } else {
-        addReporters(Event.LogTruncated.class);
+        code.addReporters(Event.LogTruncated.class);
       }
     } else {
       addSymptom(symptom);
@@ -136,11 +142,31 @@ final class CauseBuilder {
             "a crash before the " + action.getName());
   }
 
+  /** Whichever {@code action} first relies on the bytes that {@code sync} has discarded. */
+  Cause createFailedSync(NodeAction sync, Checkpoint start, NodeAction action, Symptom symptom) {
+    boolean afterRestart = sync.getAddress().incarnation() != start.incarnation();
+    keyParts.add("failed sync of " + sync.getRole());
+    keyParts.add(afterRestart ? "before a restart" : sync.formatSite());
+    code.addStorageClasses();
+    code.addProtocolClasses();
+    stacks.add(sync.createStack("failed", Cause.StackKind.FAULT));
+    stacks.add(action.createStack("relies on it", Cause.StackKind.RELIANCE));
+    return createCause(
+        Cause.MISHANDLED_ERROR,
+        "The failed %s discards written bytes, on which the %s%s relies, so a crash breaks %s."
+            .formatted(
+                sync.getName(),
+                action.getName(),
+                afterRestart ? " that follows a restart" : "",
+                getRuleId(symptom)),
+        "keeping the discarded bytes");
+  }
+
   /** The method that ignores a byte count is the bug, whichever file it writes. */
   private Cause createShortWrite(NodeAction write, Symptom symptom) {
     CodeLocation caller = write.listSite().get(0);
     keyParts.add("short write in " + caller.formatMethod());
-    classNames.add(caller.getTopLevelName());
+    code.addClass(caller.getTopLevelName());
     stacks.add(write.createStack("failed", Cause.StackKind.FAULT));
     return createCause(
         Cause.MISHANDLED_ERROR,
@@ -152,6 +178,7 @@ final class CauseBuilder {
   /** The recovery that met {@code ioError} passes without it. */
   Cause createRecoveryError(NodeAction ioError, Symptom symptom) {
     keyParts.add("recovery");
+    code.addStorageClasses();
     addAction("failed", ioError);
     return createCause(
         Cause.MISHANDLED_ERROR,
@@ -165,11 +192,18 @@ final class CauseBuilder {
     NodeAction offender = history.getOffendingAction();
     NodeAction change =
         symptom.violation().rule() == Rule.WRONG_VOTERS ? history.getLastHistoryChange() : null;
+    // The change tells the bugs apart; the sub-case depends on which voters it happened to leave.
     if (change == null) {
       addSymptom(symptom);
-    } else {
-      // The change tells the bugs apart; the sub-case depends on which voters it happened to leave.
-      addReporters(Event.ConfigurationChanged.class);
+    }
+    code.addProtocolClasses();
+    if (history.isViolatedInRecovery()
+        || offender == null
+        || offender.listSite().isEmpty()
+        || !symptom.failureSite().isEmpty()
+        || symptom.isWrongContent()) {
+      // A stall names no code, an exception only its detector, and content passes through files.
+      code.addStorageClasses();
     }
     String summary = "The node breaks %s; no repair was found.";
     if (!history.getFailureFrames().isEmpty()) {
@@ -181,14 +215,14 @@ final class CauseBuilder {
       // Wrong voters show at whichever message the node sends next.
       if (symptom.violation().rule() != Rule.WRONG_VOTERS) {
         keyParts.add(offender.formatSite());
-        addCode(offender);
+        code.addSite(offender);
       }
       stacks.add(offender.createStack("offending", Cause.StackKind.ACTION));
       summary = "The " + offender.getName() + " breaks %s; no repair was found.";
     }
     if (change != null) {
       keyParts.add("after " + change.getName());
-      addCode(change);
+      code.addSite(change);
       stacks.add(change.createStack("last change of its history", Cause.StackKind.ACTION));
     }
 
@@ -197,17 +231,12 @@ final class CauseBuilder {
 
   private void addSymptom(Symptom symptom) {
     keyParts.add(symptom.formatKey());
-    symptom.findThrowingClass().ifPresent(classNames::add);
-    symptom.findClaimType().ifPresent(this::addReporters);
-  }
-
-  private void addReporters(Class<?> claimType) {
-    code.listReporters(claimType)
-        .forEach(method -> classNames.add(LibraryCode.getClassName(method)));
+    symptom.findThrowingClass().ifPresent(code::addClass);
+    symptom.findClaimType().ifPresent(code::addReporters);
   }
 
   private void addAction(String label, NodeAction action) {
-    keyParts.add(action.getName());
+    keyParts.add(action.formatKey());
     addCall(label, action);
   }
 
@@ -217,36 +246,17 @@ final class CauseBuilder {
   private void addCall(String label, NodeAction action) {
     NodeAction creation = history.findCreation(action);
     keyParts.add(action.formatSite());
-    addCode(action);
+    code.addSite(action);
     stacks.add(action.createStack(label, Cause.StackKind.ACTION));
+    if (creation != null && action.hasShortStack()) {
+      keyParts.add(creation.formatSite());
+      code.addSiteWithNeighbours(creation);
+    } else {
+      code.addSiteWithNeighbours(action);
+    }
     if (creation != null) {
-      if (action.hasShortStack()) {
-        keyParts.add(creation.formatSite());
-        addCode(creation);
-      }
       stacks.add(creation.createStack("its file", Cause.StackKind.ACTION));
     }
-  }
-
-  private void addCode(NodeAction action) {
-    for (CodeLocation frame : action.listSite()) {
-      classNames.add(frame.getTopLevelName());
-      methodNames.add(frame.formatTopLevelMethod());
-    }
-  }
-
-  private long hashCoveredCode(boolean hasRepair) {
-    if (methodNames.isEmpty() && !hasRepair) {
-      // A stall names no code, and an exception only the code that detects a wrong state.
-      return code.hashLibrary();
-    }
-    Stream<String> callers =
-        methodNames.stream().flatMap(method -> code.listCallers(method).stream());
-    return LongStream.concat(
-            classNames.stream().mapToLong(code::hashClass),
-            Stream.concat(methodNames.stream(), callers)
-                .mapToLong(method -> code.getMethod(method).hash()))
-        .reduce(0, Digests::combine);
   }
 
   private Cause createCause(String kind, String summary, String repair) {
@@ -262,10 +272,27 @@ final class CauseBuilder {
     return Cause.create(
         kind,
         String.join("; ", keyParts),
-        hashCoveredCode(!repair.isEmpty()),
+        code.computeHash(),
+        computeContext(),
         summary,
         repair,
         List.copyOf(stacks));
+  }
+
+  /** Hashes the run's symptom, the methods of all stacks, and what the node last went through. */
+  private long computeContext() {
+    List<String> parts = new ArrayList<>(List.of(symptomId));
+    long lastEventIndex = history.getEventCount();
+    for (Cause.Stack stack : stacks) {
+      parts.add(stack.label());
+      stack.frames().forEach(frame -> parts.add(frame.formatMethod()));
+      lastEventIndex =
+          stack.kind() == Cause.StackKind.DETECTION ? lastEventIndex : stack.eventIndex();
+    }
+    history
+        .findLastTransition(lastEventIndex)
+        .ifPresent(transition -> parts.add(transition.getName()));
+    return parts.stream().distinct().mapToLong(String::hashCode).reduce(0, Digests::combine);
   }
 
   private static String getRuleId(Symptom symptom) {

@@ -1,5 +1,6 @@
 package io.crashpoint.explorer.attribution;
 
+import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.LostEffect;
@@ -130,6 +131,31 @@ final class CrashTrials {
             Stream.of(crash.loss()),
             checkpoint.disk().listLosses(getModel(crash)).stream().limit(MAX_LOSS_COUNT))
         .map(loss -> FaultEffect.create(FaultKind.POWER_LOSS, loss));
+  }
+
+  /**
+   * Returns the failed sync that has discarded bytes which a recovery from {@code checkpoint}
+   * needs: it fails after a kill, but passes while the page cache still holds them.
+   */
+  Optional<NodeAction> findDiscardingSync(Checkpoint checkpoint) {
+    List<String> affectedFiles = checkpoint.disk().describeLoss(DiskModel.PROCESS, Loss.ALL);
+    return history.getFailedCalls().stream()
+        .filter(
+            call ->
+                call.isCall(CallKind.SYNC, CallKind.DATA_SYNC)
+                    && call.getAddress().incarnation() <= checkpoint.incarnation())
+        .filter(
+            sync ->
+                affectedFiles.stream()
+                    .anyMatch(
+                        line ->
+                            line.startsWith(Objects.requireNonNull(sync.getCall()).path() + ":")))
+        .reduce((first, second) -> second)
+        .filter(
+            sync ->
+                isViolated(checkpoint, KILL)
+                    && !isViolated(
+                        checkpoint, FaultEffect.create(FaultKind.PROCESS_KILL, Loss.NONE)));
   }
 
   private DiskModel getModel(FaultEffect crash) {

@@ -21,9 +21,21 @@ import org.jspecify.annotations.Nullable;
 /** A storage call or an event of one node, with the stack that made it. */
 final class NodeAction {
   private static final int CALL_SITE_CLASS_COUNT = 3;
+  private static final Set<Class<?>> TRANSITIONS =
+      Set.of(
+          Event.Recovered.class,
+          Event.LogTruncated.class,
+          Event.InstallStarted.class,
+          Event.InstallFinished.class,
+          Event.SnapshotSaved.class,
+          Event.ConfigurationChanged.class,
+          Event.BecameLeader.class,
+          Event.SteppedDown.class,
+          Event.VoteDurable.class);
 
   private final LoadedTarget target;
   private final String name;
+  private final Class<?> eventType;
   private final @Nullable StorageCall call;
   private final @Nullable CallAddress address;
   private final long eventIndex;
@@ -32,6 +44,7 @@ final class NodeAction {
   private NodeAction(
       LoadedTarget target,
       String name,
+      Class<?> eventType,
       @Nullable StorageCall call,
       @Nullable CallAddress address,
       long eventIndex) {
@@ -39,6 +52,7 @@ final class NodeAction {
     this.eventIndex = eventIndex;
     this.target = target;
     this.name = name;
+    this.eventType = eventType;
     this.call = call;
   }
 
@@ -47,6 +61,7 @@ final class NodeAction {
     return new NodeAction(
         target,
         ValueType.formatName(point.call().kind()) + " of " + point.address().role(),
+        Event.StorageCalled.class,
         point.call(),
         point.address(),
         eventIndex);
@@ -54,7 +69,7 @@ final class NodeAction {
 
   /** Captures the current stack, which reports {@code event}. */
   static NodeAction captureEvent(LoadedTarget target, Event event, long eventIndex) {
-    return new NodeAction(target, nameEvent(event), null, null, eventIndex);
+    return new NodeAction(target, nameEvent(event), event.getClass(), null, null, eventIndex);
   }
 
   private static String nameEvent(Event event) {
@@ -73,6 +88,16 @@ final class NodeAction {
   /** Returns a phrase such as "rename of hard-state.tmp" or "log-durable claim". */
   String getName() {
     return name;
+  }
+
+  /** Returns the name without its file role: one change at a known site repairs all its files. */
+  String formatKey() {
+    return call == null || listSite().isEmpty() ? name : ValueType.formatName(call.kind());
+  }
+
+  /** Returns whether this is an event that changes the node's role, vote, voters or history. */
+  boolean isTransition() {
+    return TRANSITIONS.contains(eventType);
   }
 
   @Nullable StorageCall getCall() {
@@ -100,6 +125,10 @@ final class NodeAction {
 
   boolean hasSiteOf(NodeAction other) {
     return name.equals(other.name) && formatSite().equals(other.formatSite());
+  }
+
+  boolean isSending() {
+    return eventType == Event.MessageSent.class;
   }
 
   boolean isCall(CallKind... kinds) {

@@ -30,7 +30,9 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Records one node's {@link Checkpoint}s during a replay, in bounded memory. */
@@ -46,8 +48,19 @@ final class NodeHistory implements RunListener {
   /** Marks the write that a file's last sync covers, since a crash can interrupt a slow sync. */
   private static final String SYNCED_PREFIX = "//";
 
+  /** The event at which the recording of a node ends. */
+  record End(int node, int incarnation, long sequence) {
+    static End createAt(Violation violation) {
+      return new End(violation.node(), violation.incarnation(), violation.sequence());
+    }
+
+    static End createUnreachable(int node) {
+      return new End(node, -1, -1);
+    }
+  }
+
   private final LoadedTarget target;
-  private final Violation violation;
+  private final End end;
   private final long maxSnapshotCount;
   private final List<Mask> masks;
   private final ArrayDeque<Checkpoint> checkpoints = new ArrayDeque<>();
@@ -87,9 +100,9 @@ final class NodeHistory implements RunListener {
   private int incarnation;
   private int firstUnmaskedIncarnation = Integer.MAX_VALUE;
 
-  NodeHistory(LoadedTarget target, Scenario scenario, Violation violation) {
+  NodeHistory(LoadedTarget target, Scenario scenario, End end) {
     this.target = target;
-    this.violation = violation;
+    this.end = end;
     masks = scenario.masks();
     maxSnapshotCount =
         1 + MAX_SNAPSHOT_BYTES / (1 + scenario.settings().getLong(Setting.SNAPSHOT_BYTES));
@@ -98,7 +111,7 @@ final class NodeHistory implements RunListener {
   @Override
   public void onCrashPoint(CrashPoint point) {
     restartFailures.onCrashPoint(point);
-    if (point.address().node() == violation.node() && offendingAction == null) {
+    if (point.address().node() == end.node() && offendingAction == null) {
       finishCall();
       lastPoint = point;
       nextCall = null;
@@ -115,7 +128,7 @@ final class NodeHistory implements RunListener {
 
   @Override
   public void onFault(InjectedFault fault) {
-    if (fault.node() != violation.node() || offendingAction != null) {
+    if (fault.node() != end.node() || offendingAction != null) {
       return;
     }
     FaultEffect effect = fault.effect();
@@ -141,9 +154,7 @@ final class NodeHistory implements RunListener {
 
   @Override
   public void onFailure(int node, FailureCause cause) {
-    if (node == violation.node()
-        && incarnation == violation.incarnation()
-        && offendingAction == null) {
+    if (node == end.node() && incarnation == end.incarnation() && offendingAction == null) {
       failureFrames = NodeAction.listLibraryFrames(target, cause.stack());
       failureSite = cause.site();
     }
@@ -152,7 +163,7 @@ final class NodeHistory implements RunListener {
   @Override
   public void onEvent(long timeMicros, int node, int number, long sequence, Event event) {
     restartFailures.onEvent(timeMicros, node, number, sequence, event);
-    if (node == violation.node() && offendingAction == null) {
+    if (node == end.node() && offendingAction == null) {
       recordOwnEvent(number, sequence, event);
     }
     eventCount++;
@@ -168,7 +179,7 @@ final class NodeHistory implements RunListener {
 
   private void recordOwnEvent(int number, long sequence, Event event) {
     finishCall();
-    if (number == violation.incarnation() && sequence == violation.sequence()) {
+    if (number == end.incarnation() && sequence == end.sequence()) {
       offendingAction = NodeAction.captureEvent(target, event, eventCount);
       violatedInRecovery =
           !recovered && (event instanceof Event.Recovered || event instanceof Event.Failed);
@@ -202,7 +213,7 @@ final class NodeHistory implements RunListener {
       runningCall = captureNextCall();
       // A full disk or a descriptor limit fails a call without an injected fault.
       ioError = called.failed() ? nextCall : ioError;
-      callObligation = point.validator().captureObligation(violation.node());
+      callObligation = point.validator().captureObligation(end.node());
       trackFile(Objects.requireNonNull(nextCall), point.call(), called.failed());
     } else if (event instanceof Event.Failed
         || (event instanceof Event.Crashed && !crashInjected)) {
@@ -268,7 +279,7 @@ final class NodeHistory implements RunListener {
   private void addCheckpoint(
       @Nullable NodeAction action, DiskState disk, @Nullable FaultEffect crash) {
     if (lastPoint != null) {
-      RecoveryObligation obligation = lastPoint.validator().captureObligation(violation.node());
+      RecoveryObligation obligation = lastPoint.validator().captureObligation(end.node());
       checkpoints.add(
           new Checkpoint(
               incarnation, action, disk, obligation, ioError, request, firstWrites, crash));
@@ -371,15 +382,24 @@ final class NodeHistory implements RunListener {
         : restoredWrites.getOrDefault(effect.path(), writes.get(SYNCED_PREFIX + effect.path()));
   }
 
-  /** Returns the last write to a file with {@code role} before {@code end}, or null. */
-  @Nullable NodeAction findLastWrite(String role, NodeAction end) {
-    return checkpoints.stream()
-        .map(Checkpoint::action)
-        .filter(Objects::nonNull)
-        .takeWhile(action -> !action.equals(end))
+  /** Returns the last write to a file with {@code role} before {@code later}, or null. */
+  @Nullable NodeAction findLastWrite(String role, NodeAction later) {
+    return streamActions()
+        .takeWhile(action -> !action.equals(later))
         .filter(action -> action.isCall(CallKind.WRITE) && action.getRole().equals(role))
         .reduce((first, second) -> second)
         .orElse(null);
+  }
+
+  Optional<NodeAction> findLastTransition(long endEventIndex) {
+    return streamActions()
+        .filter(action -> action.isTransition() && action.getEventIndex() < endEventIndex)
+        .reduce((first, second) -> second);
+  }
+
+  /** Returns the actions of the checkpoints, oldest first. */
+  Stream<NodeAction> streamActions() {
+    return checkpoints.stream().map(Checkpoint::action).filter(Objects::nonNull);
   }
 
   /**
@@ -421,8 +441,8 @@ final class NodeHistory implements RunListener {
     return eventCount;
   }
 
-  List<NodeAction> listFailedCalls(int number) {
-    return failedCalls.stream().filter(call -> call.getAddress().incarnation() == number).toList();
+  List<NodeAction> getFailedCalls() {
+    return failedCalls;
   }
 
   boolean isShortWrite(NodeAction call) {

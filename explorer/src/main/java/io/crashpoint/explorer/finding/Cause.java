@@ -13,13 +13,21 @@ import java.util.Objects;
  *
  * @param key the text of its {@link FindingId#getSignature signature}; it names methods and file
  *     roles, but no seed, node, index or line number
+ * @param context a hash of the circumstances that {@code key} leaves out. One bug has several
+ *     contexts, and a second bug with the same key usually has others
  * @param summary one sentence
  * @param repair the change that made the replay pass; empty if none was found
  * @param unsyncedRole the role of the file that lacks a sync; empty for any other cause
  * @param stacks the calls and events that the cause consists of, the most suspect first
  */
 public record Cause(
-    String id, String key, String summary, String repair, String unsyncedRole, List<Stack> stacks) {
+    String id,
+    String key,
+    long context,
+    String summary,
+    String repair,
+    String unsyncedRole,
+    List<Stack> stacks) {
   /** The kind of a cause that starts with a failed call. */
   public static final String MISHANDLED_ERROR = "mishandled-error";
 
@@ -49,6 +57,7 @@ public record Cause(
   public RunFinding createFinding(String seed, RunOutcome outcome) {
     return new RunFinding(
         id,
+        context,
         FindingId.compute(outcome),
         Objects.requireNonNull(outcome.violation()),
         seed,
@@ -57,13 +66,13 @@ public record Cause(
   }
 
   public Cause withUnsyncedRole(String role) {
-    return new Cause(id, key, summary, repair, role, stacks);
+    return new Cause(id, key, context, summary, repair, role, stacks);
   }
 
   /** Returns this cause with the first of {@code inheritedIds} that has its signature, if any. */
   public Cause inheritId(List<String> inheritedIds) {
     String inherited = inheritedIds.stream().filter(this::hasSignatureOf).findFirst().orElse(id);
-    return new Cause(inherited, key, summary, repair, unsyncedRole, stacks);
+    return new Cause(inherited, key, context, summary, repair, unsyncedRole, stacks);
   }
 
   public boolean hasSignatureOf(String findingId) {
@@ -81,9 +90,15 @@ public record Cause(
 
   /** Returns a cause whose id starts with {@code kind}, and ends with {@code codeHash}. */
   public static Cause create(
-      String kind, String key, long codeHash, String summary, String repair, List<Stack> stacks) {
+      String kind,
+      String key,
+      long codeHash,
+      long context,
+      String summary,
+      String repair,
+      List<Stack> stacks) {
     long hash = key.chars().asLongStream().reduce(0, Digests::combine);
     return new Cause(
-        FindingId.formatCauseId(kind, hash, codeHash), key, summary, repair, "", stacks);
+        FindingId.formatCauseId(kind, hash, codeHash), key, context, summary, repair, "", stacks);
   }
 }

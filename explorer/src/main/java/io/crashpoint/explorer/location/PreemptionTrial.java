@@ -81,7 +81,14 @@ public final class PreemptionTrial {
                 : String.join(" and ", sites))
             + (cause.repair().isEmpty() ? "" : ", or " + cause.repair());
     return finding.withCause(
-        new Cause(cause.id(), cause.key(), cause.summary(), repair, cause.unsyncedRole(), stacks));
+        new Cause(
+            cause.id(),
+            cause.key(),
+            cause.context(),
+            cause.summary(),
+            repair,
+            cause.unsyncedRole(),
+            stacks));
   }
 
   /**

@@ -3,6 +3,7 @@ package io.crashpoint.scenario.step;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Everything that determines a run's trace, besides the build.
@@ -45,6 +46,10 @@ public record Scenario(
 
   public Scenario withMasks(List<Mask> otherMasks) {
     return new Scenario(seed, settings, library, steps, script, faults, otherMasks);
+  }
+
+  public Scenario withAddedMasks(List<Mask> addedMasks) {
+    return withMasks(Stream.concat(masks.stream(), addedMasks.stream()).toList());
   }
 
   public Scenario withFirstSteps(int stepCount) {
