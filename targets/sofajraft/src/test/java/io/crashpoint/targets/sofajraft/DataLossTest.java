@@ -255,6 +255,28 @@ class DataLossTest {
     log.shutdown();
   }
 
+  @Test
+  void s22AcknowledgesAnAppliedEntryBeforeItsWrite() throws Exception {
+    RocksDBLogStorage log = new RocksDBLogStorage(directory.toString(), new RaftOptions());
+    LogManager manager = openLogManager(log);
+    Lock storageLock =
+        new PrivateMembers(RocksDBLogStorage.class, log).readField("writeLock", Lock.class);
+    // The lock holds up the write, as a slow disk does.
+    storageLock.lock();
+    try {
+      CompletableFuture<Status> firstAppend = appendFirstEntry(manager);
+      manager.setAppliedId(new LogId(1, 1));
+      assertThat(appendFirstEntry(manager).get().isOk()).isTrue();
+      assertThat(firstAppend).isNotDone();
+      assertThat(log.getLastLogIndex()).isZero();
+    } finally {
+      storageLock.unlock();
+    }
+    manager.shutdown();
+    manager.join();
+    log.shutdown();
+  }
+
   private static LogEntry appendConfiguration(RocksDBLogStorage log) {
     LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_CONFIGURATION);
     entry.setId(new LogId(1, 1));
