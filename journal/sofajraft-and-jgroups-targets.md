@@ -69,10 +69,44 @@ Upstream's #1108 leaves a lock with a timer thread. 2,240 runs on 1.3.14 reporte
 the leak in 1 of 25: the blocked thread is rarely needed again before a restart. A wait for a lock whose owner is an idle pool
 worker is now a deadlock. That gave 5 violations in 1,037 runs, and none in 1,501 runs of 1.4.1 or 401 of Ratis.
 
+## SOFAJRaft's campaign to its end
+
+The run that took over 13 minutes had two causes. Its seed is lost, so they were measured on a run of the same kind.
+
+- S5 is a true livelock: 71 downloads of 20 MB in one liveness bound, each answered with `ESTALE`. The work budget now ends it.
+- The library grows the buffer of a chunk by 1 KiB and copies it each time. That was 60% of the samples with chunks of 256 KiB. An
+  enlarged run keeps its chunk count, so a chunk can have 20 MB and copy 200 GB. The earlier guess, that the loop alone was the cost, was wrong.
+
+| Option | Outcome |
+|---|---|
+| Weigh a chunk by its bytes in the retry throttle | Not built: by estimate a third fewer downloads, each as costly |
+| Limit chunks to the library's default of 128 KiB | Not built: timeouts and link capacity derive from the scenario's chunk size |
+| Set the library's `jraft.byte_buf.size` for each node | Chosen: 30.3 to 9.0 CPU seconds in a cold JVM, the first with a profiler, and the same trace digest |
+
+The last needs a system property that parallel runs cannot change. A process now reads back what it has set. The JVM's property is
+set too, because shared classes and the JDK read it.
+
+The first complete campaign (seed 2027, 4,747 CPU seconds) had 41 findings, no error and one inconclusive run. A probe had found S6's
+hang in the recovery of a removed node, and `settle` waited only for members. It now waits for every restarted node. The campaign
+added S20 to S22. Its four workers grew from 1.1 GB of resident memory to between 2.0 and 2.4 GB, with heaps of 2 GB.
+
+The adapter's `sync_meta` setting rested on a misreading: `isSyncMeta` is true whenever the log is synced. It is removed.
+
+Release 1.4.0 reads `ArrayList.elementData` by reflection. A key in the adapter's policy cannot open a package of a running JVM
+without an agent, so the launcher opens `java.util` for every target. `java.nio` and `java.lang` stay closed, since libraries probe them
+and then take other paths.
+
+## A voter change in an idle group
+
+Upstream's #1283 stalls a change until the next write, and every run ends with one. A voter change inside `check_steady_state` would
+have changed the good library's traces, and has no preemption, which the bug needs. Instead a `change_voters` step that times out
+goes on to the liveness bound, but only if all nodes run, are connected, and have exchanged only heartbeats for longer than any injected
+delay. The good library never met that condition in 6,424 runs with two to four changes each, and a campaign of 1,500 kept its digest.
+SOFAJRaft showed it in 2 of 20,000 runs; the first passes on a build that tests the peer's progress when the wait begins.
+
 ## Left open
 
 - One SOFAJRaft seed once gave other traces when three workers ran it in a cold JVM. That fits the race in class initialization
   between parallel runs that has since been fixed, but it was not reproduced.
-- Upstream's #1283 needs a rule that a voter change ends without writes, and preemption while that rule applies.
 - The watchdog's `ThreadMXBean.getThreadInfo(id)` crashed JDK 25 once, on a thread that ran continuations. It now
   asks for one frame, which takes a safepoint. The crash was not reproduced, so neither was the cure.
