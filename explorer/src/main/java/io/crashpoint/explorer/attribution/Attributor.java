@@ -157,7 +157,7 @@ public final class Attributor {
     Set<String> sites = new HashSet<>();
     List<Cause> causes = new ArrayList<>();
     for (LostEffect effect : kept) {
-      NodeAction origin = history.findOrigin(checkpoint, effect);
+      NodeAction origin = history.getOrigins().findOrigin(checkpoint, effect);
       if (sites.add(origin == null ? "" : origin.getName() + origin.formatSite())) {
         causes.addAll(explainLoss(crashIndex, crash, effect, origin));
       }

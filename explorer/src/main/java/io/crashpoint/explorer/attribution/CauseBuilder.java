@@ -244,7 +244,7 @@ final class CauseBuilder {
    * A queued helper often renames what another class wrote; the creation of the file names that.
    */
   private void addCall(String label, NodeAction action) {
-    NodeAction creation = history.findCreation(action);
+    NodeAction creation = history.getOrigins().findCreation(action);
     keyParts.add(action.formatSite());
     code.addSite(action);
     stacks.add(action.createStack(label, Cause.StackKind.ACTION));

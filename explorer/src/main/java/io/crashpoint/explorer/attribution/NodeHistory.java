@@ -42,12 +42,6 @@ final class NodeHistory implements RunListener {
   /** A checkpoint keeps the snapshots on its disk in memory. */
   private static final long MAX_SNAPSHOT_BYTES = 128 << 20;
 
-  /** No relative path starts with this. */
-  private static final String REPLACED_PREFIX = "/";
-
-  /** Marks the write that a file's last sync covers, since a crash can interrupt a slow sync. */
-  private static final String SYNCED_PREFIX = "//";
-
   /** The event at which the recording of a node ends. */
   record End(int node, int incarnation, long sequence) {
     static End createAt(Violation violation) {
@@ -65,24 +59,12 @@ final class NodeHistory implements RunListener {
   private final List<Mask> masks;
   private final ArrayDeque<Checkpoint> checkpoints = new ArrayDeque<>();
   private final ArrayDeque<Checkpoint> snapshotCheckpoints = new ArrayDeque<>();
-  private final Map<String, NodeAction> creations = new HashMap<>();
-  private final IdentityHashMap<StorageCall, NodeAction> creationsByRename =
-      new IdentityHashMap<>();
-  private final IdentityHashMap<StorageCall, NodeAction> operations = new IdentityHashMap<>();
   private List<CodeLocation> failureFrames = List.of();
   private String failureSite = "";
   private @Nullable NodeAction request;
   private @Nullable NodeAction lastHistoryChange;
   private boolean recovered;
   private boolean violatedInRecovery;
-  private Map<String, NodeAction> firstWrites = Map.of();
-
-  /** The last value that {@code firstWrites} had for each path. */
-  private final Map<String, NodeAction> earlierWrites = new HashMap<>();
-
-  /** {@code earlierWrites} at a rollback, whose disk copy may hold them unsynced. */
-  private Map<String, NodeAction> restoredWrites = Map.of();
-
   private @Nullable CrashPoint lastPoint;
   private @Nullable NodeAction nextCall;
   private @Nullable NodeAction runningCall;
@@ -91,7 +73,8 @@ final class NodeHistory implements RunListener {
   private Loss lossAtStop = Loss.NONE;
   private @Nullable NodeAction offendingAction;
 
-  private final RestartFailures restartFailures = new RestartFailures();
+  private final FileOrigins origins = new FileOrigins();
+ private final RestartFailures restartFailures = new RestartFailures();
   private final List<NodeAction> failedCalls = new ArrayList<>();
   private final Set<NodeAction> shortWrites = new HashSet<>();
   private boolean crashInjected;
@@ -141,7 +124,7 @@ final class NodeHistory implements RunListener {
           effect.kind() == FaultKind.POWER_LOSS
               && lastPoint != null
               && lastPoint.validator().getSavedIndex() > 0;
-      firstWrites = effect.kind() == FaultKind.POWER_LOSS ? Map.of() : firstWrites;
+      if (effect.kind() == FaultKind.POWER_LOSS) { origins.recordPowerLoss(); }
     } else if (effect.kind().getIoFault() != null) {
       ioError = captureNextCall();
       if (effect.kind() == FaultKind.SHORT_WRITE) {
@@ -200,7 +183,7 @@ final class NodeHistory implements RunListener {
     if (origin != Event.DiskOrigin.RETAINED) {
       checkpoints.clear();
       snapshotCheckpoints.clear();
-      restoredWrites = Map.copyOf(earlierWrites);
+      origins.recordDiskReplacement();
     }
   }
 
@@ -214,7 +197,8 @@ final class NodeHistory implements RunListener {
       // A full disk or a descriptor limit fails a call without an injected fault.
       ioError = called.failed() ? nextCall : ioError;
       callObligation = point.validator().captureObligation(end.node());
-      trackFile(Objects.requireNonNull(nextCall), point.call(), called.failed());
+      if (!called.failed() && isRestOfShortWrite(point.call())) { ioError = null; }
+ origins.addCall(Objects.requireNonNull(nextCall), point.call(), called.failed());
     } else if (event instanceof Event.Failed
         || (event instanceof Event.Crashed && !crashInjected)) {
       addCheckpoint(
@@ -268,9 +252,7 @@ final class NodeHistory implements RunListener {
               lastPoint.disk().captureState(),
               callObligation,
               ioError,
-              request,
-              firstWrites,
-              null));
+              request, origins.getFirstWrites(), null));
       runningCall = null;
       dropOldCheckpoints();
     }
@@ -282,7 +264,7 @@ final class NodeHistory implements RunListener {
       RecoveryObligation obligation = lastPoint.validator().captureObligation(end.node());
       checkpoints.add(
           new Checkpoint(
-              incarnation, action, disk, obligation, ioError, request, firstWrites, crash));
+              incarnation, action, disk, obligation, ioError, request, origins.getFirstWrites(), crash));
     }
   }
 
@@ -297,89 +279,18 @@ final class NodeHistory implements RunListener {
     }
   }
 
-  /** Follows each file's creation and oldest unsynced write through renames. */
-  private void trackFile(NodeAction action, StorageCall call, boolean failed) {
-    if (call.kind() == CallKind.WRITE) {
-      if (!failed && isRestOfShortWrite(call)) {
-        ioError = null;
-      }
-      if (!firstWrites.containsKey(call.path())) {
-        setFirstWrite(call.path(), action);
-      }
-    } else if (!failed) {
-      switch (call.kind()) {
-        case SYNC, DATA_SYNC -> {
-          setFirstWrite(SYNCED_PREFIX + call.path(), firstWrites.get(call.path()));
-          setFirstWrite(call.path(), null);
-        }
-        case SYNC_DIRECTORY -> {}
-        case RENAME -> trackRename(action, call);
-        case CREATE, CREATE_DIRECTORY -> {
-          setFirstWrite(call.path(), null);
-          creations.put(call.path(), action);
-          operations.put(call, action);
-        }
-        default -> operations.put(call, action);
-      }
-    }
-  }
-
   private boolean isRestOfShortWrite(StorageCall write) {
     StorageCall failed = ioError == null ? null : ioError.getCall();
     return failed != null
-        && failed.kind() == CallKind.WRITE
+        && failed.kind() == CallKind.WRITE && write.kind() == CallKind.WRITE
         && failed.path().equals(write.path())
         && write.offset() > failed.offset()
         && write.offset() + write.length() == failed.offset() + failed.length();
   }
 
-  private void trackRename(NodeAction action, StorageCall call) {
-    String targetPath = Objects.requireNonNull(call.targetPath());
-    operations.put(call, action);
-    // The replaced file returns if the rename is lost.
-    setFirstWrite(REPLACED_PREFIX + targetPath, firstWrites.get(targetPath));
-    setFirstWrite(targetPath, firstWrites.get(call.path()));
-    setFirstWrite(call.path(), null);
-    // A renamed directory takes its files along.
-    for (Map.Entry<String, NodeAction> write : firstWrites.entrySet()) {
-      if (write.getKey().startsWith(call.path() + "/")) {
-        setFirstWrite(write.getKey(), null);
-        setFirstWrite(
-            targetPath + write.getKey().substring(call.path().length()), write.getValue());
-      }
-    }
-    NodeAction creation = creations.remove(call.path());
-    if (creation != null) {
-      creations.put(targetPath, creation);
-      creationsByRename.put(call, creation);
-    }
-  }
-
-  /** Checkpoints share the map, so it is copied on write. */
-  private void setFirstWrite(String path, @Nullable NodeAction write) {
-    firstWrites = new HashMap<>(firstWrites);
-    firstWrites.compute(path, (unused, previous) -> write);
-    if (write != null) {
-      earlierWrites.put(path, write);
-    }
-  }
-
   /** Returns the node's checkpoints since its disk was last replaced, oldest first. */
   List<Checkpoint> listCheckpoints() {
     return List.copyOf(checkpoints);
-  }
-
-  /** Returns the call that made {@code effect}; null if formatting or a mapped store did. */
-  @Nullable NodeAction findOrigin(Checkpoint checkpoint, LostEffect effect) {
-    if (effect.operation() != null) {
-      return operations.get(effect.operation());
-    }
-    Map<String, NodeAction> writes = checkpoint.firstWrites();
-    NodeAction write =
-        writes.getOrDefault(effect.path(), writes.get(REPLACED_PREFIX + effect.path()));
-    return write != null
-        ? write
-        : restoredWrites.getOrDefault(effect.path(), writes.get(SYNCED_PREFIX + effect.path()));
   }
 
   /** Returns the last write to a file with {@code role} before {@code later}, or null. */
@@ -407,11 +318,6 @@ final class NodeHistory implements RunListener {
    */
   @Nullable NodeAction getLastHistoryChange() {
     return lastHistoryChange;
-  }
-
-  /** Returns the call that created the file that {@code action} renames, or null. */
-  @Nullable NodeAction findCreation(NodeAction action) {
-    return creationsByRename.get(action.getCall());
   }
 
   /** Returns the event that broke the rule; null if the rule was checked at the end of the run. */
@@ -449,7 +355,9 @@ final class NodeHistory implements RunListener {
     return shortWrites.contains(call);
   }
 
-  RestartFailures getRestartFailures() {
+  FileOrigins getOrigins() { return origins; }
+
+ RestartFailures getRestartFailures() {
     return restartFailures;
   }
 
