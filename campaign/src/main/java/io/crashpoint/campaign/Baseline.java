@@ -1,5 +1,6 @@
 package io.crashpoint.campaign;
 
+import io.crashpoint.campaign.corpus.ChangedCode;
 import io.crashpoint.campaign.reference.ReferenceBuilds;
 import io.crashpoint.explorer.finding.FindingGroup;
 import io.crashpoint.explorer.finding.FindingId;
@@ -32,7 +33,8 @@ final class Baseline {
   private final Policy policy;
   private final int threadCount;
   private final List<ReferenceBuilds.Reference> references;
-  private final List<Check> checks = new ArrayList<>();
+  private final Set<String> changedMethods;
+ private final List<Check> checks = new ArrayList<>();
   private final Map<String, Build> buildsById = new HashMap<>();
 
   /** For each run, its new finding ids by those in its result. */
@@ -43,9 +45,9 @@ final class Baseline {
     this.build = build;
     policy = request.config().policy();
     threadCount = request.threadCount();
-    references =
-        request.baselineDirectory() != null
-            ? readReferences(request.baselineDirectory())
+    Path directory = request.baselineDirectory();
+changedMethods = directory == null ? Set.of() : ChangedCode.listChangedMethods(build.bundle(), directory);
+references = directory != null ? readReferences(directory)
             : readReferences(request.previousDirectory()).stream().filter(this::hasMute).toList();
   }
 
@@ -64,6 +66,11 @@ final class Baseline {
 
   boolean hasReference(String findingId) {
     return references.stream().anyMatch(reference -> reference.findingId().equals(findingId));
+  }
+
+  /** Returns the methods that have changed since the baseline, unless that has the finding too. */
+  Set<String> listSuspectedChanges(String findingId) {
+    return hasReference(findingId) ? Set.of() : changedMethods;
   }
 
   /** Returns whether {@code findingId} was first reported on another build. */

@@ -1,5 +1,6 @@
 package io.crashpoint.campaign.corpus;
 
+import io.crashpoint.explorer.finding.CodeLocation;
 import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;
@@ -52,6 +53,17 @@ public final class ChangedCode {
     return LibraryLines.hashLines(bundle.libraryJars()).stream()
         .map(hash -> HexFormat.of().toHexDigits(hash))
         .collect(Collectors.joining("\n", HEADER + "\n", "\n"));
+  }
+
+  /** Returns "Class.method" of each method with a line that the baseline's build did not have. */
+  public static Set<String> listChangedMethods(TargetBundle bundle, Path baselineDirectory) throws IOException {
+    Path file = baselineDirectory.resolve(FILE_NAME);
+    if (!Files.isRegularFile(file)) {
+      return Set.of();
+    }
+    return LibraryLines.listChangedMethods(bundle.libraryJars(), readHashes(file)).stream()
+        .map(method -> CodeLocation.convertFrame(method).formatTopLevelMethod())
+        .collect(Collectors.toSet());
   }
 
   /** Returns timing variants of those of {@code schedules} that execute changed lines most. */

@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.coverage;
 
+import java.util.ArrayList;
 import io.crashpoint.trace.Digests;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -91,6 +92,19 @@ public final class LibraryLines {
           });
     }
     return !changedNames.isEmpty();
+  }
+
+  /** Returns the methods of {@code jars} that have a line outside {@code knownHashes}. */
+  public static List<StackTraceElement> listChangedMethods(List<Path> jars, Set<Long> knownHashes) throws IOException {
+    List<StackTraceElement> methods = new ArrayList<>();
+    visitClasses(jars, owner -> {
+      for (MethodNode method : owner.methods) {
+        if (!knownHashes.containsAll(hashLines(owner, method).values())) {
+          methods.add(new StackTraceElement(owner.name.replace('/', '.'), method.name, null, -1));
+        }
+      }
+    });
+    return methods;
   }
 
   /** Returns whether {@code owner} got a probe. */
