@@ -38,17 +38,19 @@ jobs:
       - name: Build the library and its adapter
         run: bash -c "$BUILD_COMMAND"
 
-      - name: Merge check
-        if: github.event_name == 'pull_request'
-        run: crashpoint check "$MERGE_CONFIG" --target "$BUNDLE"
-
       - name: Restore the previous night
-        if: github.event_name == 'schedule'
         uses: actions/cache/restore@v4
         with:
           path: crashpoint-output
           key: night-${{ github.run_id }}-${{ github.run_attempt }}
           restore-keys: night-
+
+      # Mutes need the builds that the night kept, but not its reports.
+      - name: Merge check
+        if: github.event_name == 'pull_request'
+        run: |
+          rm -rf crashpoint-output/{report.html,summary.json,junit.xml,findings}
+          crashpoint check "$MERGE_CONFIG" --target "$BUNDLE"
 
       # The previous night moves away first, so that it is never uploaded as this one.
       # With a fleet, add --coordinator URL.

@@ -34,7 +34,7 @@ final class Baseline {
   private final int threadCount;
   private final List<ReferenceBuilds.Reference> references;
   private final Set<String> changedMethods;
- private final List<Check> checks = new ArrayList<>();
+  private final List<Check> checks = new ArrayList<>();
   private final Map<String, Build> buildsById = new HashMap<>();
 
   /** For each run, its new finding ids by those in its result. */
@@ -46,8 +46,11 @@ final class Baseline {
     policy = request.config().policy();
     threadCount = request.threadCount();
     Path directory = request.baselineDirectory();
-changedMethods = directory == null ? Set.of() : ChangedCode.listChangedMethods(build.bundle(), directory);
-references = directory != null ? readReferences(directory)
+    changedMethods =
+        directory == null ? Set.of() : ChangedCode.listChangedMethods(build.bundle(), directory);
+    references =
+        directory != null
+            ? readReferences(directory)
             : readReferences(request.previousDirectory()).stream().filter(this::hasMute).toList();
   }
 

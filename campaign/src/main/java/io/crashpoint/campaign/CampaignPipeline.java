@@ -60,7 +60,8 @@ public final class CampaignPipeline {
     config = config.withInheritedIds(baseline.listInheritedIds());
     campaign = build.createCampaign(config);
     executor = new RunExecutor(campaign, build.target());
-    confirmer = new FindingConfirmer(build, baseline, request.commands(), request.findingsDirectory());
+    confirmer =
+        new FindingConfirmer(build, baseline, request.commands(), request.findingsDirectory());
     review =
         new CampaignReview(
             build,

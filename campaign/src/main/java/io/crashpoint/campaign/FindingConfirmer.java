@@ -72,15 +72,18 @@ final class FindingConfirmer {
   /** The unshrunk runs whose code is compared with that of passing runs. */
   private static final int MAX_COMPARED_RUN_COUNT = 8;
 
-  private final Build build; private final Baseline baseline;
+  private final Build build;
+  private final Baseline baseline;
   private final ReplayCommands commands;
   private final Path findingsDirectory;
   private final DoubleAdder childCpuSeconds = new DoubleAdder();
   private final List<ReportedFinding> findings = new ArrayList<>();
   private final List<Check> failures = new ArrayList<>();
 
-  FindingConfirmer(Build build, Baseline baseline, ReplayCommands commands, Path findingsDirectory) {
-    this.build = build; this.baseline = baseline;
+  FindingConfirmer(
+      Build build, Baseline baseline, ReplayCommands commands, Path findingsDirectory) {
+    this.build = build;
+    this.baseline = baseline;
     this.commands = commands;
     this.findingsDirectory = findingsDirectory;
   }
@@ -127,7 +130,12 @@ final class FindingConfirmer {
             .toList();
     return new ShrunkFinding(
         finding,
-        SuspectRanker.rankLocations(build.target(), factory, finding, otherRuns, baseline.listSuspectedChanges(pending.group().id())),
+        SuspectRanker.rankLocations(
+            build.target(),
+            factory,
+            finding,
+            otherRuns,
+            baseline.listSuspectedChanges(pending.group().id())),
         (SimulationThreads.getCpuNanos() - startNanos) / 1e9);
   }
 

@@ -2,9 +2,9 @@ package io.crashpoint.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.explorer.finding.Cause;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crashpoint.campaign.Build;
+import io.crashpoint.explorer.finding.Cause;
 import io.crashpoint.report.evidence.Evidence;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.ConfigReader;
@@ -89,16 +89,28 @@ class KafkaIT {
 
   @Test
   void aRecoveryIsAttributedToTheErrorThatItNeeds() throws IOException {
-    String text = Files.readString(FINDINGS.resolve("kafka-k18-failed-listing-hides-log.yaml"))
-      + "  - {node: B, incarnation: 2, phase: recovery, call: rename, occurrence: 1, kind: eio,"
-      + " role: __cluster_metadata-N/quorum-state.tmp}";
-    Evidence evidence = build.collectEvidence(build.createScenario(ConfigReader.parse("test", text)), (node, incarnation, sequence, event) -> {});
+    String text =
+        Files.readString(FINDINGS.resolve("kafka-k18-failed-listing-hides-log.yaml"))
+            + "  - {node: B, incarnation: 2, phase: recovery, call: rename, occurrence: 1, kind: eio,"
+            + " role: __cluster_metadata-N/quorum-state.tmp}";
+    Evidence evidence =
+        build.collectEvidence(
+            build.createScenario(ConfigReader.parse("test", text)),
+            (node, incarnation, sequence, event) -> {});
 
     assertThat(evidence.outcome().unreachedFaultCount()).isZero();
-    assertThat(build.findCauses(evidence)).map(Cause::summary).singleElement().asString().contains("after the failed list");
+    assertThat(build.findCauses(evidence))
+        .map(Cause::summary)
+        .singleElement()
+        .asString()
+        .contains("after the failed list");
   }
 
-  @ParameterizedTest @CsvSource( delimiter = '|', value = { "k1-install-leaves-hole | power-loss, loss: none | process: needs no power loss",
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "k1-install-leaves-hole | power-loss, loss: none | process: needs no power loss",
         "k2-recovered-log-is-not-synced | process-kill | linux: a power loss on ext4 or XFS can",
         "k3-io-error-empties-log | process-kill | the run also has an I/O error",
         "k6-torn-base-offset | process-kill | not measured on ext4 or XFS"

@@ -100,12 +100,19 @@ class NightIT {
   void aNewFindingSuspectsTheChangedMethod() throws IOException {
     checkCampaign("runs: 1\nstrategy: random\nsteps: [{write: 1}]", "first");
     Launcher launcher = new Launcher(directory);
-    Path scenario = launcher.writeFile("vote.yaml", "runs: 1\nstrategy: random\nsteps: [{elect: A}, {crash: A}]");
+    Path scenario =
+        launcher.writeFile(
+            "vote.yaml", "runs: 1\nstrategy: random\nsteps: [{elect: A}, {crash: A}]");
     Path mutant = Launcher.buildMutant("self-vote-not-durable");
 
-    launcher.runCommand("check", scenario, "--library", mutant, "--baseline", "first", "--output", "second").assertStatus(1);
+    launcher
+        .runCommand(
+            "check", scenario, "--library", mutant, "--baseline", "first", "--output", "second")
+        .assertStatus(1);
 
-    assertThat(launcher.readSummary("second").at("/findings/0/suspected_locations/0/method").asText()).isEqualTo("encodeState");
+    assertThat(
+            launcher.readSummary("second").at("/findings/0/suspected_locations/0/method").asText())
+        .isEqualTo("encodeState");
   }
 
   private List<Schedule> listSchedules(String outputName) throws IOException {

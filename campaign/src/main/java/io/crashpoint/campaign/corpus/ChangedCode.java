@@ -1,7 +1,7 @@
 package io.crashpoint.campaign.corpus;
 
-import io.crashpoint.explorer.finding.CodeLocation;
 import io.crashpoint.explorer.WatchedTask;
+import io.crashpoint.explorer.finding.CodeLocation;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.sandbox.coverage.LibraryLines;
@@ -56,7 +56,8 @@ public final class ChangedCode {
   }
 
   /** Returns "Class.method" of each method with a line that the baseline's build did not have. */
-  public static Set<String> listChangedMethods(TargetBundle bundle, Path baselineDirectory) throws IOException {
+  public static Set<String> listChangedMethods(TargetBundle bundle, Path baselineDirectory)
+      throws IOException {
     Path file = baselineDirectory.resolve(FILE_NAME);
     if (!Files.isRegularFile(file)) {
       return Set.of();

@@ -1,38 +1,12 @@
 package io.crashpoint.explorer.attribution;
 
 import io.crashpoint.disk.CallKind;
-import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.LostEffect;
 import io.crashpoint.disk.StorageCall;
-import io.crashpoint.disk.device.DiskState;
-import io.crashpoint.explorer.finding.CodeLocation;
-import io.crashpoint.model.Violation;
-import io.crashpoint.model.state.RecoveryObligation;
-import io.crashpoint.model.validation.TraceValidator;
-import io.crashpoint.sandbox.LoadedTarget;
-import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.FaultKind;
-import io.crashpoint.scenario.step.Mask;
-import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.simulator.fault.CrashPoint;
-import io.crashpoint.simulator.fault.InjectedFault;
-import io.crashpoint.simulator.node.FailureCause;
-import io.crashpoint.simulator.recording.RunListener;
-import io.crashpoint.trace.ClaimLevel;
-import io.crashpoint.trace.Event;
-import io.crashpoint.trace.Message;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Knows the calls that made the unsynced effects on one node's disk. */
@@ -128,9 +102,15 @@ final class FileOrigins {
     return creationsByRename.get(action.getCall());
   }
 
-  Map<String, NodeAction> getFirstWrites() { return firstWrites; }
+  Map<String, NodeAction> getFirstWrites() {
+    return firstWrites;
+  }
 
-  void recordPowerLoss() { firstWrites = Map.of(); }
+  void recordPowerLoss() {
+    firstWrites = Map.of();
+  }
 
-  void recordDiskReplacement() { restoredWrites = Map.copyOf(earlierWrites); }
+  void recordDiskReplacement() {
+    restoredWrites = Map.copyOf(earlierWrites);
+  }
 }

@@ -2,7 +2,6 @@ package io.crashpoint.explorer.attribution;
 
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.Loss;
-import io.crashpoint.disk.LostEffect;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.explorer.finding.CodeLocation;
@@ -24,11 +23,8 @@ import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -74,7 +70,7 @@ final class NodeHistory implements RunListener {
   private @Nullable NodeAction offendingAction;
 
   private final FileOrigins origins = new FileOrigins();
- private final RestartFailures restartFailures = new RestartFailures();
+  private final RestartFailures restartFailures = new RestartFailures();
   private final List<NodeAction> failedCalls = new ArrayList<>();
   private final Set<NodeAction> shortWrites = new HashSet<>();
   private boolean crashInjected;
@@ -124,7 +120,9 @@ final class NodeHistory implements RunListener {
           effect.kind() == FaultKind.POWER_LOSS
               && lastPoint != null
               && lastPoint.validator().getSavedIndex() > 0;
-      if (effect.kind() == FaultKind.POWER_LOSS) { origins.recordPowerLoss(); }
+      if (effect.kind() == FaultKind.POWER_LOSS) {
+        origins.recordPowerLoss();
+      }
     } else if (effect.kind().getIoFault() != null) {
       ioError = captureNextCall();
       if (effect.kind() == FaultKind.SHORT_WRITE) {
@@ -197,8 +195,10 @@ final class NodeHistory implements RunListener {
       // A full disk or a descriptor limit fails a call without an injected fault.
       ioError = called.failed() ? nextCall : ioError;
       callObligation = point.validator().captureObligation(end.node());
-      if (!called.failed() && isRestOfShortWrite(point.call())) { ioError = null; }
- origins.addCall(Objects.requireNonNull(nextCall), point.call(), called.failed());
+      if (!called.failed() && isRestOfShortWrite(point.call())) {
+        ioError = null;
+      }
+      origins.addCall(Objects.requireNonNull(nextCall), point.call(), called.failed());
     } else if (event instanceof Event.Failed
         || (event instanceof Event.Crashed && !crashInjected)) {
       addCheckpoint(
@@ -252,7 +252,9 @@ final class NodeHistory implements RunListener {
               lastPoint.disk().captureState(),
               callObligation,
               ioError,
-              request, origins.getFirstWrites(), null));
+              request,
+              origins.getFirstWrites(),
+              null));
       runningCall = null;
       dropOldCheckpoints();
     }
@@ -264,7 +266,14 @@ final class NodeHistory implements RunListener {
       RecoveryObligation obligation = lastPoint.validator().captureObligation(end.node());
       checkpoints.add(
           new Checkpoint(
-              incarnation, action, disk, obligation, ioError, request, origins.getFirstWrites(), crash));
+              incarnation,
+              action,
+              disk,
+              obligation,
+              ioError,
+              request,
+              origins.getFirstWrites(),
+              crash));
     }
   }
 
@@ -282,7 +291,8 @@ final class NodeHistory implements RunListener {
   private boolean isRestOfShortWrite(StorageCall write) {
     StorageCall failed = ioError == null ? null : ioError.getCall();
     return failed != null
-        && failed.kind() == CallKind.WRITE && write.kind() == CallKind.WRITE
+        && failed.kind() == CallKind.WRITE
+        && write.kind() == CallKind.WRITE
         && failed.path().equals(write.path())
         && write.offset() > failed.offset()
         && write.offset() + write.length() == failed.offset() + failed.length();
@@ -355,9 +365,11 @@ final class NodeHistory implements RunListener {
     return shortWrites.contains(call);
   }
 
-  FileOrigins getOrigins() { return origins; }
+  FileOrigins getOrigins() {
+    return origins;
+  }
 
- RestartFailures getRestartFailures() {
+  RestartFailures getRestartFailures() {
     return restartFailures;
   }
 

@@ -54,9 +54,9 @@ public final class SuspectRanker {
   private static final double PREEMPTION_WEIGHT = 25;
 
   /** About that of all spectra together; the baseline may have missed an older bug. */
- private static final double CHANGE_WEIGHT = 8;
+  private static final double CHANGE_WEIGHT = 8;
 
- private static final double FRAME_CLASS_WEIGHT = 1.6;
+  private static final double FRAME_CLASS_WEIGHT = 1.6;
   private static final double SYNC_WEIGHT = 1.8;
   private static final double STORAGE_CLASS_WEIGHT = 1.1;
   private static final double CALLER_FACTOR = 0.85;
@@ -93,9 +93,14 @@ public final class SuspectRanker {
    *
    * @param factory that of the campaign, whose fresh scenarios show which code is common
    * @param otherRuns unshrunk scenarios that show the finding
- * @param changedMethods those that differ from a build on which it was not found */
+   * @param changedMethods those that differ from a build on which it was not found
+   */
   public static List<CodeLocation> rankLocations(
-      LoadedTarget target, ScenarioFactory factory, Finding finding, List<Scenario> otherRuns, Set<String> changedMethods) {
+      LoadedTarget target,
+      ScenarioFactory factory,
+      Finding finding,
+      List<Scenario> otherRuns,
+      Set<String> changedMethods) {
     Scenario scenario = finding.scenario();
     Spectra spectra = new Spectra(target, finding.cause().id(), finding.group().symptomIds());
     spectra.addRuns(
@@ -117,7 +122,7 @@ public final class SuspectRanker {
     spectra.addRuns(listOrdinaryScenarios(factory, finding), true);
     SuspectRanker ranker = new SuspectRanker(target, spectra);
     ranker.scoreSpectra();
- ranker.addScores(CHANGE_WEIGHT, method -> changedMethods.contains(method) ? 1 : 0);
+    ranker.addScores(CHANGE_WEIGHT, method -> changedMethods.contains(method) ? 1 : 0);
     ranker.scoreStacks(finding.cause());
     if (finding.cause().isStorageCause()) {
       ranker.scoreStorageCode();

@@ -1,10 +1,10 @@
 package io.crashpoint.sandbox.coverage;
 
-import java.util.ArrayList;
 import io.crashpoint.trace.Digests;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -95,15 +95,19 @@ public final class LibraryLines {
   }
 
   /** Returns the methods of {@code jars} that have a line outside {@code knownHashes}. */
-  public static List<StackTraceElement> listChangedMethods(List<Path> jars, Set<Long> knownHashes) throws IOException {
+  public static List<StackTraceElement> listChangedMethods(List<Path> jars, Set<Long> knownHashes)
+      throws IOException {
     List<StackTraceElement> methods = new ArrayList<>();
-    visitClasses(jars, owner -> {
-      for (MethodNode method : owner.methods) {
-        if (!knownHashes.containsAll(hashLines(owner, method).values())) {
-          methods.add(new StackTraceElement(owner.name.replace('/', '.'), method.name, null, -1));
-        }
-      }
-    });
+    visitClasses(
+        jars,
+        owner -> {
+          for (MethodNode method : owner.methods) {
+            if (!knownHashes.containsAll(hashLines(owner, method).values())) {
+              methods.add(
+                  new StackTraceElement(owner.name.replace('/', '.'), method.name, null, -1));
+            }
+          }
+        });
     return methods;
   }
 
