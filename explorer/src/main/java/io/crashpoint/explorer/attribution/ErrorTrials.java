@@ -24,6 +24,10 @@ final class ErrorTrials {
   private static final int MAX_KEPT_ERROR_COUNT = 3;
   private static final int MAX_TESTED_WINDOW_COUNT = 16;
   private static final int RESEEDED_RUN_COUNT = 24;
+
+  /** A reseeded run may be full-size, or repeat a fault cycle 128 times. */
+  private static final long MAX_REPLAY_WORK = 8_000_000;
+
   private static final int SECTOR_BYTES = 512;
   private static final FaultEffect POWER_LOSS = FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL);
 
@@ -34,6 +38,7 @@ final class ErrorTrials {
   private final Scenario scenario;
   private final NodeHistory history;
   private final Symptom symptom;
+  private long replayWork;
 
   ErrorTrials(LoadedTarget target, Scenario scenario, NodeHistory history, Symptom symptom) {
     this.target = target;
@@ -123,6 +128,7 @@ final class ErrorTrials {
                             .map(phase -> Mask.createSkippedErrors(node, phase)))
                 .toList());
     return IntStream.range(0, RESEEDED_RUN_COUNT)
+        .takeWhile(index -> replayWork < MAX_REPLAY_WORK)
         .anyMatch(
             index ->
                 hasWindow(
@@ -143,7 +149,7 @@ final class ErrorTrials {
   private boolean hasWindow(
       Scenario replayed, NodeHistory.End end, Window window, Predicate<Checkpoint> isEligible) {
     NodeHistory control = new NodeHistory(target, replayed, end);
-    Simulation.runScenario(target, replayed, control);
+    replayWork += Simulation.runScenario(target, replayed, control).statistics().getWork();
     return hasWindow(replayed, control, window, isEligible);
   }
 

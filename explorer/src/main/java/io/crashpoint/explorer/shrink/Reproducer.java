@@ -63,11 +63,14 @@ final class Reproducer {
       List<FaultEffect> effects,
       int lastStepIndex) {}
 
+  private record AttributedRun(Schedule schedule, Cause cause) {}
+
   private final RunExecutor executor;
   private final String findingId;
   private final String symptomId;
   private final Violation original;
   private final Predicate<Scenario> condition;
+  private @Nullable AttributedRun lastAttributedRun;
   private long work;
 
   /** Whether a probe has shown the finding; points that no probe confirms then get no run. */
@@ -103,7 +106,13 @@ final class Reproducer {
 
   /** Returns the finding's cause, if the violating {@code trial} has it. */
   Optional<Cause> findCause(Trial trial) {
-    return Attributor.findCause(executor.getTarget(), trial.scenario(), trial.outcome(), findingId);
+    if (lastAttributedRun != null && lastAttributedRun.schedule().equals(trial.schedule())) {
+      return Optional.of(lastAttributedRun.cause());
+    }
+    Optional<Cause> cause =
+        Attributor.findCause(executor.getTarget(), trial.scenario(), trial.outcome(), findingId);
+    cause.ifPresent(found -> lastAttributedRun = new AttributedRun(trial.schedule(), found));
+    return cause;
   }
 
   /**
