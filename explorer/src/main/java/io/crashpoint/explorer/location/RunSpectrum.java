@@ -65,19 +65,23 @@ final class RunSpectrum implements RunListener {
   private final Sandbox sandbox = Sandbox.getCurrent();
   private @Nullable CallAddress lastCall;
 
-  private RunSpectrum(Sampler sampler) {
+  RunSpectrum(Sampler sampler) {
     this.sampler = sampler;
     Arrays.setAll(nodeClocks, node -> new Clock());
   }
 
-  static RunOutcome runScenario(LoadedTarget target, Scenario scenario, Sampler sampler) {
-    RunSpectrum spectrum = new RunSpectrum(sampler);
-    CoverageRecorder.getCurrent().recordEveryHit(spectrum::addExecution);
+  RunOutcome runScenario(LoadedTarget target, Scenario scenario) {
+    CoverageRecorder.getCurrent().recordEveryHit(this::addExecution);
     try {
-      return Simulation.runScenario(target, scenario, spectrum);
+      return Simulation.runScenario(target, scenario, this);
     } finally {
       CoverageRecorder.getCurrent().restartRecording(null);
     }
+  }
+
+  /** Returns {@link Sample#clusterAges} as of now. */
+  byte[] computeClusterAges() {
+    return clusterClock.computeAges();
   }
 
   private void addExecution(int siteIndex, int outcome) {

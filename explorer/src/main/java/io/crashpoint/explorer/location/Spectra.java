@@ -9,11 +9,13 @@ import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -57,6 +59,9 @@ final class Spectra {
   /** {@code similar} holds the events of passing runs that have one of {@code eventKinds}. */
   private record Anchor(Ages failing, Ages similar, Set<String> eventKinds) {}
 
+  /** A sample that counts only if no violation follows within {@link #FAILURE_EVENT_COUNT}. */
+  private record PendingSample(long eventIndex, RunSpectrum.Sample sample, Ages destination) {}
+
   private final LoadedTarget target;
   private final String findingId;
   private final Set<String> symptomIds;
@@ -65,7 +70,7 @@ final class Spectra {
           .limit(ANCHOR_COUNT)
           .toList();
   private final Ages anyEvents = new Ages();
-  private final Ages ordinaryRunEnds = new Ages();
+  private final AgeDistribution ordinaryRunEnds = new AgeDistribution();
   private int failingRunCount;
 
   Spectra(LoadedTarget target, String findingId, Set<String> symptomIds) {
@@ -88,17 +93,20 @@ final class Spectra {
 
   /** Returns the cost of the run, in events. */
   private long addRun(Scenario scenario, boolean isOrdinary) {
-    RunOutcome outcome = Simulation.runScenario(target, scenario, RunListener.NONE);
-    long eventCount = outcome.statistics().getEventCount();
     boolean threaded = target.getThreadMode() == ThreadMode.SIMULATED;
+    // Whether any other run is sampled depends on its outcome or its cost.
+    boolean sampledAtOnce = isOrdinary && !threaded;
+    RunOutcome outcome =
+        sampledAtOnce
+            ? samplePassingEvents(scenario, true)
+            : Simulation.runScenario(target, scenario, RunListener.NONE);
+    long eventCount = outcome.statistics().getEventCount();
     long cost = threaded ? outcome.statistics().getWork() / THREADED_WORK_PER_EVENT : eventCount;
     if (threaded && cost > EVENT_BUDGET && failingRunCount > 0) {
       return cost / REPLAYS_PER_RUN;
     }
-    if (outcome.violation() == null) {
-      samplePassingEvents(scenario, eventCount, isOrdinary);
-    } else if (isOrdinary) {
-      samplePassingEvents(scenario, eventCount - FAILURE_EVENT_COUNT, false);
+    if (!sampledAtOnce && (isOrdinary || outcome.violation() == null)) {
+      samplePassingEvents(scenario, isOrdinary);
     }
     if (failingRunCount < MAX_FAILING_RUN_COUNT
         && symptomIds.contains(FindingId.compute(outcome))) {
@@ -108,29 +116,41 @@ final class Spectra {
     return cost;
   }
 
-  private void samplePassingEvents(Scenario scenario, long endIndex, boolean withEnd) {
+  private RunOutcome samplePassingEvents(Scenario scenario, boolean withEnd) {
     Map<String, Integer> countsByKind = new HashMap<>();
-    RunSpectrum.runScenario(
-        target.getInstrumentedCopy(),
-        scenario,
-        (eventIndex, kind, sample) -> {
-          if (eventIndex >= endIndex) {
-            return;
-          }
-          if ((eventIndex + 1) % SAMPLE_INTERVAL == 0) {
-            anyEvents.addSample(sample.get());
-          }
-          if (withEnd && eventIndex == endIndex - 1) {
-            ordinaryRunEnds.addSample(sample.get());
-          }
-          // Two occurrences of a kind are sampled for each power of two.
-          int count = countsByKind.merge(kind, 1, Integer::sum);
-          if (count % Math.max(1, Integer.highestOneBit(count) / 2) == 0) {
-            anchors.stream()
-                .filter(anchor -> anchor.eventKinds().contains(kind))
-                .forEach(anchor -> anchor.similar().addSample(sample.get()));
-          }
-        });
+    Queue<PendingSample> pending = new ArrayDeque<>();
+    RunSpectrum spectrum =
+        new RunSpectrum(
+            (eventIndex, kind, sample) -> {
+              addSamplesBefore(eventIndex - FAILURE_EVENT_COUNT, pending);
+              if ((eventIndex + 1) % SAMPLE_INTERVAL == 0) {
+                pending.add(new PendingSample(eventIndex, sample.get(), anyEvents));
+              }
+              // Two occurrences of a kind are sampled for each power of two.
+              int count = countsByKind.merge(kind, 1, Integer::sum);
+              if (count % Math.max(1, Integer.highestOneBit(count) / 2) == 0) {
+                for (Anchor anchor : anchors) {
+                  if (anchor.eventKinds().contains(kind)) {
+                    pending.add(new PendingSample(eventIndex, sample.get(), anchor.similar()));
+                  }
+                }
+              }
+            });
+    RunOutcome outcome = spectrum.runScenario(target.getInstrumentedCopy(), scenario);
+    boolean passed = outcome.violation() == null;
+    addSamplesBefore(
+        outcome.statistics().getEventCount() - (passed ? 0 : FAILURE_EVENT_COUNT), pending);
+    if (withEnd && passed) {
+      ordinaryRunEnds.addAges(spectrum.computeClusterAges());
+    }
+    return outcome;
+  }
+
+  private static void addSamplesBefore(long eventIndex, Queue<PendingSample> pending) {
+    while (!pending.isEmpty() && pending.element().eventIndex() < eventIndex) {
+      PendingSample oldest = pending.remove();
+      oldest.destination().addSample(oldest.sample());
+    }
   }
 
   private void sampleAnchors(Scenario scenario, Cause cause, long lastIndex) {
@@ -144,17 +164,16 @@ final class Spectra {
         stackIndexes.isEmpty()
             ? List.of(lastIndex, lastIndex, lastIndex)
             : List.of(lastIndex, stackIndexes.get(0), Collections.max(stackIndexes));
-    RunSpectrum.runScenario(
-        target.getInstrumentedCopy(),
-        scenario,
-        (eventIndex, kind, sample) -> {
-          for (int anchor = 0; anchor < ANCHOR_COUNT; anchor++) {
-            if (eventIndex == indexes.get(anchor)) {
-              anchors.get(anchor).failing().addSample(sample.get());
-              anchors.get(anchor).eventKinds().add(kind);
-            }
-          }
-        });
+    new RunSpectrum(
+            (eventIndex, kind, sample) -> {
+              for (int anchor = 0; anchor < ANCHOR_COUNT; anchor++) {
+                if (eventIndex == indexes.get(anchor)) {
+                  anchors.get(anchor).failing().addSample(sample.get());
+                  anchors.get(anchor).eventKinds().add(kind);
+                }
+              }
+            })
+        .runScenario(target.getInstrumentedCopy(), scenario);
   }
 
   /** Returns how unusually recent the outcome is at the anchors, from 0 to 1. */
@@ -177,7 +196,7 @@ final class Spectra {
   /** Returns 1 if every failing run executes the outcome, and no ordinary run does. */
   double computeRarity(int outcomeIndex) {
     double share = computeFailingShare(outcomeIndex);
-    return share * share * (1 - ordinaryRunEnds.cluster.computeShare(outcomeIndex));
+    return share * share * (1 - ordinaryRunEnds.computeShare(outcomeIndex));
   }
 
   double computeFailingShare(int outcomeIndex) {

@@ -98,7 +98,9 @@ public final class CoverageRecorder {
   private void recordOutcome(int siteIndex, int outcome) {
     int bit = siteIndex * OUTCOME_COUNT + outcome;
     if (listener != null && !seenOutcomes.get(bit)) {
-      seenOutcomes.set(bit, !reportsEveryHit);
+      if (!reportsEveryHit) {
+        seenOutcomes.set(bit);
+      }
       listener.onFirstHit(siteIndex, outcome);
     }
   }
