@@ -4,6 +4,7 @@ import io.crashpoint.sandbox.ordering.HashCodes;
 import io.crashpoint.sandbox.ordering.OrderedCollections;
 import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.target.NodeEnvironment;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassVisitor;
@@ -16,6 +17,13 @@ import org.objectweb.asm.tree.MethodInsnNode;
 final class CallRewriter extends ClassVisitor {
   private static final String OBJECT = "java/lang/Object";
   private static final String PACKED_ARGUMENTS = "([Ljava/lang/Object;)";
+
+  private static final Set<String> INPUT_STREAM_CLASSES =
+      Set.of(
+          "java/io/BufferedInputStream",
+          "java/io/DataInputStream",
+          "java/io/FileInputStream",
+          "java/io/FilterInputStream");
 
   private final ClassHierarchy hierarchy;
   private final boolean allowsThreads;
@@ -79,7 +87,10 @@ final class CallRewriter extends ClassVisitor {
     if (name.equals("hashCode") && descriptor.equals("()I")) {
       return planHashCode(opcode, owner, jdkOwner);
     }
-    if (!isConstructor && jdkOwner.matches("java/io/(Buffered|Data|File|Filter)InputStream")) {
+    if (!jdkOwner.startsWith("java/") && hierarchy.isTargetClass(jdkOwner)) {
+      return null; // Replacements and escapes are methods of the JDK.
+    }
+    if (!isConstructor && INPUT_STREAM_CLASSES.contains(jdkOwner)) {
       jdkOwner = "java/io/InputStream";
     }
     String staticDescriptor =
