@@ -54,17 +54,21 @@ public final class SnapshotPadding {
 
   /** Puts the next {@code byteCount} bytes of padding into {@code destination}. */
   public void copyTo(ByteBuffer destination, int byteCount) {
-    for (int remaining = byteCount; remaining > 0; ) {
-      int start = prepareWords();
-      int length = Math.min(remaining, BLOCK_BYTES - start);
-      if (length == BLOCK_BYTES) {
-        viewWords(destination).put(0, words);
-        destination.position(destination.position() + length);
+    int end = destination.position() + byteCount;
+    while (destination.position() < end) {
+      int remaining = end - destination.position();
+      if (startsWholeBlock(remaining)) {
+        LongBuffer blocks = consumeWholeBlocks(destination, remaining);
+        for (; blocks.hasRemaining(); offset += BLOCK_BYTES) {
+          prepareWords();
+          blocks.put(words);
+        }
       } else {
+        int start = prepareWords();
+        int length = Math.min(remaining, BLOCK_BYTES - start);
         destination.put(prepareBytes().array(), start, length);
+        offset += length;
       }
-      offset += length;
-      remaining -= length;
     }
   }
 
@@ -72,21 +76,40 @@ public final class SnapshotPadding {
   boolean consumeAndCompare(ByteBuffer source) {
     boolean equal = true;
     while (source.hasRemaining()) {
-      int start = prepareWords();
-      int length = Math.min(source.remaining(), BLOCK_BYTES - start);
-      equal &=
-          length == BLOCK_BYTES
-              ? viewWords(source).equals(LongBuffer.wrap(words))
-              : prepareBytes().slice(start, length).equals(source.slice(source.position(), length));
-      source.position(source.position() + length);
-      offset += length;
+      if (startsWholeBlock(source.remaining())) {
+        LongBuffer blocks = consumeWholeBlocks(source, source.remaining());
+        LongBuffer expected = LongBuffer.wrap(words);
+        for (int start = 0; start < blocks.capacity(); start += BLOCK_WORDS) {
+          prepareWords();
+          equal &= blocks.limit(start + BLOCK_WORDS).position(start).equals(expected);
+          offset += BLOCK_BYTES;
+        }
+      } else {
+        int start = prepareWords();
+        int length = Math.min(source.remaining(), BLOCK_BYTES - start);
+        equal &=
+            prepareBytes().slice(start, length).equals(source.slice(source.position(), length));
+        source.position(source.position() + length);
+        offset += length;
+      }
     }
     return equal;
   }
 
-  private static LongBuffer viewWords(ByteBuffer buffer) {
+  private boolean startsWholeBlock(int byteCount) {
+    return offset % BLOCK_BYTES == 0 && byteCount >= BLOCK_BYTES;
+  }
+
+  /**
+   * Advances {@code buffer} by the whole blocks in {@code byteCount} bytes, and returns a view of
+   * them.
+   */
+  private static LongBuffer consumeWholeBlocks(ByteBuffer buffer, int byteCount) {
+    int start = buffer.position();
+    int length = byteCount - byteCount % BLOCK_BYTES;
     return buffer
-        .slice(buffer.position(), BLOCK_BYTES)
+        .position(start + length)
+        .slice(start, length)
         .order(ByteOrder.LITTLE_ENDIAN)
         .asLongBuffer();
   }
