@@ -1,6 +1,5 @@
 package io.crashpoint.target;
 
-import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -25,7 +24,8 @@ public record Command(
     COMPARE_AND_SET
   }
 
-  private static final int FIXED_BYTES = Long.BYTES + 1 + 3 * Integer.BYTES;
+  private static final int FIELD_COUNT = 3;
+  private static final int FIXED_BYTES = Long.BYTES + 1 + FIELD_COUNT * Integer.BYTES;
   private static final List<Operation> OPERATIONS = List.of(Operation.values());
 
   /** Returns the size of a command for {@code key} without its values. */
@@ -46,16 +46,23 @@ public record Command(
 
   /** Returns the command that {@code bytes} encode, or null if they encode none. */
   public static @Nullable Command decode(byte[] bytes) {
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    try {
-      return new Command(
-          buffer.getLong(),
-          OPERATIONS.get(buffer.get()),
-          Fields.getString(buffer),
-          Fields.getBytes(buffer),
-          Fields.getBytes(buffer));
-    } catch (BufferUnderflowException | IndexOutOfBoundsException exception) {
+    if (!isWellFormed(bytes)) {
       return null;
     }
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    return new Command(
+        buffer.getLong(),
+        OPERATIONS.get(buffer.get()),
+        Fields.getString(buffer),
+        Fields.getBytes(buffer),
+        Fields.getBytes(buffer));
+  }
+
+  /** Some runs apply thousands of arbitrary commands, so this throws no exception. */
+  private static boolean isWellFormed(byte[] bytes) {
+    if (bytes.length < FIXED_BYTES || Byte.toUnsignedInt(bytes[Long.BYTES]) >= OPERATIONS.size()) {
+      return false;
+    }
+    return Fields.skipFields(ByteBuffer.wrap(bytes).position(Long.BYTES + 1), FIELD_COUNT);
   }
 }

@@ -22,6 +22,18 @@ final class Fields {
     return bytes;
   }
 
+  /** Returns false if {@code buffer} holds fewer than {@code fieldCount} whole fields. */
+  static boolean skipFields(ByteBuffer buffer, int fieldCount) {
+    for (int index = 0; index < fieldCount; index++) {
+      int length = buffer.remaining() < Integer.BYTES ? -1 : buffer.getInt();
+      if (length < 0 || length > buffer.remaining()) {
+        return false;
+      }
+      buffer.position(buffer.position() + length);
+    }
+    return true;
+  }
+
   static String getString(ByteBuffer buffer) {
     return new String(getBytes(buffer), StandardCharsets.UTF_8);
   }

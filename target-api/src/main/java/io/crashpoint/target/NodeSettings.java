@@ -2,6 +2,7 @@ package io.crashpoint.target;
 
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.regex.Pattern;
 
 /**
  * The settings that a scenario gives every library.
@@ -17,6 +18,8 @@ public record NodeSettings(
     int snapshotChunkBytes,
     int snapshotIntervalEntries,
     SortedMap<String, String> library) {
+  private static final Pattern INTEGER = Pattern.compile("[0-9]{1,9}");
+
   /** Returns the value of the library setting {@code name}. */
   public String getLibrarySetting(String name) {
     return Objects.requireNonNull(
@@ -26,7 +29,7 @@ public record NodeSettings(
   /** Returns the library setting {@code name} as an integer of at least {@code minimum}. */
   public int getLibraryInteger(String name, int minimum) {
     String value = getLibrarySetting(name);
-    if (!value.matches("[0-9]{1,9}") || Integer.parseInt(value) < minimum) {
+    if (!INTEGER.matcher(value).matches() || Integer.parseInt(value) < minimum) {
       throw new InvalidSettingException(
           name, value, "an integer from " + minimum + " to 999999999");
     }

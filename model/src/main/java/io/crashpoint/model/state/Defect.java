@@ -29,9 +29,9 @@ public record Defect(Rule rule, String cause, String message) {
         cause,
         data.answer(),
         voters.answer(),
-        data.expected(),
-        data.actual(),
-        voters.expected(),
-        voters.actual());
+        data.expected().toString(),
+        data.actual().toString(),
+        voters.expected().toString(),
+        voters.actual().toString());
   }
 }

@@ -1,7 +1,8 @@
 package io.crashpoint.model.state;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The bounds on what a node's disk may return. They outlive its incarnations. */
@@ -50,9 +51,7 @@ public final class Promises {
       // A durable entry rules out every history that lacks it.
       if (otherHistories != null && !otherHistories.isEmpty()) {
         otherHistories =
-            otherHistories.stream()
-                .filter(other -> other != entry && !entry.isMissingFrom(other))
-                .toList();
+            removeElements(otherHistories, other -> other == entry || entry.isMissingFrom(other));
       }
     }
   }
@@ -94,8 +93,7 @@ public final class Promises {
     if (!vote.coversVote(promised)) {
       vote = promised;
       if (requestedVotes != null) {
-        requestedVotes =
-            requestedVotes.stream().filter(other -> other.term() >= promised.term()).toList();
+        requestedVotes = removeElements(requestedVotes, other -> other.term() < promised.term());
       }
     }
   }
@@ -109,8 +107,16 @@ public final class Promises {
   }
 
   private static <T> @Nullable List<T> addElement(@Nullable List<T> list, T element) {
-    return list == null || list.contains(element)
-        ? list
-        : Stream.concat(list.stream(), Stream.of(element)).toList();
+    if (list == null || list.contains(element)) {
+      return list;
+    }
+    List<T> copy = new ArrayList<>(list);
+    copy.add(element);
+    return List.copyOf(copy);
+  }
+
+  private static <T> List<T> removeElements(List<T> list, Predicate<T> isRemoved) {
+    List<T> copy = new ArrayList<>(list);
+    return copy.removeIf(isRemoved) ? List.copyOf(copy) : list;
   }
 }

@@ -26,11 +26,13 @@ public final class OrderedCollections {
 
   /** Stands for every overload of {@link Set#of}. */
   public static Set<Object> createSet(Object[] elements) {
-    Set<Object> set = copyOf(Arrays.asList(elements));
-    if (set.size() != elements.length) {
-      throw new IllegalArgumentException("duplicate element in " + Arrays.toString(elements));
+    Set<Object> set = new LinkedHashSet<>();
+    for (Object element : elements) {
+      if (!set.add(Objects.requireNonNull(element))) {
+        throw new IllegalArgumentException("duplicate element in " + Arrays.toString(elements));
+      }
     }
-    return set;
+    return Collections.unmodifiableSet(set);
   }
 
   /** Stands for every overload of {@link Map#of}. */

@@ -2,6 +2,8 @@ package io.crashpoint.scenario.step;
 
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.NodeSet;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.List;
 import org.apache.commons.rng.core.source64.SplitMix64;
@@ -17,6 +19,18 @@ public final class RandomStream extends SplitMix64 {
 
   public static long deriveSeed(long seed, String purpose, long index) {
     return Digests.combine(Digests.combine(seed, purpose.hashCode()), index);
+  }
+
+  /** Gives the superclass's bytes, eight with each store. */
+  @Override
+  public void nextBytes(byte[] bytes) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    while (buffer.remaining() >= Long.BYTES) {
+      buffer.putLong(nextLong());
+    }
+    if (buffer.hasRemaining()) {
+      nextBytes(bytes, buffer.position(), buffer.remaining());
+    }
   }
 
   /** Returns true with a probability of {@code percent} in 100. */

@@ -67,6 +67,17 @@ public record Scenario(
     return ((CountedSteps) steps).sizedBytes;
   }
 
+  public long countBurstEntries() {
+    return ((CountedSteps) steps).burstEntryCount;
+  }
+
+  /** Returns the smallest snapshot chunk size that the settings or a step give any node. */
+  public long getSmallestChunkBytes() {
+    return Math.min(
+        settings.getLong(Setting.SNAPSHOT_CHUNK_BYTES),
+        ((CountedSteps) steps).getSmallestChunkBytes());
+  }
+
   public Scenario withLibrarySetting(String name, String value) {
     SortedMap<String, String> changed = new TreeMap<>(library);
     changed.put(name, value);

@@ -82,7 +82,9 @@ public final class Settings {
   }
 
   public <T> Settings withValue(Setting<T> setting, T value) {
-    return create(other -> other == setting ? value : getValue(other));
+    Object[] changed = values.clone();
+    changed[setting.getIndex()] = value;
+    return new Settings(changed);
   }
 
   /**

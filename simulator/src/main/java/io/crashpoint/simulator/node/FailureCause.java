@@ -1,6 +1,7 @@
 package io.crashpoint.simulator.node;
 
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * Why an incarnation failed.
@@ -9,6 +10,8 @@ import java.util.List;
  * @param stack that of the root exception; empty without one
  */
 public record FailureCause(String reason, String site, List<StackTraceElement> stack) {
+  private static final Pattern LAMBDA_NAME = Pattern.compile("^lambda\\$(.*)\\$[0-9]+$");
+
   public FailureCause(String reason, String site) {
     this(reason, site, List.of());
   }
@@ -30,7 +33,7 @@ public record FailureCause(String reason, String site, List<StackTraceElement> s
   }
 
   static String formatMethod(StackTraceElement frame) {
-    String method = frame.getMethodName().replaceAll("^lambda\\$(.*)\\$[0-9]+$", "$1");
+    String method = LAMBDA_NAME.matcher(frame.getMethodName()).replaceAll("$1");
     return frame.getClassName().substring(frame.getClassName().lastIndexOf('.') + 1) + "." + method;
   }
 }

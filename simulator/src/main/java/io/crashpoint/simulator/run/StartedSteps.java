@@ -1,8 +1,6 @@
 package io.crashpoint.simulator.run;
 
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.SettingChange;
 import io.crashpoint.scenario.step.Step;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,9 +16,6 @@ public final class StartedSteps {
   /** Null until it is needed. */
   private @Nullable Scenario prefix;
 
-  /** 0 until it is needed. */
-  private long smallestChunkBytes;
-
   /** Starts with every step, which is the bound for a probe. */
   StartedSteps(Scenario scenario) {
     this.scenario = scenario;
@@ -30,7 +25,6 @@ public final class StartedSteps {
   public void setCount(int stepCount) {
     this.stepCount = stepCount;
     prefix = null;
-    smallestChunkBytes = 0;
   }
 
   private Scenario getPrefix() {
@@ -54,23 +48,10 @@ public final class StartedSteps {
 
   /** Returns the smallest snapshot chunk size that any node has been given. */
   public long getSmallestChunkBytes() {
-    if (smallestChunkBytes == 0) {
-      smallestChunkBytes =
-          getSteps().stream()
-              .map(
-                  step ->
-                      step instanceof Step.Reconfigure change
-                          ? SettingChange.applyChange(scenario, change)
-                          : scenario)
-              .mapToLong(changed -> changed.settings().getLong(Setting.SNAPSHOT_CHUNK_BYTES))
-              .reduce(scenario.settings().getLong(Setting.SNAPSHOT_CHUNK_BYTES), Math::min);
-    }
-    return smallestChunkBytes;
+    return getPrefix().getSmallestChunkBytes();
   }
 
   long countBurstEntries() {
-    return getSteps().stream()
-        .mapToLong(step -> step instanceof Step.Burst burst ? burst.count() : 0)
-        .sum();
+    return getPrefix().countBurstEntries();
   }
 }

@@ -48,7 +48,8 @@ public final class DirectoryCalls {
     Inode directory = volume.root;
     Inode inode = directory;
     String lastName = ".";
-    for (String name : names) {
+    for (int index = 0; index < names.size(); index++) {
+      String name = names.get(index);
       if (inode == null) {
         throw new NoSuchFileException(text);
       } else if (!inode.isDirectory()) {

@@ -28,7 +28,7 @@ final class SimulatedPath implements Path {
   private final String text;
 
   private SimulatedPath(SimulatedFileSystem fileSystem, boolean isAbsolute, List<String> names) {
-    this(fileSystem, isAbsolute, names, (isAbsolute ? "/" : "") + String.join("/", names));
+    this(fileSystem, isAbsolute, names, joinNames(isAbsolute, names));
   }
 
   private SimulatedPath(
@@ -37,6 +37,11 @@ final class SimulatedPath implements Path {
     this.isAbsolute = isAbsolute;
     this.names = names;
     this.text = text;
+  }
+
+  private static String joinNames(boolean isAbsolute, List<String> names) {
+    String relative = names.size() == 1 ? names.get(0) : String.join("/", names);
+    return isAbsolute ? "/".concat(relative) : relative;
   }
 
   static SimulatedPath parsePath(SimulatedFileSystem fileSystem, String text) {
@@ -48,7 +53,10 @@ final class SimulatedPath implements Path {
     }
     List<String> names = new ArrayList<>(Arrays.asList(text.split("/", -1)));
     names.removeIf(String::isEmpty);
-    return new SimulatedPath(fileSystem, text.startsWith("/"), names);
+    boolean isAbsolute = text.startsWith("/");
+    boolean isCanonical = !text.endsWith("/") && !text.contains("//");
+    return new SimulatedPath(
+        fileSystem, isAbsolute, names, isCanonical ? text : joinNames(isAbsolute, names));
   }
 
   static SimulatedPath castPath(Path path) {
@@ -159,9 +167,10 @@ final class SimulatedPath implements Path {
       result[index] =
           index < names.size() ? names.get(index) : child.names.get(index - names.size());
     }
+    // Unlike the StringBuilder behind +, concat never grows a buffer.
     String separator = names.isEmpty() || child.isEmpty() ? "" : "/";
     return new SimulatedPath(
-        fileSystem, isAbsolute, Arrays.asList(result), text + separator + child.text);
+        fileSystem, isAbsolute, Arrays.asList(result), text.concat(separator).concat(child.text));
   }
 
   @Override

@@ -23,6 +23,7 @@ import java.nio.file.FileStore;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystemException;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -134,6 +135,21 @@ public final class SimulatedProvider extends FileSystemProvider {
   @Override
   public void delete(Path path) throws IOException {
     getCalls(path).deleteEntry(resolvePath(path));
+  }
+
+  /** The inherited method creates an exception for a missing file. */
+  @Override
+  public boolean deleteIfExists(Path path) throws IOException {
+    Location location;
+    try {
+      location = resolvePath(path);
+    } catch (NoSuchFileException missingDirectory) {
+      return false;
+    }
+    if (location.inode() != null) {
+      getCalls(path).deleteEntry(location);
+    }
+    return location.inode() != null;
   }
 
   @Override

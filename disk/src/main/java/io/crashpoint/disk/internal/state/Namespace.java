@@ -56,7 +56,7 @@ public final class Namespace {
   }
 
   public static String joinPath(String directoryPath, String name) {
-    return directoryPath.equals(ROOT_PATH) ? name : directoryPath + "/" + name;
+    return directoryPath.equals(ROOT_PATH) ? name : directoryPath.concat("/").concat(name);
   }
 
   /** Returns the namespace after those of {@code operations} whose indexes are selected. */
