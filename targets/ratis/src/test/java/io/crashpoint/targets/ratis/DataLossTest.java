@@ -1,8 +1,15 @@
 package io.crashpoint.targets.ratis;
 
+import static io.crashpoint.targets.ratis.LeaderRequests.GROUP;
+import static io.crashpoint.targets.ratis.LeaderRequests.HEADER;
+import static io.crashpoint.targets.ratis.LeaderRequests.INITIAL_VOTERS;
+import static io.crashpoint.targets.ratis.LeaderRequests.NEW_VOTERS;
+import static io.crashpoint.targets.ratis.LeaderRequests.createAppend;
+import static io.crashpoint.targets.ratis.LeaderRequests.createChunk;
+import static io.crashpoint.targets.ratis.LeaderRequests.createConfiguration;
+import static io.crashpoint.targets.ratis.LeaderRequests.createInstall;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.RecoveredState;
 import java.io.File;
@@ -11,34 +18,21 @@ import java.lang.reflect.Field;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.conf.RaftProperties;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.FileChunkProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
-import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
-import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageMetadataFile;
 import org.apache.ratis.server.storage.StorageImplUtils;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.CodeInjectionForTesting;
-import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -50,16 +44,6 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @Timeout(120)
 class DataLossTest {
-  private static final UUID GROUP = new UUID(1, 1);
-  private static final long INITIAL_VOTERS = 0b0111;
-  private static final long NEW_VOTERS = 0b1011;
-  private static final RaftRpcRequestProto HEADER =
-      RaftRpcRequestProto.newBuilder()
-          .setRequestorId(ByteString.copyFromUtf8("A"))
-          .setReplyId(ByteString.copyFromUtf8("B"))
-          .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftGroupId.valueOf(GROUP)))
-          .build();
-
   private RealFollower follower;
 
   @BeforeEach
@@ -312,14 +296,19 @@ class DataLossTest {
         .containsExactlyInAnyOrderElementsOf(RatisConversions.createPeers(INITIAL_VOTERS));
   }
 
-  private static LogEntryProto createConfiguration(long term, long index, long voters) {
-    return LogEntryProto.newBuilder()
-        .setTerm(term)
-        .setIndex(index)
-        .setConfigurationEntry(
-            RaftConfigurationProto.newBuilder()
-                .addAllPeers(ProtoUtils.toRaftPeerProtos(RatisConversions.createPeers(voters))))
-        .build();
+  @Test
+  void r32PublishesASnapshotWithAHole() throws Exception {
+    follower.sendRequest(createChunk("abandoned", 0));
+    follower.sendRequest(createChunk("current", 0));
+    follower.sendRequest(createChunk("current", 1));
+    follower.sendRequest(createChunk("current", 0));
+    follower.sendRequest(createChunk("abandoned", 1));
+
+    assertThat(follower.sendRequest(createChunk("current", 2)).reply().success()).isTrue();
+    assertThat(follower.waitForStateMachineEvent())
+        .isInstanceOfSatisfying(
+            Event.SnapshotRestored.class,
+            restored -> assertThat(restored.state().intact()).isFalse());
   }
 
   /** Suspends the next writer before it opens the temporary file, as a preemption does. */
@@ -367,52 +356,5 @@ class DataLossTest {
 
   private static RecoveredState restartOn(Path directory) throws Exception {
     return new RealFollower(directory).getRecoveredState();
-  }
-
-  private static AppendEntriesRequestProto createAppend(long index) {
-    return createAppend(index, 1);
-  }
-
-  private static AppendEntriesRequestProto createAppend(long index, int entryCount) {
-    AppendEntriesRequestProto.Builder request =
-        AppendEntriesRequestProto.newBuilder()
-            .setServerRequest(HEADER)
-            .setLeaderTerm(1)
-            .setLeaderCommit(-1);
-    for (int offset = 0; offset < entryCount; offset++) {
-      request.addEntries(
-          LogEntryProto.newBuilder()
-              .setTerm(1)
-              .setIndex(index + offset)
-              .setStateMachineLogEntry(
-                  StateMachineLogEntryProto.newBuilder()
-                      .setClientId(ClientId.valueOf(GROUP).toByteString())
-                      .setLogData(ByteString.copyFromUtf8("command"))));
-    }
-    return (index == 0
-            ? request
-            : request.setPreviousLog(TermIndex.valueOf(1, index - 1).toProto()))
-        .build();
-  }
-
-  private static InstallSnapshotRequestProto createInstall() throws Exception {
-    byte[] bytes =
-        new KeyValueStateMachine(8192, event -> {}).captureSnapshot().readChunks(1 << 20).get(0);
-    return InstallSnapshotRequestProto.newBuilder()
-        .setServerRequest(HEADER)
-        .setLeaderTerm(1)
-        .setSnapshotChunk(
-            InstallSnapshotRequestProto.SnapshotChunkProto.newBuilder()
-                .setRequestId("1")
-                .setTermIndex(TermIndex.valueOf(1, 9).toProto())
-                .setDone(true)
-                .addFileChunks(
-                    FileChunkProto.newBuilder()
-                        .setFilename("sm/snapshot.1_9")
-                        .setData(ByteString.copyFrom(bytes))
-                        .setFileDigest(
-                            ByteString.copyFrom(MessageDigest.getInstance("MD5").digest(bytes)))
-                        .setDone(true)))
-        .build();
   }
 }
