@@ -1,5 +1,6 @@
 package io.crashpoint.targets.jgroups;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
@@ -160,6 +161,25 @@ class ProtocolSafetyTest {
     assertThat(memberA.raft.currentTerm()).isEqualTo(1);
   }
 
+  @Test
+  void j27ElectsAShorterLogIfAVoterLeavesTheViewAfterItsVote() {
+    installView(memberA, memberB);
+    assertThat(memberA.raft.setAsync(new byte[1], 0, 1, null)).isCompleted();
+
+    // A replaces B in C's view, and does not receive the vote request.
+    transport =
+        message -> {
+          deliverMessage(message);
+          if (message.getSrc().equals(memberB.raft.getAddress())) {
+            memberC.raft.down(createViewChange(memberC, memberA));
+          }
+        };
+    installView(memberC, memberB);
+
+    assertThat(memberC.raft.isLeader()).isTrue();
+    assertThat(memberC.raft.lastAppended()).isZero();
+  }
+
   private RealMember startMember(String name) throws Exception {
     RealMember member = new RealMember(directory, name, message -> transport.accept(message));
     members.add(member);
@@ -182,12 +202,15 @@ class ProtocolSafetyTest {
   /** The first of {@code viewMembers} is the coordinator, and gets the view last. */
   private void installView(RealMember... viewMembers) {
     connectedMembers = List.of(viewMembers);
-    List<Address> addresses =
-        connectedMembers.stream().map(member -> member.raft.getAddress()).toList();
-    View view = new View(addresses.get(0), ++viewCount, addresses);
+    Event viewChange = createViewChange(viewMembers);
     for (int index = viewMembers.length - 1; index >= 0; index--) {
-      viewMembers[index].raft.down(new Event(Event.VIEW_CHANGE, view));
+      viewMembers[index].raft.down(viewChange);
     }
+  }
+
+  private Event createViewChange(RealMember... viewMembers) {
+    List<Address> addresses = Stream.of(viewMembers).map(member -> member.raft.getAddress()).toList();
+    return new Event(Event.VIEW_CHANGE, new View(addresses.get(0), ++viewCount, addresses));
   }
 
   private void appendWithoutReplication(RealMember leader, String command) {
