@@ -108,6 +108,29 @@ class ThreadedTargetsIT {
   }
 
   @Test
+  void attributesAnOverwrittenTermToItsWriteBeforeTheWindowsOfASnapshot() {
+    Scenario scenario =
+        createJGroupsScenario(
+            """
+            steps:
+              - write: 3
+              - isolate: B
+              - write: 3
+              - crash: {nodes: leader, kind: process-kill, downtime: 10s}
+              - heal: B
+              - wait: 5s
+              - snapshot: B
+              - wait: 100ms
+              - crash: {nodes: B, kind: process-kill}
+            """);
+
+    assertThat(summarizeCauses(scenario))
+        .singleElement()
+        .asString()
+        .contains("write of metadata.raft");
+  }
+
+  @Test
   void namesTheWriteWhoseSlowSyncACrashInterrupted() {
     Scenario scenario =
         createJGroupsScenario(

@@ -228,9 +228,7 @@ public final class Attributor {
     do {
       int last = crashIndex;
       crashIndex = findCrashBefore(last);
-      start =
-          findWindowStart(
-              crashIndex + 1, last, checkpoint -> trials.isViolated(checkpoint, CrashTrials.KILL));
+      start = findKillWindowStart(crashIndex + 1, last);
     } while (start == crashIndex + 1
         && crashIndex >= 0
         && trials.isViolated(checkpoints.get(crashIndex), CrashTrials.KILL));
@@ -307,6 +305,20 @@ public final class Attributor {
       }
     }
     return violated;
+  }
+
+  /** A window continues through the checkpoints at which another bug hides its symptom. */
+  private int findKillWindowStart(int first, int last) {
+    int start =
+        findWindowStart(
+            first,
+            last,
+            checkpoint ->
+                trials.isViolated(checkpoint, CrashTrials.KILL) || trials.isUndecided(checkpoint));
+    while (start < last && trials.isUndecided(checkpoints.get(start))) {
+      start++;
+    }
+    return start;
   }
 
   private int findAction(@Nullable NodeAction action) {

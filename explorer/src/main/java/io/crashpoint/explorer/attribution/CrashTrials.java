@@ -102,6 +102,15 @@ final class CrashTrials {
     return violation == null ? null : new Symptom(violation, "");
   }
 
+  /** Returns whether, after a kill, another violation may hide a wrong vote or wrong voters. */
+  boolean isUndecided(Checkpoint checkpoint) {
+    if (original.findClaimType().isEmpty()) {
+      return false;
+    }
+    Symptom symptom = runRecovery(checkpoint, KILL, List.of());
+    return symptom != null && !symptom.canExplain(original);
+  }
+
   boolean isViolated(Checkpoint checkpoint, FaultEffect crash) {
     return findSymptom(checkpoint, crash, List.of()) != null;
   }

@@ -1,6 +1,5 @@
 package io.crashpoint.targets.jgroups;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.charset.StandardCharsets;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jgroups.Address;
 import org.jgroups.EmptyMessage;
 import org.jgroups.Event;
@@ -209,7 +209,8 @@ class ProtocolSafetyTest {
   }
 
   private Event createViewChange(RealMember... viewMembers) {
-    List<Address> addresses = Stream.of(viewMembers).map(member -> member.raft.getAddress()).toList();
+    List<Address> addresses =
+        Stream.of(viewMembers).map(member -> member.raft.getAddress()).toList();
     return new Event(Event.VIEW_CHANGE, new View(addresses.get(0), ++viewCount, addresses));
   }
 
