@@ -75,7 +75,7 @@ final class CrashTrials {
   private @Nullable Symptom runRecovery(
       Checkpoint checkpoint, FaultEffect crash, List<LostEffect> keptEffects) {
     List<LostEffect> kept = new ArrayList<>(keptEffects);
-    List<Mask> masks = history.listMasks(checkpoint);
+    List<Mask> masks = history.getMasks();
     if (!masks.isEmpty()) {
       listLostEffects(checkpoint, crash).stream()
           .filter(effect -> masks.contains(Mask.createSyncedFiles(getRole(effect))))

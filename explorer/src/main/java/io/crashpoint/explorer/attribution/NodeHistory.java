@@ -52,7 +52,6 @@ final class NodeHistory implements RunListener {
   private final LoadedTarget target;
   private final End end;
   private final long maxSnapshotCount;
-  private final List<Mask> masks;
   private final ArrayDeque<Checkpoint> checkpoints = new ArrayDeque<>();
   private final ArrayDeque<Checkpoint> snapshotCheckpoints = new ArrayDeque<>();
   private List<CodeLocation> failureFrames = List.of();
@@ -77,7 +76,7 @@ final class NodeHistory implements RunListener {
   private boolean powerLostAfterSave;
   private long eventCount;
   private int incarnation;
-  private int firstUnmaskedIncarnation = Integer.MAX_VALUE;
+  private List<Mask> masks;
 
   NodeHistory(LoadedTarget target, Scenario scenario, End end) {
     this.target = target;
@@ -95,14 +94,14 @@ final class NodeHistory implements RunListener {
       lastPoint = point;
       nextCall = null;
       if (!masks.isEmpty() && masks.contains(Mask.createUnmasking(point.address()))) {
-        firstUnmaskedIncarnation = Math.min(firstUnmaskedIncarnation, incarnation);
+        masks = List.of();
       }
     }
   }
 
-  /** Returns the masks that apply to a crash at {@code checkpoint}. */
-  List<Mask> listMasks(Checkpoint checkpoint) {
-    return checkpoint.incarnation() < firstUnmaskedIncarnation ? masks : List.of();
+  /** Returns the masks that applied to the node's last crash. */
+  List<Mask> getMasks() {
+    return masks;
   }
 
   @Override
