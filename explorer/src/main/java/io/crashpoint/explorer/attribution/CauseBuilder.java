@@ -200,9 +200,8 @@ final class CauseBuilder {
     if (history.isViolatedInRecovery()
         || offender == null
         || offender.listSite().isEmpty()
-        || !symptom.failureSite().isEmpty()
-        || symptom.isWrongContent()) {
-      // A stall names no code, an exception only its detector, and content passes through files.
+        || !symptom.failureSite().isEmpty()) {
+      // A stall names no code, and an exception only the code that detects a wrong state.
       code.addStorageClasses();
     }
     String summary = "The node breaks %s; no repair was found.";
@@ -231,6 +230,11 @@ final class CauseBuilder {
 
   private void addSymptom(Symptom symptom) {
     keyParts.add(symptom.formatKey());
+    if (symptom.isWrongContent()) {
+      // Content passes through both layers.
+      code.addStorageClasses();
+      code.addProtocolClasses();
+    }
     symptom.findThrowingClass().ifPresent(code::addClass);
     symptom.findClaimType().ifPresent(code::addReporters);
   }
