@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Maps one node's paths to the roles that the target declares. */
 public final class FileRoles {
@@ -26,11 +25,6 @@ public final class FileRoles {
 
   private final ToLongFunction<String> hashFunction = this::getRoleHash;
 
-  /** Consecutive calls mostly use one file, and the map is too large to stay in the cache. */
-  private String lastPath = "";
-
-  private @Nullable Role lastRole;
-
   public FileRoles(Target target) {
     this.target = target;
   }
@@ -47,17 +41,12 @@ public final class FileRoles {
   }
 
   public Role getRole(String path) {
-    if (lastRole != null && path.equals(lastPath)) {
-      return lastRole;
-    }
     Role role = rolesByPath.get(path);
     if (role == null) {
       String name = path.equals(".") ? "data-directory" : target.getFileRole(path);
       role = getRoleByName(name);
       rolesByPath.put(path, role);
     }
-    lastPath = path;
-    lastRole = role;
     return role;
   }
 
