@@ -4,23 +4,24 @@ import java.util.AbstractList;
 import java.util.List;
 import java.util.RandomAccess;
 
-/** An immutable list of steps with its totals, which every incarnation and probe asks for. */
+/**
+ * An immutable list of steps with the totals of each prefix, which every step and probe asks for.
+ */
 final class CountedSteps extends AbstractList<Step> implements RandomAccess {
-  final long operationCount;
-  final long sizedBytes;
-  final long burstEntryCount;
-  private final List<Step> steps;
-
-  /** 0 until it is needed. */
-  private volatile long smallestChunkBytes;
-
-  CountedSteps(List<Step> steps) {
-    this.steps = List.copyOf(steps);
-    long total = 0;
-    long cycleStart = 0;
-    long byteCount = 0;
-    long entryCount = 0;
-    for (Step step : steps) {
+  /**
+   * The totals of some first steps.
+   *
+   * @param cycleStart the operation count at the start of the current cycle
+   * @param smallestChunkBytes the smallest snapshot chunk size that a step sets
+   */
+  record Totals(
+      long operationCount,
+      long cycleStart,
+      long sizedBytes,
+      long burstEntryCount,
+      long smallestChunkBytes) {
+    private Totals addStep(Step step) {
+      long total = operationCount;
       if (step instanceof Step.RepeatCycle cycle) {
         total +=
             (total - cycleStart + 1)
@@ -28,32 +29,42 @@ final class CountedSteps extends AbstractList<Step> implements RandomAccess {
       } else if (step instanceof Step.Counted counted) {
         total += counted.count();
       }
-      if (step instanceof Step.StartCycle || step instanceof Step.RepeatCycle) {
-        cycleStart = total;
-      } else if (step instanceof Step.WriteSized write) {
-        byteCount += write.bytes() * write.count();
-      } else if (step instanceof Step.Burst burst) {
-        entryCount += burst.count();
-      }
+      Setting<Long> chunkBytes = Setting.SNAPSHOT_CHUNK_BYTES;
+      return new Totals(
+          total,
+          step instanceof Step.StartCycle || step instanceof Step.RepeatCycle ? total : cycleStart,
+          sizedBytes + (step instanceof Step.WriteSized write ? write.bytes() * write.count() : 0),
+          burstEntryCount + (step instanceof Step.Burst burst ? burst.count() : 0),
+          step instanceof Step.Reconfigure change && change.setting().equals(chunkBytes.getKey())
+              ? Math.min(smallestChunkBytes, chunkBytes.getType().parse(change.value()))
+              : smallestChunkBytes);
     }
-    operationCount = total;
-    sizedBytes = byteCount;
-    burstEntryCount = entryCount;
   }
 
-  /** Returns the smallest snapshot chunk size that a step sets, or {@link Long#MAX_VALUE}. */
-  long getSmallestChunkBytes() {
-    if (smallestChunkBytes == 0) {
-      Setting<Long> setting = Setting.SNAPSHOT_CHUNK_BYTES;
-      long minimum = Long.MAX_VALUE;
-      for (Step step : steps) {
-        if (step instanceof Step.Reconfigure change && change.setting().equals(setting.getKey())) {
-          minimum = Math.min(minimum, setting.getType().parse(change.value()));
-        }
-      }
-      smallestChunkBytes = minimum;
+  private final List<Step> steps;
+
+  /** By step count. A prefix shares the array of the whole list. */
+  private final Totals[] prefixTotals;
+
+  CountedSteps(List<Step> steps) {
+    this(List.copyOf(steps), new Totals[steps.size() + 1]);
+    prefixTotals[0] = new Totals(0, 0, 0, 0, Long.MAX_VALUE);
+    for (int index = 0; index < steps.size(); index++) {
+      prefixTotals[index + 1] = prefixTotals[index].addStep(steps.get(index));
     }
-    return smallestChunkBytes;
+  }
+
+  private CountedSteps(List<Step> steps, Totals[] prefixTotals) {
+    this.steps = steps;
+    this.prefixTotals = prefixTotals;
+  }
+
+  CountedSteps getPrefix(int stepCount) {
+    return new CountedSteps(steps.subList(0, stepCount), prefixTotals);
+  }
+
+  Totals getTotals() {
+    return prefixTotals[steps.size()];
   }
 
   @Override

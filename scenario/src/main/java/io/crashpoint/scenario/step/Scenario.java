@@ -54,28 +54,37 @@ public record Scenario(
 
   public Scenario withFirstSteps(int stepCount) {
     return new Scenario(
-        seed, settings, library, steps.subList(0, stepCount), script, faults, masks);
+        seed,
+        settings,
+        library,
+        ((CountedSteps) steps).getPrefix(stepCount),
+        script,
+        faults,
+        masks);
   }
 
   /** Returns the number of client operations and redeliveries that the steps ask for. */
   public long countOperations() {
-    return ((CountedSteps) steps).operationCount;
+    return getTotals().operationCount();
   }
 
   /** Returns the bytes of the commands whose size a step gives. */
   public long countSizedBytes() {
-    return ((CountedSteps) steps).sizedBytes;
+    return getTotals().sizedBytes();
   }
 
   public long countBurstEntries() {
-    return ((CountedSteps) steps).burstEntryCount;
+    return getTotals().burstEntryCount();
   }
 
   /** Returns the smallest snapshot chunk size that the settings or a step give any node. */
   public long getSmallestChunkBytes() {
     return Math.min(
-        settings.getLong(Setting.SNAPSHOT_CHUNK_BYTES),
-        ((CountedSteps) steps).getSmallestChunkBytes());
+        settings.getLong(Setting.SNAPSHOT_CHUNK_BYTES), getTotals().smallestChunkBytes());
+  }
+
+  private CountedSteps.Totals getTotals() {
+    return ((CountedSteps) steps).getTotals();
   }
 
   public Scenario withLibrarySetting(String name, String value) {
