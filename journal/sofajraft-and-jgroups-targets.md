@@ -90,6 +90,11 @@ The first complete campaign (seed 2027, 4,747 CPU seconds) had 41 findings, no e
 hang in the recovery of a removed node, and `settle` waited only for members. It now waits for every restarted node. The campaign
 added S20 to S22. Its four workers grew from 1.1 GB of resident memory to between 2.0 and 2.4 GB, with heaps of 2 GB.
 
+The next campaign (seed 70123) stopped at run 5,843. Disruptor's consumer spins while a producer has claimed an entry and not published
+it, the producer was preempted there, and loops in a dependency are not counted. Retries of that run then occupied all four workers.
+The consumer's class is now isolated, as is the one whose shutdown spins. Counting loops in all dependencies would cover the kind, but
+their counts depend on caches that earlier runs filled.
+
 The adapter's `sync_meta` setting rested on a misreading: `isSyncMeta` is true whenever the log is synced. It is removed.
 
 Release 1.4.0 reads `ArrayList.elementData` by reflection. A key in the adapter's policy cannot open a package of a running JVM

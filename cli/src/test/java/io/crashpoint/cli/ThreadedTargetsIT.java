@@ -67,6 +67,24 @@ class ThreadedTargetsIT {
         .isTrue();
   }
 
+  /** With this seed, a consumer spins on an entry that a preempted thread has not published. */
+  @Test
+  void busyWaitInSofaJraftsQueueEnds() {
+    Build build = loadBuild("sofajraft");
+    Scenario scenario =
+        build.createScenario(
+            ConfigReader.parse(
+                "scenario",
+                """
+                scenario_seed: 570
+                threads: {preemption: starve}
+                steps: [{write: 3}, {burst: 20}, {stop: all}]
+                """));
+
+    assertThat(Simulation.runScenario(build.target(), scenario, RunListener.NONE).violation())
+        .isNull();
+  }
+
   @Test
   void attributesAZeroedVoteToItsWriteInsideTheWindowOfAnotherBug() {
     Scenario scenario =
