@@ -107,7 +107,11 @@ class AttributionIT {
   @ValueSource(strings = {"ack-before-log-sync", "unseen/snapshot-published-before-term-durable"})
   void runsGetPastAMutedFindingAndReplayWithTheirMasks(String mutantName) throws IOException {
     Path mutant = Launcher.buildMutant(mutantName);
-    String muted = CAMPAIGN + formatMutes(runCampaign(CAMPAIGN, mutant, "first", 1));
+    // A violation in a probe needs no mask, so the runs' own crashes must be frequent.
+    String campaign =
+        CAMPAIGN.replace("faults: {", "faults: {crashes: 30, slow_calls: 8, ")
+            + "snapshot: {interval: 1}\n";
+    String muted = campaign + formatMutes(runCampaign(campaign, mutant, "first", 1));
 
     Path config = launcher.writeFile("muted.yaml", muted);
     launcher.runCommand("check", config, "--library", mutant, "--output", "second");

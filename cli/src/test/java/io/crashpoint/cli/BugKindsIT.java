@@ -61,6 +61,13 @@ class BugKindsIT {
             "wrong-apply",
             "traffic: {degenerate_percent: 60}, steps: [{write: 60}]"),
         new Case(
+            "reported-3/catch-up-never-times-out",
+            "left a request pending",
+            """
+          steps: [{elect: A}, {write: 3}, {isolate: D},
+            {change_voters: {to: [A, B, C, D], until: requested}}, {settle_majority: D}]
+          """),
+        new Case(
             "reported-2/recovery-writes-before-freeing-space",
             "before it deleted obsolete files",
             """
@@ -91,7 +98,7 @@ class BugKindsIT {
                         + testCase.script()
                         + "}")
             .collect(Collectors.joining(","));
-    Path config = launcher.writeFile("config.yaml", "{runs: 14, profiles: [" + profiles + "]}");
+    Path config = launcher.writeFile("config.yaml", "{runs: 15, profiles: [" + profiles + "]}");
 
     launcher.runCommand("check", config, "--output", "good").assertStatus(0);
   }

@@ -55,5 +55,10 @@ public enum Capability {
    * a snapshot, a leadership transfer or a voter change is carried out if it is repeated, with no
    * further write.
    */
-  STEADY_STATE
+  STEADY_STATE,
+  /**
+   * A node that does not stop after a failed call recovers without a restart. Otherwise the error
+   * excuses a stall for the rest of that incarnation.
+   */
+  PROGRESS_AFTER_IO_ERROR
 }

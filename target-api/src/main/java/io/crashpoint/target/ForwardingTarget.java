@@ -79,6 +79,11 @@ public abstract class ForwardingTarget implements Target {
   }
 
   @Override
+  public boolean hasRequestTimeouts(NodeSettings settings) {
+    return delegate.hasRequestTimeouts(settings);
+  }
+
+  @Override
   public boolean freesSpaceBeforeWriting(String path) {
     return delegate.freesSpaceBeforeWriting(path);
   }

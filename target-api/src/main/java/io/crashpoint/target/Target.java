@@ -85,6 +85,14 @@ public interface Target {
   }
 
   /**
+   * Returns whether a leader with such {@code settings} completes each reported request within 100
+   * election timeouts, even one that needs an unreachable node.
+   */
+  default boolean hasRequestTimeouts(NodeSettings settings) {
+    return false;
+  }
+
+  /**
    * Returns whether a recovery deletes obsolete files before it writes to {@code path}, so that
    * they cannot make that write fail on a full disk.
    */

@@ -51,6 +51,7 @@ public record FocusedRun(Settings settings, int raceCount) {
           Setting.CLOCK_SKEW_PERCENT, List.of(0L, 0L, 0L, 5L, 5L, 25L),
           Setting.LOSS_PERCENT, List.of(0L, 0L, 0L, 2L),
           Setting.LEADER_CHANGES, List.of(0L, 0L, 1L),
+          Setting.STEADY_STATE_PERCENT, List.of(10L),
           Setting.CRASHES, List.of(0L, 0L, 1L, 2L));
 
   /** The templates of a topic include these faults only in a run that has them. */

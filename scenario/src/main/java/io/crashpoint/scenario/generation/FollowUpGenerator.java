@@ -25,8 +25,10 @@ final class FollowUpGenerator {
   private final Nodes node;
   private final Nodes peers;
   private final boolean fullSize;
+  private final boolean steadyStatePermitted;
 
-  FollowUpGenerator(Settings settings, long seed, Branch branch) {
+  FollowUpGenerator(Settings settings, long seed, Branch branch, ResolvedProfile profile) {
+    steadyStatePermitted = profile.isPermitted(Setting.STEADY_STATE_PERCENT);
     random =
         new RandomStream(Digests.combine(seed, branch.stepCount()), "follow-up", branch.variant());
     steps = new StepList(settings, random);
@@ -47,6 +49,10 @@ final class FollowUpGenerator {
     steps.addStep(new Step.Heal(node));
     steps.addStepSometimes(75, new Step.CatchUp(node));
     steps.addStepSometimes(75, new Step.Write(random.drawBetween(1, 6)));
+    if (steadyStatePermitted && random.drawPercent(10)) {
+      // A restart would hide a flag or a queue that the fault left blocked.
+      steps.addStep(new Step.CheckSteadyState());
+    }
     List<Runnable> templates =
         new ArrayList<>(
             List.of(

@@ -10,6 +10,7 @@ import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
+import java.time.Duration;
 
 /** Generates the step templates that replace the leader. */
 final class LeaderChangeGenerator {
@@ -33,7 +34,7 @@ final class LeaderChangeGenerator {
    * sometimes several times in a row.
    */
   void addLeaderChange() {
-    switch (random.nextInt(9)) {
+    switch (random.nextInt(12)) {
       case 0 -> steps.addStep(new Step.Transfer(voterChanges.drawVoter()));
       case 1 -> steps.addStep(new Step.Elect(voterChanges.drawVoter()));
       case 2 -> {
@@ -49,6 +50,8 @@ final class LeaderChangeGenerator {
       }
       case 3 -> addReturningLeader();
       case 4 -> addLateResponses();
+      case 5 -> addLateHandover();
+      case 6 -> addSecondLeadership();
       default -> {
         do {
           addDeposedLeader();
@@ -93,6 +96,71 @@ final class LeaderChangeGenerator {
     steps.addStep(new Step.Wait(settings.getValue(Setting.NETWORK_DELAY)));
     steps.addStep(requests);
     steps.addStep(new Step.Heal(ALL));
+  }
+
+  /**
+   * The leader's order to campaign arrives after it has abandoned the transfer and served clients
+   * again. Its successor then saves a write long before any timeout of the leader.
+   */
+  private void addLateHandover() {
+    Nodes node = voterChanges.drawVoter();
+    Nodes successor = random.drawNodes(voterChanges.getVoters().minus(node), 1);
+    if (successor.isEmpty()) {
+      return;
+    }
+    Duration timeout = settings.getValue(Setting.ELECTION_TIMEOUT);
+    Step requests = new Step.Burst(random.drawBetween(1, 3), node, random.drawPercent(70));
+    steps.addStep(new Step.Elect(node));
+    steps.addWrites(2, true);
+    steps.addStep(new Step.CatchUp(ALL));
+    steps.addStep(new Step.Isolate(successor));
+    steps.addStep(new Step.Transfer(successor));
+    steps.addStep(new Step.Wait(timeout.plus(random.drawMicros(timeout))));
+    steps.addStep(requests);
+    steps.addStep(new Step.Wait(settings.getValue(Setting.NETWORK_DELAY).multipliedBy(3)));
+    steps.addStep(new Step.Isolate(node));
+    steps.addStep(new Step.Heal(successor));
+    steps.addStep(new Step.DeliverLate(successor));
+    steps.addStep(createLatencyWait(8));
+    steps.addStep(new Step.Write(1));
+    steps.addStep(requests);
+    steps.addStep(new Step.Heal(ALL));
+  }
+
+  /**
+   * The responses of a minority arrive only after their leader has lost the entries that they
+   * acknowledge, and leads a later term.
+   */
+  private void addSecondLeadership() {
+    Nodes voters = voterChanges.getVoters();
+    Nodes node = voterChanges.drawVoter();
+    int followerCount = Math.max(0, (voters.countNamed() - 3) / 2);
+    Step writes = new Step.Burst(random.drawBetween(1, 12), node);
+    Step roundTrip = createLatencyWait(4);
+    steps.addStep(new Step.Elect(node));
+    steps.addStep(new Step.Write(1));
+    steps.addStep(new Step.Isolate(node.plus(random.drawNodes(voters.minus(node), followerCount))));
+    steps.addStep(new Step.Block(ALL, node));
+    steps.addStep(writes);
+    steps.addStep(roundTrip);
+    steps.addStep(new Step.Elect(ALL));
+    steps.addStep(new Step.Heal(ALL));
+    steps.addStep(new Step.Write(1));
+    steps.addStep(new Step.CatchUp(node));
+    steps.addStep(new Step.Elect(node));
+    steps.addStep(new Step.Write(1));
+    steps.addStep(new Step.Isolate(node.plus(random.drawNodes(voters.minus(node), followerCount))));
+    steps.addStep(writes);
+    steps.addStep(new Step.DeliverLate(random.drawPercent(70) ? node : ALL));
+    steps.addStep(roundTrip);
+    steps.addStep(new Step.Heal(ALL));
+  }
+
+  /** Returns a wait for {@code count} messages and as many syncs. */
+  private Step createLatencyWait(int count) {
+    Duration latency =
+        settings.getValue(Setting.NETWORK_DELAY).plus(settings.getValue(Setting.DISK_LATENCY));
+    return new Step.Wait(latency.multipliedBy(count));
   }
 
   private void addDeposedLeader() {

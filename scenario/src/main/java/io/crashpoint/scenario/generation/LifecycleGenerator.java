@@ -27,6 +27,7 @@ final class LifecycleGenerator {
   private final boolean cleanStops;
   private final boolean latentDamage;
   private final boolean lostFiles;
+  private final boolean voterChangesPermitted;
 
   LifecycleGenerator(
       Settings settings,
@@ -40,6 +41,7 @@ final class LifecycleGenerator {
     this.voterChanges = voterChanges;
     changeableChoices = profile.listChangeableChoices(settings);
     cleanStops = profile.target().getCapabilities().contains(Capability.CLEAN_STOP);
+    voterChangesPermitted = profile.isPermitted(Setting.VOTER_CHANGES);
     latentDamage =
         settings.getDiskModel() == DiskModel.CORRUPT && profile.isPermitted(Setting.INSTALLS);
     lostFiles =
@@ -222,10 +224,11 @@ final class LifecycleGenerator {
     }
     steps.addStep(new Step.ChangeLearners(learners, false));
     steps.addStepSometimes(70, new Step.CatchUp(learners));
-    switch (random.nextInt(4)) {
+    switch (random.nextInt(6)) {
       case 0 -> steps.addLag(learners);
       case 1 -> steps.addStep(new Step.Snapshot(Nodes.ALL));
       case 2 -> steps.addStep(new Step.Transfer(learners));
+      case 3, 4 -> addSplitWithLearners(learners);
       default -> {
         // The learners must not complete a quorum for a commit, a read or an election.
         steps.addStep(
@@ -242,6 +245,31 @@ final class LifecycleGenerator {
     steps.addWrites(4, true);
     steps.addStepSometimes(
         30, new Step.ChangeLearners(random.drawNodes(spares, random.nextInt(2)), false));
+  }
+
+  /**
+   * A leader keeps only its learners, and may try to promote them. It must serve nothing once the
+   * other voters have saved a write.
+   */
+  private void addSplitWithLearners(Nodes learners) {
+    Nodes node = voterChanges.drawVoter();
+    Nodes peers = voterChanges.getVoters().minus(node);
+    Nodes isolated = learners.plus(node);
+    if (peers.countNamed() < 2) {
+      return;
+    }
+    steps.addStep(new Step.Elect(node));
+    steps.addWrites(2, true);
+    steps.addStep(new Step.CatchUp(Nodes.ALL));
+    steps.addStep(new Step.Isolate(isolated));
+    if (voterChangesPermitted && random.nextBoolean()) {
+      Nodes voters = isolated.plus(random.drawNodes(peers, 1));
+      steps.addStep(new Step.ChangeVoters(voters, ChangeStage.REQUESTED));
+    }
+    steps.addStep(new Step.Elect(peers));
+    steps.addStep(new Step.Write(1));
+    steps.addStep(new Step.Burst(random.drawBetween(1, 3), node, random.drawPercent(70)));
+    steps.addStep(new Step.Wait(settings.getValue(Setting.HEARTBEAT_INTERVAL)));
   }
 
   private void addLostFile() {

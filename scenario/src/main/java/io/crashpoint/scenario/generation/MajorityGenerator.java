@@ -1,5 +1,6 @@
 package io.crashpoint.scenario.generation;
 
+import io.crashpoint.scenario.step.ChangeStage;
 import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
@@ -15,9 +16,15 @@ final class MajorityGenerator {
   private final RandomStream random;
   private final StepList steps;
   private final VoterChangeGenerator voterChanges;
+  private final ResolvedProfile profile;
 
   MajorityGenerator(
-      Settings settings, RandomStream random, StepList steps, VoterChangeGenerator voterChanges) {
+      Settings settings,
+      RandomStream random,
+      StepList steps,
+      VoterChangeGenerator voterChanges,
+      ResolvedProfile profile) {
+    this.profile = profile;
     this.settings = settings;
     this.random = random;
     this.steps = steps;
@@ -41,7 +48,27 @@ final class MajorityGenerator {
     Nodes others =
         Nodes.createRange(settings.getNodeCount()).minus(voters).minus(voterChanges.getVoters());
     steps.addStepSometimes(others.isEmpty() ? 0 : 50, new Step.Isolate(others));
+    boolean failedRequest = random.drawPercent(30);
+    if (failedRequest) {
+      addRequestForFailedNode(minority, others);
+    }
     steps.addStep(new Step.SettleMajority(minority.plus(others)));
+    if (failedRequest && profile.isPermitted(Setting.STEADY_STATE_PERCENT)) {
+      steps.addStepSometimes(50, new Step.CheckSteadyState());
+    }
+  }
+
+  /** An operator who does not know of the failure names a failed voter or spare. */
+  private void addRequestForFailedNode(Nodes minority, Nodes spares) {
+    steps.addWrites(2, true);
+    if (profile.isPermitted(Setting.VOTER_CHANGES) && !spares.isEmpty() && random.drawPercent(70)) {
+      steps.addStep(new Step.Isolate(spares));
+      steps.addStep(
+          new Step.ChangeVoters(
+              voterChanges.getVoters().plus(random.drawNodes(spares, 1)), ChangeStage.REQUESTED));
+    } else {
+      steps.addStep(new Step.Transfer(minority));
+    }
   }
 
   /** Leaves {@code node}, which the majority needs, with another log, term or configuration. */

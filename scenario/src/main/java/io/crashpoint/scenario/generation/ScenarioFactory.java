@@ -128,7 +128,7 @@ public final class ScenarioFactory {
     for (Branch branch : schedule.branches()) {
       scriptedCount = Math.min(scriptedCount, branch.stepCount());
       steps.subList(Math.min(branch.stepCount(), steps.size()), steps.size()).clear();
-      steps.addAll(new FollowUpGenerator(settings, seed, branch).generateSteps());
+      steps.addAll(new FollowUpGenerator(settings, seed, branch, resolved).generateSteps());
       finishSteps(steps, profile);
     }
     if (schedule.enlarged()) {

@@ -99,7 +99,7 @@ final class StepGenerator {
     if (plan.underLoad()) {
       loads.addCatchUpUnderLoad();
     } else if (random.drawPercent(settings.getLong(Setting.MAJORITY_PERCENT))) {
-      new MajorityGenerator(settings, random, steps, voterChanges).addMinorityFailure();
+      new MajorityGenerator(settings, random, steps, voterChanges, profile).addMinorityFailure();
     }
     if (random.drawPercent(settings.getLong(Setting.STEADY_STATE_PERCENT))) {
       steps.addStep(new Step.CheckSteadyState());

@@ -27,6 +27,7 @@ import io.crashpoint.simulator.node.IsolatedNode;
 import io.crashpoint.simulator.node.Preemptor;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.Capability;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.target.workload.WorkloadDriver;
@@ -77,7 +78,8 @@ public final class ClusterNode implements IncarnationHost {
             recorder,
             id,
             new FileRoles(context.target().getTarget()),
-            context.scenario().masks());
+            context.scenario().masks(),
+            context.queue()::getNowMicros);
 
     transport = new NodeTransport(context, cluster.getNetwork(), recorder, this);
     stalls = context.createRandom("stalls", id);
@@ -239,7 +241,13 @@ public final class ClusterNode implements IncarnationHost {
     cluster.reportFailure(cause);
     recorder.getListener().onFailure(id, cause);
     boolean ioFault = storage.hasIoFault();
-    boolean excused = kind != Event.FailureKind.LEAKED && (ioFault || corrupted);
+    boolean recoveryOverdue =
+        kind == Event.FailureKind.STALLED
+            && wasIoErrorInjected()
+            && !isStallExcusedSince(
+                context.queue().getNowMicros() - context.getLivenessBoundMicros());
+    boolean excused =
+        kind != Event.FailureKind.LEAKED && ((ioFault && !recoveryOverdue) || corrupted);
     excused |= context.scenario().masks().contains(Mask.createAllowedFailure(cause.site()));
     recordEvent(new Event.Failed(kind, cause.reason(), excused));
     // A node that stopped on damaged data needs an operator.
@@ -413,7 +421,20 @@ public final class ClusterNode implements IncarnationHost {
 
   /** Returns whether a storage call of the latest incarnation failed. */
   public boolean wasIoErrorInjected() {
-    return storage.wasIoErrorInjected();
+    return storage.hasIoErrorSince(0);
+  }
+
+  /** Returns whether a failed call excuses a lack of progress since {@code startMicros}. */
+  public boolean isStallExcusedSince(long startMicros) {
+    return wasIoErrorInjected()
+        && (storage.hasIoErrorSince(startMicros)
+            || !runningTarget.getCapabilities().contains(Capability.PROGRESS_AFTER_IO_ERROR));
+  }
+
+  /** Returns whether the node is running, with settings for which its target makes that claim. */
+  public boolean hasRequestTimeouts() {
+    Incarnation running = findIncarnation();
+    return running != null && runningTarget.hasRequestTimeouts(running.getSettings());
   }
 
   public void markCorrupted() {

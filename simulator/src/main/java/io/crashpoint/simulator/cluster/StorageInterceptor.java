@@ -21,6 +21,7 @@ import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.trace.Event;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,11 @@ final class StorageInterceptor {
   private final FileRoles roles;
   private List<Mask> masks;
   private @Nullable FaultKind previousFault;
-  private boolean ioErrorInjected;
+  private final LongSupplier clockMicros;
+
+  /** The time of the incarnation's latest failed call, or -1. */
+  private long ioErrorMicros = -1;
+
   private Loss lossAtStop = Loss.NONE;
 
   /**
@@ -43,7 +48,13 @@ final class StorageInterceptor {
   private @Nullable String shortWritePath;
 
   StorageInterceptor(
-      Cluster cluster, Recorder recorder, int nodeId, FileRoles roles, List<Mask> masks) {
+      Cluster cluster,
+      Recorder recorder,
+      int nodeId,
+      FileRoles roles,
+      List<Mask> masks,
+      LongSupplier clockMicros) {
+    this.clockMicros = clockMicros;
     this.masks = masks;
     this.cluster = cluster;
     this.recorder = recorder;
@@ -53,7 +64,7 @@ final class StorageInterceptor {
 
   /** Clears the call counts and the I/O error state at the start of an incarnation. */
   void resetIncarnationState() {
-    ioErrorInjected = false;
+    ioErrorMicros = -1;
     lossAtStop = Loss.NONE;
     shortWritePath = null;
     roles.resetCallCounts();
@@ -129,7 +140,7 @@ final class StorageInterceptor {
           cluster.getNode(nodeId).getLimits().findError(call, incarnation.getDisk());
       if (limitError != null && !isMasked(address, FaultKind.ENOSPC)) {
         error = limitError;
-        ioErrorInjected = true;
+        permitStop();
         recorder
             .getStatistics()
             .noteSituation(
@@ -185,7 +196,7 @@ final class StorageInterceptor {
     if (previousFault.getIoFault() == IoFault.SHORT_WRITE) {
       shortWritePath = call.path();
     } else {
-      ioErrorInjected = true;
+      permitStop();
       lossAtStop = effect.loss();
     }
     recorder.getStatistics().noteSituation(Situation.IO_ERROR, true);
@@ -193,12 +204,15 @@ final class StorageInterceptor {
 
   /** Lets the incarnation stop, as after a failed call. */
   void permitStop() {
-    ioErrorInjected = true;
+    ioErrorMicros = clockMicros.getAsLong();
   }
 
-  /** Returns whether a storage call of the latest incarnation failed. */
-  boolean wasIoErrorInjected() {
-    return ioErrorInjected;
+  /**
+   * Returns whether a storage call of the latest incarnation failed at or after {@code
+   * startMicros}.
+   */
+  boolean hasIoErrorSince(long startMicros) {
+    return ioErrorMicros >= Math.max(0, startMicros);
   }
 
   /**
@@ -210,7 +224,7 @@ final class StorageInterceptor {
 
   /** Returns whether a failed call or an incomplete short write permits the node to stop. */
   boolean hasIoFault() {
-    return ioErrorInjected || shortWritePath != null;
+    return hasIoErrorSince(0) || shortWritePath != null;
   }
 
   /** Returns the kind of the node's latest crash or I/O error, or null. */

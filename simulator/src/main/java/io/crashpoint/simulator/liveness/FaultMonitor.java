@@ -21,14 +21,16 @@ final class FaultMonitor {
     endedCount = countEndedIncarnations();
   }
 
-  /** An earlier I/O error counts while its incarnation runs, and damage to synced data for good. */
+  /**
+   * An earlier I/O error may count while its incarnation runs, and damage to synced data for good.
+   */
   boolean isFaultFree() {
     return !context.queue().isHalted()
         && countEndedIncarnations() == endedCount
         && cluster.getSlowCallEndMicros() <= startMicros
         && !cluster.isAnyNodeCorrupted()
         && cluster.getNodes().stream()
-            .noneMatch(node -> node.isRunning() && node.wasIoErrorInjected());
+            .noneMatch(node -> node.isRunning() && node.isStallExcusedSince(startMicros));
   }
 
   private int countEndedIncarnations() {

@@ -204,7 +204,7 @@ public final class LivenessCheck {
   }
 
   /** A node may defer a request until a later commit or, once it is removed, until its stop. */
-  private void triggerDeferredRequests(ClusterNode node) {
+  void triggerDeferredRequests(ClusterNode node) {
     if (++retryCount < MAX_RETRY_INTERVAL_HEARTBEATS
         || retryCount % TRIGGER_INTERVAL_HEARTBEATS != 0) {
       return;
@@ -320,7 +320,7 @@ public final class LivenessCheck {
   }
 
   /** A node that an I/O error has stalled can block a quorum, which is no fault of the others. */
-  private @Nullable ClusterNode findBlockingNode() {
+  @Nullable ClusterNode findBlockingNode() {
     return cluster.getNodes().stream()
         .filter(node -> node.isRunning() && node.wasIoErrorInjected())
         .findFirst()

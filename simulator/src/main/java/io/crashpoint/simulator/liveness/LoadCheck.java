@@ -199,7 +199,7 @@ public final class LoadCheck {
   private void reportStall(LivenessCheck liveness, String detail) {
     long lagging = getLaggingMembers();
     if (requiredIndex <= startIndex) {
-      liveness.failNode(cluster.getLeader(), "the cluster saved no write", detail);
+      liveness.failNode(liveness.findBlockingNode(), "the cluster saved no write", detail);
     } else if (lagging != 0) {
       liveness.failNode(
           cluster.getNode(Long.numberOfTrailingZeros(lagging)),

@@ -55,8 +55,27 @@ public final class MajorityCheck {
           () -> clients.callLeader(true),
           "answered no read");
     }
+    requireRequestCompletion();
     cluster.setSettling(false);
     return progressRequired ? null : "a fault was active, or the other nodes were no quorum";
+  }
+
+  /** A request that waits for a failed node would block the one that replaces that node. */
+  private void requireRequestCompletion() {
+    ClusterNode leader = cluster.getLeader();
+    if (leader == null
+        || !NodeSet.contains(connectedNodes, leader.getId())
+        || !leader.hasRequestTimeouts()) {
+      return;
+    }
+    leader.withIncarnation(
+        incarnation -> {
+          BooleanSupplier completed = incarnation.getPendingRequests().createCompletionCondition();
+          requireProgress(
+              () -> leader.getLeaderTerm() == 0 || completed.getAsBoolean(),
+              () -> liveness.triggerDeferredRequests(leader),
+              "left a request pending");
+        });
   }
 
   private void requireProgress(BooleanSupplier condition, Runnable request, String problem) {

@@ -12,12 +12,15 @@ import io.crashpoint.target.Capability;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.NodeSet;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /**
  * What a cluster owes once it has recovered from all faults: elections and installs end, and the
- * operator's requests for snapshots and for a leadership transfer are carried out.
+ * operator's requests for snapshots, for a voter change and for a leadership transfer are carried
+ * out.
  */
 public final class SteadyStateCheck {
   /** A longer snapshot interval would take too many writes to check. */
@@ -64,13 +67,9 @@ public final class SteadyStateCheck {
           () -> node.submitCall(TargetNode::requestSnapshot),
           "the node took no requested snapshot");
     }
-    long followers = cluster.getSavedVoters() & ~cluster.resolveNodes(Nodes.LEADER);
-    if (followers != 0
-        && context
-            .target()
-            .getTarget()
-            .getCapabilities()
-            .contains(Capability.LEADERSHIP_TRANSFER)) {
+    requireVoterRemoval();
+    long followers = getFollowers();
+    if (followers != 0 && hasCapability(Capability.LEADERSHIP_TRANSFER)) {
       requireTransfer(
           context
               .createRandom("successor", 0)
@@ -140,20 +139,48 @@ public final class SteadyStateCheck {
         problem);
   }
 
+  /** Unlike an addition, a removal has no catch-up that a library may abandon. */
+  private void requireVoterRemoval() {
+    long previousVoters = cluster.getSavedVoters();
+    int minimumCount = hasCapability(Capability.SMALL_GROUPS) ? 2 : 3;
+    if (!context.getClaimLevel().includes(ClaimLevel.VOTERS)
+        || !hasCapability(Capability.REJOIN_AFTER_REMOVAL) // A later step may name the node.
+        || Long.bitCount(previousVoters) <= minimumCount) {
+      return;
+    }
+    long voters = previousVoters & ~Long.highestOneBit(getFollowers());
+    requireCondition(
+        Objects.requireNonNullElse(
+            cluster.getLeader(), cluster.getNode(Long.numberOfTrailingZeros(voters))),
+        () ->
+            cluster.getSavedVoters() != previousVoters
+                && cluster.areVotersSaved(cluster.getSavedVoters()),
+        () -> callLeader(library -> library.changeVoters(voters)),
+        "the requested voter change did not commit");
+  }
+
   private void requireTransfer(ClusterNode successor) {
     requireCondition(
         successor,
         () ->
             successor.getLeaderTerm() != 0
                 || !NodeSet.contains(cluster.getSavedVoters(), successor.getId()),
-        () ->
-            cluster
-                .selectNodes(Nodes.LEADER)
-                .forEach(
-                    leader ->
-                        leader.submitCall(
-                            library -> library.transferLeadership(successor.getId()))),
+        () -> callLeader(library -> library.transferLeadership(successor.getId())),
         "the requested leadership transfer to the node did not happen");
+  }
+
+  private void callLeader(Consumer<TargetNode> call) {
+    cluster.selectNodes(Nodes.LEADER).forEach(leader -> leader.submitCall(call));
+  }
+
+  private long getFollowers() {
+    return cluster.getSavedVoters() & ~cluster.resolveNodes(Nodes.LEADER);
+  }
+
+  /** Some nodes may still run an earlier build. */
+  private boolean hasCapability(Capability capability) {
+    return cluster.getNodes().stream()
+        .allMatch(node -> node.getRunningTarget().getCapabilities().contains(capability));
   }
 
   /** Runs {@code request} in each election timeout. After a fault, nothing more is required. */

@@ -24,6 +24,15 @@ public final class Preemptor implements PreemptionPolicy {
   /** Without threads of its own, one task in so many runs on a stack that can be suspended. */
   private static final int TASKS_PER_PREEMPTIBLE_TASK = 1024;
 
+  /**
+   * One run in so many starts with every task on such a stack, because a race between two calls on
+   * an atomic variable or a queue needs a switch in one particular task.
+   */
+  private static final int RUNS_PER_DENSE_RUN = 16;
+
+  /** In such a run, the interval between those tasks grows by one after this many tasks. */
+  private static final int DENSE_TASK_COUNT = 256;
+
   /** After about this many, such tasks become rarer, as the switches within them do. */
   private static final int EARLY_PREEMPTIBLE_TASK_COUNT = 32;
 
@@ -49,6 +58,7 @@ public final class Preemptor implements PreemptionPolicy {
   private final Preemption policy;
   private final SwitchFilter filter;
   private final long maxDelayMicros;
+  private final boolean isDense;
 
   /** The duration of a slow first execution; 0 if the run has none. */
   private final long slowMethodMicros;
@@ -96,6 +106,7 @@ public final class Preemptor implements PreemptionPolicy {
     seed = random.nextLong(Long.MAX_VALUE);
     Arrays.setAll(priorities, index -> drawNumber(-1 - node, index));
     Arrays.setAll(skipCounts, slot -> (int) (drawNumber(slot, node) & 3));
+    isDense = drawNumber(0, -3) % RUNS_PER_DENSE_RUN == 0;
     switchRate = 2 << random.nextInt(4);
     methodsPerChosenMethod =
         context.target().getThreadMode() == ThreadMode.SIMULATED ? 4 << random.nextInt(4) : 1;
@@ -121,7 +132,11 @@ public final class Preemptor implements PreemptionPolicy {
       preemptibleTaskCount--;
       return true;
     }
-    long period = Math.max(TASKS_PER_PREEMPTIBLE_TASK, ++taskCount / EARLY_PREEMPTIBLE_TASK_COUNT);
+    taskCount++;
+    long period =
+        isDense
+            ? 1 + taskCount / DENSE_TASK_COUNT
+            : Math.max(TASKS_PER_PREEMPTIBLE_TASK, taskCount / EARLY_PREEMPTIBLE_TASK_COUNT);
     return drawNumber(node, taskCount) % period == 0;
   }
 

@@ -9,6 +9,7 @@ import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fake.FakeRuns;
 import io.crashpoint.simulator.fake.FakeTarget;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.target.Capability;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
@@ -124,6 +125,34 @@ class LivenessCheckTest {
                 environment.getObserver().reportRequest("read", new CompletableFuture<>()));
 
     assertThat(outcome.failureSite()).isEqualTo("the node did not complete a call of read");
+  }
+
+  @Test
+  void ioErrorExcusesAStallUnlessTheTargetDeclaresProgress() {
+    assertThat(runStallAfterIoError().verdict()).isEqualTo(Verdict.PASS);
+    assertThat(runStallAfterIoError(Capability.PROGRESS_AFTER_IO_ERROR).failureSite())
+        .isEqualTo("the node did not complete a call of export");
+  }
+
+  private static RunOutcome runStallAfterIoError(Capability... capabilities) {
+    FakeTarget target =
+        new FakeTarget(
+            environment ->
+                environment.getProtocolExecutor().schedule(() -> exportFile(environment), 500),
+            capabilities);
+    return Simulation.runScenario(
+        FakeRuns.TARGET.withTarget(target),
+        FakeRuns.createScenario(
+            "steps: [{wait: 100ms}, {crash: {nodes: A, kind: eio, at_call: 1}}, {wait: 1s}]"),
+        RunListener.NONE);
+  }
+
+  private static void exportFile(NodeEnvironment environment) {
+    try {
+      Files.writeString(environment.getDataDirectory().resolve("export"), "content");
+    } catch (IOException exception) {
+      environment.getObserver().reportRequest("export", new CompletableFuture<>());
+    }
   }
 
   @Test

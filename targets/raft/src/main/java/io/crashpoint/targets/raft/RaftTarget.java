@@ -134,6 +134,11 @@ public final class RaftTarget implements Target {
     return settings.isLibraryEnabled("pre_vote");
   }
 
+  @Override
+  public boolean hasRequestTimeouts(NodeSettings settings) {
+    return getInteger(settings, "catch_up_election_timeouts") < 100;
+  }
+
   /** A library without StorageStatus still repairs the log first. */
   @Override
   public boolean freesSpaceBeforeWriting(String path) {
