@@ -48,3 +48,9 @@ election code outranked its unsynced rename. A preemption that the run needs com
 - The patch removes a call from a method that is on no stack and runs in every recovery or every term.
 - The bug wrote wrong bytes long before, in code that every run executes.
 - The methods of one rare operation, such as an install, all have the same recency.
+
+## Changed methods
+
+The dump's 90 features were exhausted, and the misses above leave no trace in a run. A night has other evidence: the lines that changed
+since its baseline. An executed method with such a line gets the weight 8, which is not fitted. The benchmark has no baseline, so its
+figures do not include this; with one, a single patch would be found trivially.

@@ -9,7 +9,7 @@ import java.util.Set;
 /**
  * The classes in which the bug behind a cause can lie. Different bugs can give the same site and
  * symptom, so an id includes their hash: an edit there gives a new finding instead of hiding behind
- * a muted one. journal/causes.md compares narrower and wider choices.
+ * a muted one. journal/hidden-bugs.md compares narrower and wider choices.
  */
 final class CoveredCode {
   private final LibraryCode code;
