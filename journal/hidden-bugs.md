@@ -68,3 +68,6 @@ The 41 shrunk findings of two Kafka campaigns were attributed again.
 
 A key also omits the file role when the call site is known, which joins a local and a received snapshot.
 Joining the symptoms of one window was rejected: it would join K7, K9 and K17, and K6, K10 and K19.
+
+K1 still has three further ids, each for an error in the recovery that then enters its window. Trying the variants for those too moved
+8 of their 19 runs to K1, at 0.4 to 8 s a run, and removed no id; it was not kept.
