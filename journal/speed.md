@@ -162,3 +162,32 @@ The default `check` on 32 cores at `7747b70`, three times each:
 The release's kernel time is high only in a fresh virtual machine's first run. Half of the default's comes from switching
 platform threads. Its cores were idle half of the time; the three bounds on the heavy tail came later, and their effect on
 that was not measured.
+
+## A second pass over the profile
+
+Of 6,000 default runs, the JVM's compilers and collector take 16%, the library 18%, the disk 16%, and no method 2%. A run has 5,800
+events, 2,600 storage calls and 19 probes. We looked for a redesign that keeps every trace, and found none: idle heartbeats are
+events of the trace, and a guided run cannot resume from its parent's prefix, because a library's heap cannot be copied.
+
+Each pair shared one core at the same time, which makes a difference of 1% visible. CPU seconds of the whole process, one pair each:
+
+| Change | 1,500 small runs | 500 frozen runs |
+|---|---|---|
+| No exception for an undecodable command; a scenario's chunk size parsed once; comparisons formatted only for a violation; random bytes stored 8 at a time; one buffer view for all whole blocks of padding | 63.8 to 62.2 | 60.3 to 60.1 |
+| Less inlining and no type profiles in C1 (`journal/start-up.md`) | 62.2 to 59.5 | |
+| The totals of all prefixes of a scenario at once; each step had counted the earlier ones again | 56.3 to 55.8 | |
+
+The parts of the first row had 0.4% to 1% of a profile each. Without the last row, alternately on an idle machine with three seeds
+and three repetitions, 2,500 small runs went from a mean of 67.7 to 60.1 s (pairs 5% to 20%), and 700 frozen runs from 68.1 to
+62.9 s (4% to 10%). Campaign digests were equal there, and in short campaigns of Kafka and Ratis.
+
+What did not help:
+
+- **Remembering the last path's file role** (`13838dd`, removed again): comparing the paths cost what the map had, 1.6% against 1.5%.
+- **C2 thresholds at 3 times the default, not 10:** 4.5 s less for a campaign of 1,200 runs, but 1 to 2 s more for an easy bug.
+- **Compiler options:** more inlining in C2 cost 20%; no branch profiles 4%; no speculative traps 3%; fewer loop optimizations 9% of
+  the frozen runs. AVX2 and a longer prefetch distance changed nothing.
+- **A smaller young generation** cut the kernel's time from 7.0 to 4.4 s in 800 runs, and added 1.7 s of user time.
+
+The other targets have no hot spot in the checker either, except that on JDK 17 a fifth of Ratis's time is the kernel's switch
+between platform threads. Small runs now cost 0% to 11% more than the release's, and frozen runs 10% to 15% more.

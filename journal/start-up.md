@@ -73,3 +73,24 @@ ranking of locations 11%, rewriting 4%. So the guess that rewriting dominates wa
 
 On the release's 58 mutants the search takes 8.6 CPU seconds against 4.2. It needs 10.3 runs against 5.1, because the runs are
 spread over more kinds of fault, and these first runs execute before the optimizing compiler has caught up.
+
+## Ranking in one pass, and a cheaper first compiler
+
+For four mutants that the first two runs catch, the ranking of locations took 28% of the CPU time, C1 19%, C2 15%, the search 12% and
+shrinking 10%. C1 compiles 6,500 methods. CPU seconds of `check --fail-fast` for one mutant each; a pair shared one core:
+
+| Change | Before | After |
+|---|---|---|
+| An ordinary run is sampled in one pass, and not first run for its outcome | 11.0, 20.3, 17.7 | 10.1, 19.6, 16.5 |
+| `C1MaxInlineSize=12`, `C1MaxInlineLevel=4` and `TypeProfileLevel=0` | 15.0, 22.2 | 14.3, 21.2 |
+| No patterns for calls within a target (the confirming JVM alone, mean of 12) | 1.98 | 1.94 |
+
+So less inlining in C1, which we had dismissed above, does save 5%. With the changes to every run (`journal/speed.md`), eight mutants
+with three seeds went from 18.5, 18.6 and 17.6 s to 14.8, 15.4 and 13.8 by geometric mean, alternately on an idle machine, with equal
+digests and suspected locations.
+
+Not adopted:
+
+- C1 alone saves 23% here, but a campaign is slower with it from about 1,200 runs on.
+- Later C1 thresholds cost 9%. An initial young generation of 64 MiB saves 3%, but would take most of a small `-Xmx`.
+- A smaller event budget for the ranking would change the suspected locations, which are worth more than its 3 s.
