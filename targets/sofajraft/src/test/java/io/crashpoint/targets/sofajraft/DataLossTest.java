@@ -277,6 +277,20 @@ class DataLossTest {
     log.shutdown();
   }
 
+  @Test
+  void s24DeletesItsSnapshotForANewerOneWhoseRenameIsUndone() throws Exception {
+    // The first copy's open reader keeps its directory, as a kill after the second's rename does.
+    LocalSnapshotStorage storage = openSnapshots();
+    copySnapshot(storage, 5, session -> {});
+    copySnapshot(storage, 9, session -> {});
+    assertThat(directory.resolve("snapshot_5")).exists();
+
+    openSnapshots();
+    // The power loss: that start has not synced the directory.
+    Files.move(directory.resolve("snapshot_9"), directory.resolve("temp"));
+    assertThat(openSnapshots().open()).isNull();
+  }
+
   private static LogEntry appendConfiguration(RocksDBLogStorage log) {
     LogEntry entry = new LogEntry(EntryType.ENTRY_TYPE_CONFIGURATION);
     entry.setId(new LogId(1, 1));
