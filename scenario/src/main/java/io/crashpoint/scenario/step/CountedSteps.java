@@ -18,7 +18,7 @@ final class CountedSteps extends AbstractList<Step> implements RandomAccess {
       long operationCount,
       long cycleStart,
       long sizedBytes,
-      long burstEntryCount,
+      
       long smallestChunkBytes) {
     private Totals addStep(Step step) {
       long total = operationCount;
@@ -34,7 +34,7 @@ final class CountedSteps extends AbstractList<Step> implements RandomAccess {
           total,
           step instanceof Step.StartCycle || step instanceof Step.RepeatCycle ? total : cycleStart,
           sizedBytes + (step instanceof Step.WriteSized write ? write.bytes() * write.count() : 0),
-          burstEntryCount + (step instanceof Step.Burst burst ? burst.count() : 0),
+          
           step instanceof Step.Reconfigure change && change.setting().equals(chunkBytes.getKey())
               ? Math.min(smallestChunkBytes, chunkBytes.getType().parse(change.value()))
               : smallestChunkBytes);
@@ -48,7 +48,7 @@ final class CountedSteps extends AbstractList<Step> implements RandomAccess {
 
   CountedSteps(List<Step> steps) {
     this(List.copyOf(steps), new Totals[steps.size() + 1]);
-    prefixTotals[0] = new Totals(0, 0, 0, 0, Long.MAX_VALUE);
+    prefixTotals[0] = new Totals(0, 0, 0, Long.MAX_VALUE);
     for (int index = 0; index < steps.size(); index++) {
       prefixTotals[index + 1] = prefixTotals[index].addStep(steps.get(index));
     }

@@ -73,9 +73,7 @@ public record Scenario(
     return getTotals().sizedBytes();
   }
 
-  public long countBurstEntries() {
-    return getTotals().burstEntryCount();
-  }
+  
 
   /** Returns the smallest snapshot chunk size that the settings or a step give any node. */
   public long getSmallestChunkBytes() {

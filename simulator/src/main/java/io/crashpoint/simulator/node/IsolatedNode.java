@@ -141,7 +141,7 @@ public final class IsolatedNode implements IncarnationHost {
     if (!context
         .queue()
         .runUntil(
-            () -> probe.state != null || probe.failure != null, context.getProbeBoundMicros())) {
+            () -> probe.state != null || probe.failure != null, context.getRecoveryBoundMicros())) {
       probe.handleFailure(
           Event.FailureKind.STALLED,
           new FailureCause("recovery did not finish", "the node did not apply a saved write"));

@@ -107,19 +107,10 @@ public record RunContext(
   }
 
   /**
-   * Returns the liveness bound or, if that is longer, the time to replicate or recover all bursts
-   * one entry at a time.
+   * Returns the liveness bound or, if that is longer, the time to replicate or recover all operations one entry at a time.
    */
   public long getRecoveryBoundMicros() {
-    return Math.max(
-        getLivenessBoundMicros(), getRoundTripsMicros(startedSteps.countBurstEntries()));
-  }
-
-  /**
-   * Bounds a recovery outside a cluster, whose log may hold every operation in a file of its own.
-   */
-  public long getProbeBoundMicros() {
-    return Math.max(getRecoveryBoundMicros(), getRoundTripsMicros(startedSteps.countOperations()));
+    return Math.max(getLivenessBoundMicros(), getRoundTripsMicros(startedSteps.countOperations()));
   }
 
   /** Bounds the time in which {@code itemCount} items are sent and synced one after another. */

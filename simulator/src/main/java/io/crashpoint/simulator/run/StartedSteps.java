@@ -51,7 +51,5 @@ public final class StartedSteps {
     return getPrefix().getSmallestChunkBytes();
   }
 
-  long countBurstEntries() {
-    return getPrefix().countBurstEntries();
-  }
+  
 }

@@ -6,12 +6,12 @@ import io.crashpoint.simulator.fake.FakeRuns;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class ProbeBoundTest {
+class RecoveryBoundTest {
   @ParameterizedTest
   @ValueSource(strings = {"{write: 60000}", "{burst: {count: 60000, nodes: A}}"})
   void allowsAStorageCallForEachEntry(String step) {
     RunContext context = FakeRuns.createContext("disk: {latency: 8ms}\nsteps: [" + step + "]");
 
-    assertThat(context.getProbeBoundMicros()).isGreaterThan(60_000 * 8_000L);
+    assertThat(context.getRecoveryBoundMicros()).isGreaterThan(60_000 * 8_000L);
   }
 }
