@@ -40,3 +40,16 @@ The blind score on `mutants/reported` was 19 of 30. Three kinds had no owner amo
 | Two stalls in 72,000 nightly runs, after focused runs were added | A focused run reconfigured its chunk size and was then enlarged, so 20 MB travelled in 1 KiB chunks. The bound knew only the initial size, in scripts too | The bound uses the smallest size so far. Enlargement looks at the steps, not at the setting that usually generates them |
 | One inconclusive run in the next 500,000 | The probe again, reproduced this time: 60,001 ordinary writes left 39,706 files. Counting only bursts was my second fix of a case and not of its kind | A probe's bound counts all operations |
 | A script with a bandwidth and smaller chunks stalls; found by a second reader | Each chunk was charged the initial size | It is charged the smallest |
+
+## One bound for all operations
+
+Run 167,529 of a default soak was a false alarm. A follower lacked 5,400 ordinary writes, and the settings allowed one entry a round trip
+of 16 ms. It was still advancing when the 71 s ended. The cluster's bound counted only bursts, on the guess that other writes had been replicated
+while their step waited; an isolated node refutes that. The probe's bound already counted all operations, so both now use that one.
+
+## Two tests that failed by chance
+
+- `strace` writes `???(` for a thread that the JVM's exit kills on entry to a call, in about one of ten processes. The check of real writes took that line for a write.
+- Each coordinator saves its own rate, which is 0 at its first sample, so a page could lose its estimate of the time left. It now falls back to the mean rate.
+
+Reading the fleet tests also showed that two launchers could choose one port while its process was not yet listening. No failure was traced to that.

@@ -16,8 +16,12 @@ events, a million in a liveness wait and five million in a run. The SOFAJRaft ru
 | A token bucket that progress refills | Chosen |
 
 An exhausted budget is no violation by itself: a correct leader may resend a snapshot for as long as a follower's disk is full. So the
-run skips to its last `settle`, which ends the faults and refills the bucket. Only a second exhaustion there is a stall. It gets the id
+run inserts a `settle`, which ends the faults and refills the bucket. Only a second exhaustion there is a stall. It gets the id
 of the timeout, so that the shrinker can replace 20 MB by 1 KB and keep the finding.
+
+The first version skipped to the last `settle` instead. A review showed that this passes runs which tested almost nothing: with a leader that answers
+every acknowledgement with a heartbeat, one pass had executed 6 of its 49 steps. Calling every such run inconclusive would fail the nights of a correct
+library that retries under a fault. The run now goes on, and only the eighth exhaustion makes it inconclusive.
 
 The weights come from 100 replays of Ratis, at about 2.3 microseconds a unit with a thread slice of 8; a slice now counts 16.
 2,500 default runs of `raft` have equal digests with and without the budget.

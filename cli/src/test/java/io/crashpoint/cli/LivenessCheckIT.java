@@ -74,6 +74,24 @@ steps:
   }
 
   @Test
+  void theBoundAllowsForOneRoundTripAnEntry() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path script =
+        launcher.writeFile(
+            "script.yaml",
+            """
+            network: {delay: 20ms}
+            clock: {election_timeout: 200ms, heartbeat_interval: 50ms}
+            snapshot: {interval: 0}
+            traffic: {read_percent: 0, keys: 4}
+            library: {max_batch_entries: 1, pipeline_depth: 1}
+            steps: [{elect: A}, {isolate: B}, {write: 4000}]
+            """);
+
+    launcher.runCommand("replay", script).assertStatus(0);
+  }
+
+  @Test
   void aMessageStormIsAStallAndNotInconclusive() throws IOException {
     Launcher launcher = new Launcher(directory);
     Path script =

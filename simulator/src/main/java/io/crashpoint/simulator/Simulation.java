@@ -8,6 +8,7 @@ import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.fault.FaultInjector;
@@ -102,9 +103,9 @@ public final class Simulation {
         listener.onStep(index, context.queue().getNowMicros());
         runner.runStep(scenario.steps().get(index), index);
         if (context.queue().isWorkLimitExceeded()) {
-          // A livelock is legal while a fault lasts. The last step ends the faults, and decides.
+          // A livelock is legal while a fault lasts. Ending the faults decides.
           recorder.getBudget().refillBudget();
-          index = Math.max(index, scenario.steps().size() - 2);
+          runner.runStep(new Step.Settle(), index);
         }
       }
     } finally {
@@ -140,7 +141,7 @@ public final class Simulation {
     }
     if (verdict == Verdict.PASS && recorder.getBudget().isExhaustionLimitReached()) {
       verdict = Verdict.INCONCLUSIVE;
-      message = "livelocks repeatedly exhausted the run's work budget before its faults ended";
+      message = "livelocks repeatedly exhausted the run's work budget";
     }
     FaultInjector injector = cluster.getFaultInjector();
     String untested = incompleteStep == null ? injector.describeMissingFault() : incompleteStep;

@@ -14,12 +14,8 @@ final class CountedSteps extends AbstractList<Step> implements RandomAccess {
    * @param cycleStart the operation count at the start of the current cycle
    * @param smallestChunkBytes the smallest snapshot chunk size that a step sets
    */
-  record Totals(
-      long operationCount,
-      long cycleStart,
-      long sizedBytes,
-      
-      long smallestChunkBytes) {
+  record Totals(long operationCount, long cycleStart, long sizedBytes, long smallestChunkBytes) {
+
     private Totals addStep(Step step) {
       long total = operationCount;
       if (step instanceof Step.RepeatCycle cycle) {
@@ -34,7 +30,6 @@ final class CountedSteps extends AbstractList<Step> implements RandomAccess {
           total,
           step instanceof Step.StartCycle || step instanceof Step.RepeatCycle ? total : cycleStart,
           sizedBytes + (step instanceof Step.WriteSized write ? write.bytes() * write.count() : 0),
-          
           step instanceof Step.Reconfigure change && change.setting().equals(chunkBytes.getKey())
               ? Math.min(smallestChunkBytes, chunkBytes.getType().parse(change.value()))
               : smallestChunkBytes);

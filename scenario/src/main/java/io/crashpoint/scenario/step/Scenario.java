@@ -73,8 +73,6 @@ public record Scenario(
     return getTotals().sizedBytes();
   }
 
-  
-
   /** Returns the smallest snapshot chunk size that the settings or a step give any node. */
   public long getSmallestChunkBytes() {
     return Math.min(

@@ -107,7 +107,8 @@ public record RunContext(
   }
 
   /**
-   * Returns the liveness bound or, if that is longer, the time to replicate or recover all operations one entry at a time.
+   * Returns the liveness bound or, if that is longer, the time to replicate or recover all
+   * operations one entry at a time.
    */
   public long getRecoveryBoundMicros() {
     return Math.max(getLivenessBoundMicros(), getRoundTripsMicros(startedSteps.countOperations()));

@@ -50,6 +50,4 @@ public final class StartedSteps {
   public long getSmallestChunkBytes() {
     return getPrefix().getSmallestChunkBytes();
   }
-
-  
 }

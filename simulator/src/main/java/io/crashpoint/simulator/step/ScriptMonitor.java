@@ -4,7 +4,6 @@ import io.crashpoint.scenario.step.Script;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.run.RunContext;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Retries the scripted steps of a run, and records the first that does not complete. */
@@ -76,17 +75,6 @@ final class ScriptMonitor {
         && !cluster.isAnyNodeCorrupted()) {
       firstIncompleteStep =
           "step " + (stepIndex + 1) + " (" + step.format() + ") did not complete: " + cause;
-    }
-  }
-
-  /** Records that a livelock ended the step at {@code stepIndex}, and skips all but the last. */
-  void recordLivelock(int stepIndex) {
-    List<Step> steps = context.scenario().steps();
-    for (int index = stepIndex; index < steps.size() - 1; index++) {
-      recordIncompleteStep(
-          steps.get(index),
-          index,
-          "a livelock in step " + (stepIndex + 1) + " exhausted the run's work budget");
     }
   }
 

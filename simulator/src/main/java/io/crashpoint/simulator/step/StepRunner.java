@@ -57,7 +57,7 @@ public final class StepRunner {
     monitor.startStep(step, stepIndex);
     String cause = dispatchStep(step, stepIndex);
     if (context.queue().isWorkLimitExceeded()) {
-      monitor.recordLivelock(stepIndex);
+      monitor.recordIncompleteStep(step, stepIndex, "a livelock exhausted the run's work budget");
     } else if (cause != null) {
       monitor.recordIncompleteStep(step, stepIndex, cause);
     }

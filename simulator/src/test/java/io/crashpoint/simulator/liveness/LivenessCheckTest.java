@@ -59,7 +59,30 @@ class LivenessCheckTest {
         runScript("steps: [{wait: 1h}, {write: 1}]", LivenessCheckTest::rewriteFileForever);
 
     assertThat(outcome.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
-    assertThat(outcome.message()).endsWith("a livelock in step 1 exhausted the run's work budget");
+    assertThat(outcome.message())
+        .startsWith("step 1 ")
+        .endsWith("a livelock exhausted the run's work budget");
+  }
+
+  @Test
+  void livelockSkipsNoLaterStep() {
+    RunOutcome outcome =
+        runScript(
+            "scripted_steps: 0\nsteps: [{wait: 1h}, {crash: A}]",
+            LivenessCheckTest::rewriteFileForever);
+
+    assertThat(outcome.statistics().getCrashCount()).isEqualTo(1);
+  }
+
+  @Test
+  void livelockThatCutsManyGeneratedStepsShortIsInconclusive() {
+    RunOutcome outcome =
+        runScript(
+            "scripted_steps: 0\nsteps: [" + "{wait: 1h}, ".repeat(10) + "settle]",
+            LivenessCheckTest::rewriteFileForever);
+
+    assertThat(outcome.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(outcome.message()).startsWith("livelocks repeatedly exhausted");
   }
 
   private static void rewriteFileForever(NodeEnvironment environment) {
