@@ -11,8 +11,12 @@ import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
@@ -146,6 +150,23 @@ class ThreadedTargetsIT {
         .singleElement()
         .asString()
         .contains("write of metadata.raft");
+  }
+
+  /** With 131,000 chunks, a stalled run lasts for virtual hours and exhausts the heap. */
+  @Test
+  void generatesFewChunksForALibraryThatSendsWholeSnapshots() {
+    Build build = loadBuild("jgroups-raft");
+    ScenarioFactory factory =
+        new ScenarioFactory(ConfigReader.createDefault(), build.target().getTarget(), build.id());
+
+    for (long seed = 1; seed <= 1000; seed++) {
+      Settings settings = factory.createScenario(Schedule.createFresh(0, seed)).settings();
+      assertThat(
+              settings.getLong(Setting.SNAPSHOT_BYTES)
+                  / settings.getLong(Setting.SNAPSHOT_CHUNK_BYTES))
+          .as("chunks of seed %d", seed)
+          .isLessThan(2000);
+    }
   }
 
   @Test

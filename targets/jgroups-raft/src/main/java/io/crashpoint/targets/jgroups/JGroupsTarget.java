@@ -48,10 +48,13 @@ public final class JGroupsTarget implements Target {
     return Arrays.stream(Role.values()).anyMatch(role -> role.name().equals("Learner"));
   }
 
-  /** A snapshot is one array and one message, so it has no chunks. */
+  /**
+   * A snapshot is one array and one message, whatever the chunk size. The liveness bound grows with
+   * the chunk count, so that is limited.
+   */
   @Override
   public SizeLimits getSizeLimits() {
-    return new SizeLimits(1 << 20, 8 << 20, 0, 2100);
+    return new SizeLimits(1 << 20, 8 << 20, 8 << 20, 2100, 256);
   }
 
   @Override
