@@ -6,6 +6,51 @@ The project's tests were written together with its code, and share its assumptio
 started from the documents, and drove the built command with throwaway scripts that share no code with
 the model, on one loaded 32-core machine, over loopback. Explanations of causes are model-labelled.
 
+## Fifth check: the work budget, inherited ids and partitions
+
+Everything ran on `925a6bb`. The service, the fleet and the exit statuses ran again on `153610b`.
+
+| Promise | Method | Result |
+|---|---|---|
+| A saved write survives any minority and one empty or older disk; reads are linearizable; a refused write has no effect | The fourth check's cluster, clients and seven faults, with a proxy on every link. New: the leader and a follower partitioned; the same in one direction; and the leader's older disk beside two stale voters, while the two current voters are partitioned. 20 faults in two runs | 37,950 calls and 4,165 acknowledged writes: none lost, stale, forked, out of order or applied after a refusal. The stale side acknowledged no write in 10 trials |
+| A restart recovers the newest configuration | Two voter changes with a voter down, each followed by a restart of four voters | All 8 statuses had the new voters |
+| No result is lost or counted twice | The fourth check's seven faults on `postgres-ha`, in 8,000 runs of the good library and in 4,000 of a mutant | No batch was missing after any of the four restores of an older disk. Both audits are clean |
+| At a time limit, every stored result counts | A campaign of 70 s, in which a worker and a coordinator were killed | 2,838 runs in the ledger, the workers' logs and the summary; the audit is clean |
+| A campaign is a function of its inputs; the good library raises no alarm | The two campaigns with a run count on JDK 17, against one process on JDK 25 | `runs.ndjson` equal byte for byte, with 0 and 207 violations |
+| Findings replay exactly | 13 findings of `raft` in the fourth check's three ways, and one finding of each other target | 44 of 44 digests equal |
+| A mute hides no second bug | Five pairs: 90 runs of one mutant, all findings muted, then 90 runs of both with another seed | With an empty output directory, 5 of 5 fail. **With the first campaign's directory, 4 of 5**: defect 2 |
+| Exit statuses | 12 cases: a step that times out or livelocks, an unreached fault, no workload, a time limit, bad input, and a valid, expired or obsolete mute | All as documented |
+
+The checks can fail. The history checker found 40 of 40 injected stale reads. After the last batch of the time-limited
+campaign was deleted from the ledger, the audit reported its 3 runs as lost.
+
+Not checked: several machines, power loss on real nodes, an empty disk in the store, `validate` and the rolling upgrade.
+
+### Defects
+
+1. **A generated run passed although a livelock had skipped its steps.** With a leader that answers each acknowledgement with a
+   heartbeat, 4 of 15 passes had skipped steps; one executed 6 of 49. Since `153610b`, two of these pass with all their steps, one
+   is a violation and one is inconclusive. None of 12,000 fresh runs of the good library skipped a step.
+2. **A muted `self-vote-not-durable` hides a recovery that forgets votes for peers**, with `--baseline` or the same output directory.
+   9 of 82 violating runs pass on the first build. But some variant of each makes the crashed node a candidate, which shows the known bug.
+   With `steps: [{write: 1}, {crash: B}]`, 3 of 8 runs violate before the second bug, and 8 muted ones after it. This is open.
+   Variants only excuse a shifted schedule, and here none is shifted: in all 31 runs that differ, the traces of both builds are
+   equal up to the violating event. None of 1,607 violations after legal edits had such a prefix without the same violation on the first build.
+
+One pair also gave a new id to two runs of its muted bug. They are real violations.
+
+Read, not run: a probe's lost entry that its replay refutes is deferred, and any run with that symptom clears it, also a muted one.
+
+### Are the tests and rules changed since `82bf038` as strict?
+
+| Test or rule | Change | Judgement |
+|---|---|---|
+| `AttributionIT`, masks | More crashes and snapshots, because the new generator first reaches one mutant in the 25th run, and the test has 24 | As strict: the assertions are unchanged, and 300 runs of the old workload give 13 masked runs and no inconclusive one |
+| `AttributionIT`, ids after edits | Uses the output directory instead of `--baseline` | As strict: a new test asserts `ongoing` with a baseline |
+| `.ci/real-writes` | Ignores lines without a quoted path | Every traced call but `fchmod` has one |
+| The liveness bound | Counts all operations, not only bursts | Three mutants that stall violate in 33, 33 and 5 of 400 runs, before and after |
+| New tests on the real threads of Ratis, SOFAJRaft and jgroups-raft | | No failure in 2,007 executions, at a load average of 80 |
+
 ## Fourth check: causes, mutes, focused runs and the replicated store
 
 The fault runs, replays and mutant pairs ran on `b93947b`; the manual's commands on `b7b3038` and `b11fab5`.
