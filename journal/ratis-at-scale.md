@@ -55,6 +55,25 @@ I stopped the campaign at 12,700 runs to repeat it with these fixes, and lost te
 profiler froze it. The resumed campaign ran on one worker with four threads, at 0.5 s a run against 0.2 s on warm one-thread workers,
 and was stopped at 15,840 runs. One batch, from run 15,561, had not ended after several minutes; it was not examined.
 
+The next campaign showed two kinds of run that could have been that batch, a 2 GB snapshot and a long fault cycle:
+[work-budget.md](work-budget.md). Its one inconclusive run was R19: the probe was judged by an entry that the original run saved later,
+and that the cluster with the crash never saved. Such a probe is now deferred to another run.
+
+## The cost of findings
+
+| Change | Before | After |
+|---|---|---|
+| The control for "does this window need the I/O error?" used a kill, which tears no write, so R8 got an id for each file that had failed | About 20 of 125 ids | None of 110 |
+| A trial that never reaches its last fault is not repeated without it; library settings are reset together | 98 s to shrink 12 findings | 81 s |
+| The test for a race has a budget in work | 33 s | 5 s |
+| The ranking attributes only runs with the finding's symptom, and skips costly ones | 92 s | 58 s |
+
+Resetting the library settings together was reverted with an earlier reduction of the snapshots: one of the two left a second preemption
+in the shrunk run of the shared checksum. A fresh JVM for each finding still costs about 10 s. One JVM for all would not show a dependence on first use.
+
+The remaining duplicates are mostly single runs in which an unrelated I/O error preceded a race. A replay without the error shifts the
+schedule, so the control cannot clear it, and merging them unseen could hide a real mishandled error.
+
 ## Version pairs
 
 | Bug | Can it occur? |

@@ -73,7 +73,7 @@ worker is now a deadlock. That gave 5 violations in 1,037 runs, and none in 1,50
 
 The run that took over 13 minutes had two causes. Its seed is lost, so they were measured on a run of the same kind.
 
-- S5 is a true livelock: 71 downloads of 20 MB in one liveness bound, each answered with `ESTALE`. The work budget now ends it.
+- S5 is a true livelock: 71 downloads of 20 MB in one liveness bound, each answered with `ESTALE`. The [work budget](work-budget.md) bounds their number.
 - The library grows the buffer of a chunk by 1 KiB and copies it each time. That was 60% of the samples with chunks of 256 KiB. An
   enlarged run keeps its chunk count, so a chunk can have 20 MB and copy 200 GB. The earlier guess, that the loop alone was the cost, was wrong.
 

@@ -31,6 +31,10 @@ one at each new snapshot. That run took 161 s with 160,000 events, most of it in
 Opens and listings now count, and a read gets a stack only if it fails; the run alone then took 29 s. Reads and stats cannot count, since
 their number depends on the JDK. Nor do loop iterations: without threads, a library's static caches outlive a run.
 
+A full-size run of that SOFAJRaft livelock now takes 23 s with chunks of 4 MiB, where the budget ends it, and 25 s with 1 MiB, where
+the bound in virtual time comes first. Before the adapter sized the library's chunk buffer, the second took 235 s, and the first was
+stopped after ten minutes: the buffer grew by copying, inside the JDK, which nothing counts. The budget bounds a run's work, not its CPU time.
+
 ## Memory
 
 | Run | Cause | Fix |
