@@ -71,3 +71,9 @@ Joining the symptoms of one window was rejected: it would join K7, K9 and K17, a
 
 K1 still has three further ids, each for an error in the recovery that then enters its window. Trying the variants for those too moved
 8 of their 19 runs to K1, at 0.4 to 8 s a run, and removed no id; it was not kept.
+
+## Variants excused a run that was not shifted
+
+An independent check repeated the first pair with the output directory kept, and got exit status 0. Nine runs passed on the first build, but for each
+some variant made the crashed node a candidate, and so showed the old bug. Variants exist only to excuse a shifted schedule, and these traces were equal
+up to the violation. Such a run is now a proof by itself. A prototype of the rule proved nothing in 1,607 violating runs of two mutants under three legal edits.

@@ -1,5 +1,6 @@
 package io.crashpoint.campaign;
 
+import io.crashpoint.campaign.reference.PrefixDigest;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.RunFinding;
 import io.crashpoint.explorer.attribution.Attributor;
@@ -9,6 +10,7 @@ import io.crashpoint.explorer.finding.Finding;
 import io.crashpoint.explorer.finding.FindingGroup;
 import io.crashpoint.explorer.finding.ViolatingRuns;
 import io.crashpoint.explorer.shrink.Shrinker;
+import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
@@ -27,9 +29,9 @@ import java.util.stream.Stream;
 
 /**
  * Decides whether the runs with one signature show a bug that an earlier build does not have. That
- * a run passes there proves little, because any edit can shift its schedule; the proof is a shrunk
- * run of which no variant fails there. Shrinking is costly, so one run stands for each {@link
- * Cause#context} that the earlier build has not shown.
+ * a run passes there proves little, because any edit can shift its schedule; the proof is a run
+ * that is not shifted, or a shrunk run of which no variant fails there. Shrinking is costly, so one
+ * run stands for each {@link Cause#context} that the earlier build has not shown.
  */
 final class BuildComparison {
   private static final int SHORTEST_RUN_COUNT = 3;
@@ -64,6 +66,21 @@ final class BuildComparison {
               context.ifPresent(knownContexts::add);
               return !context.equals(Optional.of(run.finding().context()));
             });
+    List<ViolatingRuns.Run> unshiftedRuns =
+        Parallel.filterElements(
+            differingRuns,
+            threadCount,
+            "a run on an earlier build",
+            run -> isPassedWithoutShift(run.finding()));
+    if (!unshiftedRuns.isEmpty()) {
+      unshiftedRuns.forEach(run -> knownContexts.remove(run.finding().context()));
+      RunFinding proof =
+          unshiftedRuns.stream()
+              .map(ViolatingRuns.Run::finding)
+              .min(Comparator.comparingLong(RunFinding::eventCount))
+              .orElseThrow();
+      return Optional.of(createNewBug(proof, differingRuns, knownContexts));
+    }
     List<RunFinding> tested =
         selectTestedRuns(
             differingRuns.stream().map(ViolatingRuns.Run::finding).toList(), knownContexts);
@@ -76,15 +93,39 @@ final class BuildComparison {
         RunFinding proof = proofs.get(0);
         tested.subList(0, tested.indexOf(proof)).forEach(run -> knownContexts.add(run.context()));
         knownContexts.remove(proof.context());
-        return Optional.of(
-            new NewBug(
-                proof,
-                differingRuns.stream()
-                    .filter(run -> !knownContexts.contains(run.finding().context()))
-                    .toList()));
+        return Optional.of(createNewBug(proof, differingRuns, knownContexts));
       }
     }
     return Optional.empty();
+  }
+
+  private static NewBug createNewBug(
+      RunFinding proof, List<ViolatingRuns.Run> differingRuns, Set<Long> knownContexts) {
+    return new NewBug(
+        proof,
+        differingRuns.stream()
+            .filter(run -> !knownContexts.contains(run.finding().context()))
+            .toList());
+  }
+
+  /**
+   * Returns whether the earlier build has the trace of {@code run} up to its violation, and no
+   * violation.
+   */
+  private boolean isPassedWithoutShift(RunFinding run) {
+    Scenario scenario = run.createScenario(executor.getScenarioFactory());
+    Violation violation =
+        Simulation.runScenario(executor.getTarget(), scenario, RunListener.NONE).violation();
+    if (violation == null) {
+      return false;
+    }
+    PrefixDigest earlierPrefix = new PrefixDigest(violation);
+    Optional<RunOutcome> outcome = runOnEarlierBuild(scenario, earlierPrefix);
+    PrefixDigest prefix = new PrefixDigest(violation);
+    Simulation.runScenario(executor.getTarget(), scenario, prefix);
+    return prefix.isEqualTo(earlierPrefix)
+        && outcome.isPresent()
+        && outcome.get().violation() == null;
   }
 
   /** Returns the shortest of {@code runs}, and the shortest in each context that is not known. */
@@ -102,7 +143,7 @@ final class BuildComparison {
 
   private Optional<Long> findEarlierContext(RunFinding run) {
     Scenario scenario = run.createScenario(executor.getScenarioFactory());
-    return runOnEarlierBuild(scenario)
+    return runOnEarlierBuild(scenario, RunListener.NONE)
         .flatMap(
             outcome ->
                 outcome.traceDigest() == run.traceDigest()
@@ -112,14 +153,14 @@ final class BuildComparison {
 
   /** Returns whether {@code scenario} does not show the finding on the earlier build. */
   boolean isPassedByEarlierBuild(Scenario scenario) {
-    return runOnEarlierBuild(scenario)
+    return runOnEarlierBuild(scenario, RunListener.NONE)
         .flatMap(outcome -> findContext(earlier.target(), scenario, outcome))
         .isEmpty();
   }
 
-  private Optional<RunOutcome> runOnEarlierBuild(Scenario scenario) {
+  private Optional<RunOutcome> runOnEarlierBuild(Scenario scenario, RunListener listener) {
     try {
-      return Optional.of(Simulation.runScenario(earlier.target(), scenario, RunListener.NONE));
+      return Optional.of(Simulation.runScenario(earlier.target(), scenario, listener));
     } catch (IllegalArgumentException | IllegalStateException exception) {
       // The scenario may have a library setting that the earlier build lacks.
       return Optional.empty();

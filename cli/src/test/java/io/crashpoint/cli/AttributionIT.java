@@ -63,6 +63,21 @@ class AttributionIT {
   }
 
   @Test
+  void aNewBugIsNotMutedThoughVariantsOfItsRunsShowTheOldOne() throws IOException {
+    String campaign =
+        "runs: 8\nstrategy: random\ncluster: {voters: 3}\nsteps: [{write: 1}, {crash: B}]\n";
+    Path oldBug = Launcher.buildMutant("self-vote-not-durable");
+    Path bothBugs =
+        Launcher.buildMutant(
+            "self-vote-not-durable", "../cli/src/test/resources/vote-for-peer-not-recovered");
+    String muted = campaign + formatMutes(runCampaign(campaign, oldBug, "night", 1));
+
+    assertThat(runCampaign(muted, bothBugs, "night", 1))
+        .map(finding -> finding.get("muted").asBoolean())
+        .containsExactlyInAnyOrder(true, false);
+  }
+
+  @Test
   void aNewBugWithAMutedSymptomIsNeitherMutedNorOngoing() throws IOException {
     Path oldBug = Launcher.buildMutant("ack-before-log-sync");
     List<JsonNode> known = runCampaign(CAMPAIGN, oldBug, "first", 1);
