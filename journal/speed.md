@@ -190,4 +190,8 @@ What did not help:
 - **A smaller young generation** cut the kernel's time from 7.0 to 4.4 s in 800 runs, and added 1.7 s of user time.
 
 The other targets have no hot spot in the checker either, except that on JDK 17 a fifth of Ratis's time is the kernel's switch
-between platform threads. Small runs now cost 0% to 11% more than the release's, and frozen runs 10% to 15% more.
+between platform threads.
+
+At `c1eae4c`, small runs cost 0% to 11% more than the release's, and frozen runs 10% to 15% more. At `81a0f1e`, with new rules and a
+changed generator, the same comparison gave 6% to 32% and 11% to 18%. The release's own times differed by up to 12% between the two
+measurements, so we do not know how much of that is noise.
