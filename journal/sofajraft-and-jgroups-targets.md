@@ -42,7 +42,7 @@ responses after more than a minute. Without it, the longest of 641 runs took 2.7
 | `node-failed` in 7 of them | The adapter gave a reply to an executor that a clean stop had shut down | It drops the reply, as Bolt does |
 | A worker grew to 22 GB in 5,500 runs | RocksDB's binding does not free an iterator whose parent does not own its handle. Wrong guesses: write batches, fragmentation | Iterators come from the owner. Workers then had 1.6 to 2.2 GB after 500 runs each |
 | One full-size run took over 13 minutes, and the campaign was cancelled after 11,123 runs without an error | Apparently S5, which repeats a download of 20 MB for the whole liveness bound | The retry throttle counts chunks. The slowest of the next 2,019 runs took 54 CPU seconds |
-| `cannot-restart` in 55 of 20,000 jgroups-raft runs, some of them false | The read-back threw on a member name that a torn write had damaged, which the library accepts | Such a name is no node. The figures in the results precede this fix |
+| `cannot-restart` in 55 of 20,000 jgroups-raft runs, some of them false | The read-back threw on a member name that a torn write had damaged, which the library accepts | Such a name is no node |
 | A run never ended | JGroups' `Runner` repeats a task that throws, and loops in a dependency are not counted | It is an isolated class |
 
 About 400 violating runs were replayed in other JVMs and another order, and all gave their campaign's digest.
@@ -61,7 +61,27 @@ term. With one fix left out, 251 runs gave, besides three stalls from J21 that n
 | Ignoring an old snapshot (J15) | 10 |
 | Acknowledging only matching entries (J13) | 2 |
 | Committing only matching entries (J12); only entries of the current term (J18) | 1 each |
-| Checking the term of a vote response | 3, whose cause was not established, so it is not listed |
+| Checking the term of a vote response (J24) | 3 |
+
+A second sample of that build passed 536 of 553 runs. Six were the scratch log's own growth. One lost write was the new J27, and
+five stalls fit J21. The other lost write and four stalls were not explained; in one of them JGroups never merged its views.
+
+The zeroed vote (J7) ends an eighth of all runs, and was labelled rare. Wrong guess: that the disk model invents it. `FileBasedLog`
+stored a term, a vote and an entry on a mounted ext4 image (Linux 7.3, default options), which was copied a second later. In both trials the
+copy had the vote's size and zeros, and a first snapshot was empty (J2).
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A hole in an intact log, in 65 of 20,000 runs: **a false alarm** | An I/O error hit the adapter's read-back, and the library's `get` returned null | The read-back calls the storage class, which throws |
+| A full-size run exceeded 2 GB | Apparently the queued snapshots: in a script, a slow call of 1.2 s made the leader send 23 of 20 MB | The resend interval grows with the snapshot. No full-size run of the next 20,000 failed |
+| A small run exceeded 2.4 GiB | The adapter declared no chunk size, so 8 MiB counted as 131,000 chunks, and a stall lasted over 5,000 virtual seconds | It declares one. That seed now stalls after 85 s, in a heap of 1.2 GB |
+| Three of the four commonest findings shrank to J7's exception | A power loss inside a crash window was attributed to the window | A power loss before the window is the control |
+| Three unknown ids in 200 muted runs | The trials of attribution ignored `sync-files` masks | They apply them, unless the crash was unmasked |
+| Findings without a call site | The write was forgotten when its slow sync began | It is kept |
+
+A lost vote is still blamed on a snapshot's creation or rename if keeping that makes the recovery throw, because the trial then counts as a
+pass. Two remedies were tried on 46 runs, and neither was kept. Leaving out such effects gave six runs no cause. Counting such a trial as a
+failure blamed further unrelated effects.
 
 ## A lock that is never released
 
