@@ -3,6 +3,7 @@ package io.crashpoint.explorer.attribution;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.LostEffect;
 import io.crashpoint.disk.StorageCall;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -17,6 +18,10 @@ final class FileOrigins {
   /** Marks the write that a file's last sync covers, since a crash can interrupt a slow sync. */
   private static final String SYNCED_PREFIX = "//";
 
+  /** Each checkpoint retains a copy of {@code firstWrites}, so it must not grow with the run. */
+  static final int MAX_SYNCED_PATH_COUNT = 128;
+
+  private final ArrayDeque<String> syncedPaths = new ArrayDeque<>();
   private final Map<String, NodeAction> creations = new HashMap<>();
   private final IdentityHashMap<StorageCall, NodeAction> creationsByRename =
       new IdentityHashMap<>();
@@ -37,10 +42,7 @@ final class FileOrigins {
       }
     } else if (!failed) {
       switch (call.kind()) {
-        case SYNC, DATA_SYNC -> {
-          setFirstWrite(SYNCED_PREFIX + call.path(), firstWrites.get(call.path()));
-          setFirstWrite(call.path(), null);
-        }
+        case SYNC, DATA_SYNC -> trackSync(call.path());
         case SYNC_DIRECTORY -> {}
         case RENAME -> trackRename(action, call);
         case CREATE, CREATE_DIRECTORY -> {
@@ -50,6 +52,16 @@ final class FileOrigins {
         }
         default -> operations.put(call, action);
       }
+    }
+  }
+
+  private void trackSync(String path) {
+    setFirstWrite(SYNCED_PREFIX + path, firstWrites.get(path));
+    setFirstWrite(path, null);
+    syncedPaths.remove(path);
+    syncedPaths.add(path);
+    if (syncedPaths.size() > MAX_SYNCED_PATH_COUNT) {
+      setFirstWrite(SYNCED_PREFIX + syncedPaths.remove(), null);
     }
   }
 
