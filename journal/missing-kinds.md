@@ -64,6 +64,38 @@ follower's term. Now all nodes need it.
 Every fourth mutant of the catalogue, 16 in all, with one seed and a cap of 90 s, side by side on a loaded machine: a geometric mean of
 27.7 CPU seconds at commit aeb0ae1 and 28.0 at 964cc8b, with one miss each. That excludes only a large cost. The changes were not measured one by one.
 
+## A third set
+
+24 more mutants from public reports were written from the library's source alone, and scored at commit 939d0b0: 20 were found, all
+within 53 CPU seconds. The other four survived about 37,000 runs each. Their triggers were argued from the source, not scripted.
+
+| Miss | Cause | Change | CPU seconds after it, three seeds |
+|---|---|---|---|
+| `failed-snapshot-blocks-later-snapshots` | An I/O error excused every later stall of its incarnation, and guided runs ended with a restart | `PROGRESS_AFTER_IO_ERROR`; `check_steady_state` before that restart | 31, 34, 39 |
+| `catch-up-never-times-out` | Requests were awaited only after all nodes had returned | `hasRequestTimeouts`; requests that name a failed node | 31, 35, 44 |
+| `read-lease-survives-abandoned-transfer` | A leader that was cut off was only replaced after a timeout | A template with a late order to campaign | 25, 26, 59 |
+| `hard-state-writer-loses-wakeup` | One task in 1,024 could be preempted, and this one runs about 20 times a run | Some runs can preempt every early task | 45, 139, 140 |
+
+Reading the checker after writing the set, I predicted misses for `demoting-snapshot-refused`, `follower-leaves-last-batch-unflushed` and
+`log-writer-exits-while-node-runs` too. All were found, the last by accident: the check under load charged a follower's excused stall
+to the leader. It now charges the follower, and the new capability finds the mutant.
+
+18 quick mutants that were aimed at suspected gaps then left 11 survivors after 110 seconds. Five led to changes, and were found in 27 to 86 seconds:
+
+| Survivor | Change |
+|---|---|
+| An abandoned voter change blocks later ones | `check_steady_state` removes a follower. An addition could be abandoned again and again on a slow link |
+| A superseded snapshot blocks later ones | A tenth of the focused runs end with `check_steady_state`; races never had it |
+| An acknowledgement from an earlier term counts | A template in which a leader is elected again before its late responses arrive |
+| A read counts learners, or omits the outgoing voters | A template in which a leader keeps only its learners |
+
+The other six remain: a failed listing taken as empty (probably harmless here), files left open by a stop, a snapshot request that is acknowledged early, damage to the last
+batch of an older segment, a request to make a voter a learner, and over 1,024 held messages.
+
+Twelve mutants of the catalogue, one seed: a geometric mean of 21.6 CPU seconds at commit 939d0b0 and 18.1 at 925a6bb, which also has unrelated
+speed-ups. That excludes only a large cost. `failed-transfer-keeps-snapshot-open` took 51 to 91 seconds in four seeds before, and 98 to 120 in three after.
+Two more seeds ended in an error: each checkpoint of the attribution held a map of all files synced so far. With that map bounded, they take 71 and 88.
+
 ## Still out of reach
 
 Terms above a few hundred, indexes above 70,000, node ids above 8, values that imitate the library's own records, other
