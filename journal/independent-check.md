@@ -8,7 +8,8 @@ the model, on one loaded 32-core machine, over loopback. Explanations of causes 
 
 ## Fifth check: the work budget, inherited ids and partitions
 
-Everything ran on `925a6bb`. The service, the fleet and the exit statuses ran again on `153610b`.
+Everything ran on `925a6bb`. The service, the fleet and the exit statuses ran again on `153610b`, and the mutant pairs with the
+change of `c4a9677`. The exit statuses, the scripted pair and 2,000 runs of the good library ran on `acc938d`. Later commits were not checked.
 
 | Promise | Method | Result |
 |---|---|---|
@@ -33,11 +34,14 @@ Not checked: several machines, power loss on real nodes, an empty disk in the st
    is a violation and one is inconclusive. None of 12,000 fresh runs of the good library skipped a step.
 2. **A muted `self-vote-not-durable` hides a recovery that forgets votes for peers**, with `--baseline` or the same output directory.
    9 of 82 violating runs pass on the first build. But some variant of each makes the crashed node a candidate, which shows the known bug.
-   With `steps: [{write: 1}, {crash: B}]`, 3 of 8 runs violate before the second bug, and 8 muted ones after it. This is open.
+   With `steps: [{write: 1}, {crash: B}]`, 3 of 8 runs violate before the second bug, and 8 muted ones after it.
    Variants only excuse a shifted schedule, and here none is shifted: in all 31 runs that differ, the traces of both builds are
    equal up to the violating event. None of 1,607 violations after legal edits had such a prefix without the same violation on the first build.
+   Since `c4a9677` such a run proves a new bug: all five pairs fail, and a third campaign with both ids muted passes.
+   **Still open:** with `legal/leader-syncs-before-sending` in the same build, which shifts the schedules, the pair passes with 90 muted runs.
 
-One pair also gave a new id to two runs of its muted bug. They are real violations.
+One pair also gave a new id to two runs of its muted bug. Of three muted mutants with only a legal edit, two fail: each reached a rare
+further id of its bug, and in one the comparison also moved 4 runs to a new id, before `c4a9677` too. All are real violations.
 
 Read, not run: a probe's lost entry that its replay refutes is deferred, and any run with that symptom clears it, also a muted one.
 
