@@ -62,7 +62,7 @@ public final class Cluster {
                 mask.decodeTimeMicros(),
                 () ->
                     selectNodes(Nodes.createSingleton(mask.decodeNode()))
-                        .forEach(ClusterNode::killProcess));
+                        .forEach(node -> node.getExits().killProcess()));
       }
     }
   }
@@ -111,7 +111,7 @@ public final class Cluster {
   public void crashNodes(Nodes selector, FaultEffect effect) {
     selectNodes(selector).stream()
         .filter(node -> !node.isRestartMasked())
-        .forEach(node -> node.crashProcess(effect, null, -1));
+        .forEach(node -> node.getExits().crashProcess(effect, null, -1));
   }
 
   /** Sets what is called after each start of a node but its first. */
@@ -226,7 +226,7 @@ public final class Cluster {
   }
 
   public boolean isAnyNodeCorrupted() {
-    return nodes.stream().anyMatch(ClusterNode::isCorrupted);
+    return nodes.stream().anyMatch(node -> node.getExits().isCorrupted());
   }
 
   public long getSavedVoters() {

@@ -6,19 +6,13 @@ import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.ResourceUsage;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.device.DiskImage;
-import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.scenario.config.Situation;
-import io.crashpoint.scenario.step.CallAddress;
-import io.crashpoint.scenario.step.Durations;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
-import io.crashpoint.scenario.step.Mask;
-import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.fault.FileRoles;
-import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.network.Packet;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.Incarnation;
@@ -49,6 +43,7 @@ public final class ClusterNode implements IncarnationHost {
   private final StorageInterceptor storage;
 
   private final NodeTransport transport;
+  private final NodeExits exits;
   private final RandomStream stalls;
   private final @Nullable Preemptor preemptor;
   private final NodeDisk disk = new NodeDisk();
@@ -62,8 +57,6 @@ public final class ClusterNode implements IncarnationHost {
   private @Nullable Incarnation incarnation;
   private int incarnationNumber;
   private long sequence;
-  private boolean corrupted;
-  private boolean retired;
   private long savedSnapshotCount;
 
   ClusterNode(Cluster cluster, RunContext context, Recorder recorder, int id) {
@@ -82,6 +75,7 @@ public final class ClusterNode implements IncarnationHost {
             context.queue()::getNowMicros);
 
     transport = new NodeTransport(context, cluster.getNetwork(), recorder, this);
+    exits = new NodeExits(cluster, context, recorder, this, storage);
     stalls = context.createRandom("stalls", id);
     preemptor =
         Preemptor.create(
@@ -93,7 +87,7 @@ public final class ClusterNode implements IncarnationHost {
 
   /** Starts the node if it is down, and formats its disk before the first start. */
   public void start() {
-    if (isRunning() || retired || context.queue().isHalted()) {
+    if (isRunning() || exits.isRetired() || context.queue().isHalted()) {
       return;
     }
     if (incarnationNumber == 0) {
@@ -126,81 +120,6 @@ public final class ClusterNode implements IncarnationHost {
     }
   }
 
-  /** Asks a running node for a clean stop; it restarts {@code downtimeMicros} after its exit. */
-  public void requestStop(long downtimeMicros) {
-    if (incarnation == null || !incarnation.isAlive() || phases.getPhase() == Phase.STOP) {
-      return;
-    }
-    Incarnation stopping = incarnation;
-    // The exit waits for the end of the task that completes the stop.
-    Runnable exit =
-        () -> context.queue().scheduleAfter(0, () -> exitProcess(stopping, downtimeMicros));
-    phases.recordStopRequest();
-    stopping.submitCall(
-        node ->
-            node.stopNode()
-                .whenComplete(
-                    (result, failure) -> {
-                      if (failure == null) {
-                        exit.run();
-                      } else {
-                        stopping.reportFailure(failure);
-                      }
-                    }));
-  }
-
-  private void exitProcess(Incarnation stopping, long downtimeMicros) {
-    String problem = stopping.getPendingRequests().describeOldest();
-    if (stopping.isAlive() && problem != null) {
-      handleFailure(
-          Event.FailureKind.STALLED, new FailureCause(problem + " before its stop ended", problem));
-    } else if (stopping.isAlive()) {
-      DiskState state = stopping.endProcess();
-      recorder.getStatistics().noteSituation(Situation.CLEAN_STOP, true);
-      recordEvent(new Event.Crashed(false));
-      scheduleRestart(
-          state.createImage(DiskModel.PROCESS, storage.getLossAtStop()), downtimeMicros);
-    }
-  }
-
-  /**
-   * Crashes the node if it is running; {@code address} is the call that it was about to make, or
-   * null.
-   */
-  void crashProcess(FaultEffect effect, @Nullable CallAddress address, int armingStep) {
-    if (incarnation == null || !incarnation.isAlive()) {
-      return;
-    }
-    boolean powerLoss = effect.kind() == FaultKind.POWER_LOSS;
-    DiskModel model = context.scenario().settings().getDiskModel(effect.kind());
-    recorder
-        .getStatistics()
-        .noteCrash(
-            id,
-            address == null ? phases.getPhase() : address.phase(),
-            effect.kind(),
-            storage.getPreviousFault());
-    recorder
-        .getStatistics()
-        .noteSituation(Situation.CRASH_IN_STOP, phases.getPhase() == Phase.STOP);
-    DiskState state = incarnation.endProcess();
-    cluster.reportFault(new InjectedFault(id, address, effect, armingStep, state));
-    recordEvent(new Event.Crashed(powerLoss));
-    storage.setPreviousFault(effect.kind());
-    // Damage may legally stop a quorum for good; before the first saved entry, the run would then
-    // test nothing.
-    if (model == DiskModel.CORRUPT && recorder.getValidator().getSavedIndex() == 0) {
-      model = DiskModel.LINUX;
-    }
-    corrupted |= model == DiskModel.CORRUPT;
-    scheduleRestart(storage.createImage(state, model, effect.loss()), effect.downtimeMicros());
-  }
-
-  /** Kills the node's process if it is running, whatever the masks. */
-  public void killProcess() {
-    crashProcess(FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL), null, -1);
-  }
-
   /** Returns whether a mask cancels the crashes and clean stops of the current incarnation. */
   public boolean isRestartMasked() {
     return storage.isRestartMasked(incarnationNumber);
@@ -216,45 +135,13 @@ public final class ClusterNode implements IncarnationHost {
 
   /** Cuts the power; the node restarts on {@code replacement}. */
   void replaceDisk(DiskImage replacement, Event.DiskOrigin origin) {
-    crashProcess(FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL), null, -1);
+    exits.crashProcess(FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL), null, -1);
     disk.replaceImage(replacement, origin);
-  }
-
-  private void scheduleRestart(DiskImage nextImage, long downtimeMicros) {
-    disk.setImage(nextImage);
-    cluster.updateLeader();
-    int endedNumber = incarnationNumber;
-    context
-        .queue()
-        .scheduleAfter(
-            downtimeMicros,
-            () -> {
-              if (incarnationNumber == endedNumber) {
-                start();
-              }
-            });
   }
 
   @Override
   public void handleFailure(Event.FailureKind kind, FailureCause cause) {
-    DiskState state = Objects.requireNonNull(incarnation).endProcess();
-    cluster.reportFailure(cause);
-    recorder.getListener().onFailure(id, cause);
-    boolean ioFault = storage.hasIoFault();
-    boolean recoveryOverdue =
-        kind == Event.FailureKind.STALLED
-            && wasIoErrorInjected()
-            && !isStallExcusedSince(
-                context.queue().getNowMicros() - context.getLivenessBoundMicros());
-    boolean excused =
-        kind != Event.FailureKind.LEAKED && ((ioFault && !recoveryOverdue) || corrupted);
-    excused |= context.scenario().masks().contains(Mask.createAllowedFailure(cause.site()));
-    recordEvent(new Event.Failed(kind, cause.reason(), excused));
-    // A node that stopped on damaged data needs an operator.
-    retired = corrupted && !ioFault;
-    scheduleRestart(
-        state.createImage(DiskModel.PROCESS, storage.getLossAtStop()),
-        Durations.toMicros(FaultEffect.DEFAULT_DOWNTIME));
+    exits.handleFailure(Objects.requireNonNull(incarnation), kind, cause);
   }
 
   @Override
@@ -371,6 +258,14 @@ public final class ClusterNode implements IncarnationHost {
     return wallClockOffsetMillis;
   }
 
+  public NodeExits getExits() {
+    return exits;
+  }
+
+  PhaseTracker getPhases() {
+    return phases;
+  }
+
   public Deployment getDeployment() {
     return deployment;
   }
@@ -435,14 +330,6 @@ public final class ClusterNode implements IncarnationHost {
   public boolean hasRequestTimeouts() {
     Incarnation running = findIncarnation();
     return running != null && runningTarget.hasRequestTimeouts(running.getSettings());
-  }
-
-  public void markCorrupted() {
-    corrupted = true;
-  }
-
-  public boolean isCorrupted() {
-    return corrupted;
   }
 
   /** Returns the term in which the node claims to lead, or 0. */

@@ -62,7 +62,7 @@ public final class DiskFaults {
           DiskEdits.deleteRandomFile(
               node.getDisk().getLatestCopy(), context.createRandom("lost-file", 0)),
           Event.DiskOrigin.ROLLED_BACK);
-      node.markCorrupted();
+      node.getExits().markCorrupted();
     }
   }
 

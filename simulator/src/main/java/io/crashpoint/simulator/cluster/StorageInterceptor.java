@@ -113,7 +113,10 @@ final class StorageInterceptor {
     }
     IoFault error = injection == null ? null : injection.effect().kind().getIoFault();
     if (injection != null && injection.effect().kind().isCrash()) {
-      cluster.getNode(nodeId).crashProcess(injection.effect(), address, injection.armingStep());
+      cluster
+          .getNode(nodeId)
+          .getExits()
+          .crashProcess(injection.effect(), address, injection.armingStep());
       cluster.crashNodes(injection.effect().peers(), injection.effect());
       return null;
     }

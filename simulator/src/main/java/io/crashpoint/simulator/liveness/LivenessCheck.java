@@ -212,7 +212,7 @@ public final class LivenessCheck {
     if (NodeSet.contains(getMembers(validator), node.getId())) {
       clients.callLeader(false);
     } else if (node.getRunningTarget().getCapabilities().contains(Capability.CLEAN_STOP)) {
-      node.requestStop(0);
+      node.getExits().requestStop(0);
     }
   }
 

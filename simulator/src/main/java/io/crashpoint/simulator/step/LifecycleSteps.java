@@ -95,7 +95,7 @@ final class LifecycleSteps {
     if (!damaged) {
       return "no running node had a synced file";
     }
-    cluster.getNodes().forEach(ClusterNode::markCorrupted);
+    cluster.getNodes().forEach(node -> node.getExits().markCorrupted());
     return null;
   }
 
@@ -121,7 +121,7 @@ final class LifecycleSteps {
     for (ClusterNode node : Objects.requireNonNull(nodesBySupport.get(true))) {
       int incarnationNumber = node.getIncarnationNumber();
       exits.add(() -> !node.isRunning() || node.getIncarnationNumber() != incarnationNumber);
-      node.requestStop(Durations.toMicros(step.downtime()));
+      node.getExits().requestStop(Durations.toMicros(step.downtime()));
     }
     return !step.awaited()
             || context
@@ -144,7 +144,7 @@ final class LifecycleSteps {
     for (ClusterNode node : listMachines(rolling ? selector : Nodes.ALL)) {
       node.getDeployment().upgradeBuild();
       if (!rolling && node.getRunningTarget() != target) {
-        node.killProcess();
+        node.getExits().killProcess();
       }
     }
     return null;

@@ -1,0 +1,172 @@
+package io.crashpoint.simulator.cluster;
+
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.disk.device.DiskState;
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Durations;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Mask;
+import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.simulator.fault.InjectedFault;
+import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.node.Incarnation;
+import io.crashpoint.simulator.recording.Recorder;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.trace.Event;
+import org.jspecify.annotations.Nullable;
+
+/** Ends a node's incarnations by a clean stop, a crash or a failure, and schedules each restart. */
+public final class NodeExits {
+  private final Cluster cluster;
+  private final RunContext context;
+  private final Recorder recorder;
+  private final ClusterNode node;
+  private final StorageInterceptor storage;
+  private boolean corrupted;
+  private boolean retired;
+
+  NodeExits(
+      Cluster cluster,
+      RunContext context,
+      Recorder recorder,
+      ClusterNode node,
+      StorageInterceptor storage) {
+    this.cluster = cluster;
+    this.context = context;
+    this.recorder = recorder;
+    this.node = node;
+    this.storage = storage;
+  }
+
+  /** Asks a running node for a clean stop; it restarts {@code downtimeMicros} after its exit. */
+  public void requestStop(long downtimeMicros) {
+    Incarnation stopping = node.findIncarnation();
+    if (stopping == null || node.getPhases().getPhase() == Phase.STOP) {
+      return;
+    }
+    // The exit waits for the end of the task that completes the stop.
+    Runnable exit =
+        () -> context.queue().scheduleAfter(0, () -> exitProcess(stopping, downtimeMicros));
+    node.getPhases().recordStopRequest();
+    stopping.submitCall(
+        targetNode ->
+            targetNode
+                .stopNode()
+                .whenComplete(
+                    (result, failure) -> {
+                      if (failure == null) {
+                        exit.run();
+                      } else {
+                        stopping.reportFailure(failure);
+                      }
+                    }));
+  }
+
+  private void exitProcess(Incarnation stopping, long downtimeMicros) {
+    String problem = stopping.getPendingRequests().describeOldest();
+    if (stopping.isAlive() && problem != null) {
+      handleFailure(
+          stopping,
+          Event.FailureKind.STALLED,
+          new FailureCause(problem + " before its stop ended", problem));
+    } else if (stopping.isAlive()) {
+      DiskState state = stopping.endProcess();
+      recorder.getStatistics().noteSituation(Situation.CLEAN_STOP, true);
+      node.recordEvent(new Event.Crashed(false));
+      scheduleRestart(
+          state.createImage(DiskModel.PROCESS, storage.getLossAtStop()), downtimeMicros);
+    }
+  }
+
+  /**
+   * Crashes the node if it is running; {@code address} is the call that it was about to make, or
+   * null.
+   */
+  void crashProcess(FaultEffect effect, @Nullable CallAddress address, int armingStep) {
+    Incarnation incarnation = node.findIncarnation();
+    if (incarnation == null) {
+      return;
+    }
+    boolean powerLoss = effect.kind() == FaultKind.POWER_LOSS;
+    DiskModel model = context.scenario().settings().getDiskModel(effect.kind());
+    recorder
+        .getStatistics()
+        .noteCrash(
+            node.getId(),
+            address == null ? node.getPhases().getPhase() : address.phase(),
+            effect.kind(),
+            storage.getPreviousFault());
+    recorder
+        .getStatistics()
+        .noteSituation(Situation.CRASH_IN_STOP, node.getPhases().getPhase() == Phase.STOP);
+    DiskState state = incarnation.endProcess();
+    cluster.reportFault(new InjectedFault(node.getId(), address, effect, armingStep, state));
+    node.recordEvent(new Event.Crashed(powerLoss));
+    storage.setPreviousFault(effect.kind());
+    // Damage may legally stop a quorum for good; before the first saved entry, the run would then
+    // test nothing.
+    if (model == DiskModel.CORRUPT && recorder.getValidator().getSavedIndex() == 0) {
+      model = DiskModel.LINUX;
+    }
+    corrupted |= model == DiskModel.CORRUPT;
+    scheduleRestart(storage.createImage(state, model, effect.loss()), effect.downtimeMicros());
+  }
+
+  /** Kills the node's process if it is running, whatever the masks. */
+  public void killProcess() {
+    crashProcess(FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL), null, -1);
+  }
+
+  void handleFailure(Incarnation failed, Event.FailureKind kind, FailureCause cause) {
+    DiskState state = failed.endProcess();
+    cluster.reportFailure(cause);
+    recorder.getListener().onFailure(node.getId(), cause);
+    boolean ioFault = storage.hasIoFault();
+    boolean recoveryOverdue =
+        kind == Event.FailureKind.STALLED
+            && node.wasIoErrorInjected()
+            && !node.isStallExcusedSince(
+                context.queue().getNowMicros() - context.getLivenessBoundMicros());
+    boolean excused =
+        kind != Event.FailureKind.LEAKED && ((ioFault && !recoveryOverdue) || corrupted);
+    excused |= context.scenario().masks().contains(Mask.createAllowedFailure(cause.site()));
+    node.recordEvent(new Event.Failed(kind, cause.reason(), excused));
+    // A node that stopped on damaged data needs an operator.
+    retired = corrupted && !ioFault;
+    scheduleRestart(
+        state.createImage(DiskModel.PROCESS, storage.getLossAtStop()),
+        Durations.toMicros(FaultEffect.DEFAULT_DOWNTIME));
+  }
+
+  private void scheduleRestart(DiskImage nextImage, long downtimeMicros) {
+    node.getDisk().setImage(nextImage);
+    cluster.updateLeader();
+    int endedNumber = node.getIncarnationNumber();
+    context
+        .queue()
+        .scheduleAfter(
+            downtimeMicros,
+            () -> {
+              if (node.getIncarnationNumber() == endedNumber) {
+                node.start();
+              }
+            });
+  }
+
+  public void markCorrupted() {
+    corrupted = true;
+  }
+
+  public boolean isCorrupted() {
+    return corrupted;
+  }
+
+  /** Returns whether the node stopped on damaged data, and so never restarts. */
+  boolean isRetired() {
+    return retired;
+  }
+}
