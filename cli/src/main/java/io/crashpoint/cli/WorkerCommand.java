@@ -72,7 +72,8 @@ final class WorkerCommand implements Callable<Integer> {
         .matches("(?s).*\\+Use\\w+GC.*")) {
       jvmOptions.add("-XX:+UseParallelGC");
     }
-    jvmOptions.addAll(javaOptions);
+    jvmOptions.addAll(ProcessSupervisor.listUserOptions());
+jvmOptions.addAll(javaOptions);
     try (StopSignal stopSignal = new StopSignal()) {
       Worker.runWorker(
           new WorkerSettings(

@@ -77,7 +77,7 @@ public final class ProcessSupervisor implements AutoCloseable {
 
   /**
    * Returns the command that runs {@code mainClass} with this JVM, its tuning options and class
-   * path, and JAVA_OPTS.
+   * path, and JAVA_OPTS, which override {@code jvmOptions} unless that list places them itself.
    */
   public static List<String> createJavaCommand(
       List<String> jvmOptions, String mainClass, List<String> arguments) {
@@ -87,12 +87,15 @@ public final class ProcessSupervisor implements AutoCloseable {
         .filter(TUNING_OPTION.asMatchPredicate())
         .forEach(command::add);
     command.addAll(jvmOptions);
-    Arrays.stream(System.getenv().getOrDefault("JAVA_OPTS", "").split("\\s+"))
-        .filter(option -> !option.isEmpty())
-        .forEach(command::add);
+    listUserOptions().stream().filter(option -> !jvmOptions.contains(option)).forEach(command::add);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
     command.addAll(arguments);
     return command;
+  }
+
+  /** Returns the options in JAVA_OPTS. */
+  public static List<String> listUserOptions() {
+    return Arrays.stream(System.getenv().getOrDefault("JAVA_OPTS", "").split("\\s+")).filter(option -> !option.isEmpty()).toList();
   }
 
   /** Makes this process exit soon after its supervisor is killed, if it has a supervisor. */
