@@ -77,3 +77,7 @@ K1 still has three further ids, each for an error in the recovery that then ente
 An independent check repeated the first pair with the output directory kept, and got exit status 0. Nine runs passed on the first build, but for each
 some variant made the crashed node a candidate, and so showed the old bug. Variants exist only to excuse a shifted schedule, and these traces were equal
 up to the violation. Such a run is now a proof by itself. A prototype of the rule proved nothing in 1,607 violating runs of two mutants under three legal edits.
+
+The same pair with a legal edit that shifts every run still passed. Counting the failing variants separates them: 11 to 18 on the first build against
+79 to 89 on the new one. With the legal edit alone, the counts were 63 and 63, 52 and 51, and 64 and 76. An excess of 36 is now a proof. The price is up to 64
+attributions for each tested run, where one sufficed. This was measured on that pair only, and nobody else has checked it.

@@ -30,24 +30,32 @@ import java.util.stream.Stream;
 /**
  * Decides whether the runs with one signature show a bug that an earlier build does not have. That
  * a run passes there proves little, because any edit can shift its schedule; the proof is a run
- * that is not shifted, or a shrunk run of which no variant fails there. Shrinking is costly, so one
- * run stands for each {@link Cause#context} that the earlier build has not shown.
+ * that is not shifted, or a shrunk run of which no variant, or far fewer variants, fail there.
+ * Shrinking is costly, so one run stands for each {@link Cause#context} that the earlier build has
+ * not shown.
  */
 final class BuildComparison {
   private static final int SHORTEST_RUN_COUNT = 3;
   private static final int VARIANT_COUNT = 100;
+
+  /**
+   * Over five standard deviations of the difference between two counts with equal probabilities.
+   */
+  private static final int MIN_EXCESS_COUNT = 36;
 
   /** {@code example} is the one of {@code runs} that proves it. */
   record NewBug(RunFinding example, List<ViolatingRuns.Run> runs) {}
 
   private final Campaign campaign;
   private final RunExecutor executor;
+  private final Build build;
   private final Build earlier;
   private final String findingId;
 
   BuildComparison(Campaign campaign, Build build, Build earlier, String findingId) {
     this.campaign = campaign;
     executor = new RunExecutor(campaign, build.target());
+    this.build = build;
     this.earlier = earlier;
     this.findingId = findingId;
   }
@@ -185,7 +193,12 @@ final class BuildComparison {
                         scenario,
                         Simulation.runScenario(target, scenario, RunListener.NONE))
                     .equals(Optional.of(run.context())));
-    return !isShown(earlier, ConfigReader.parse(findingId, shrunk.formatFile(campaign)), findingId);
+    CampaignConfig finding = ConfigReader.parse(findingId, shrunk.formatFile(campaign));
+    long earlierCount = countShown(earlier, finding, findingId, VARIANT_COUNT - MIN_EXCESS_COUNT);
+    long requiredCount = earlierCount + MIN_EXCESS_COUNT;
+    return earlierCount == 0
+        || (requiredCount < VARIANT_COUNT
+            && countShown(build, finding, findingId, requiredCount) == requiredCount);
   }
 
   /**
@@ -193,16 +206,23 @@ final class BuildComparison {
    * tested}.
    */
   static boolean isShown(Build tested, CampaignConfig finding, String findingId) {
+    return countShown(tested, finding, findingId, 1) > 0;
+  }
+
+  private static long countShown(
+      Build tested, CampaignConfig finding, String findingId, long maxCount) {
     try {
       RecordedScenario recorded = new RecordedScenario(tested, finding, "baseline");
       ScenarioVariants variants = new ScenarioVariants(recorded);
       return Stream.concat(
               Stream.of(recorded.createScenario(recorded.getSchedule())),
               Stream.generate(variants::drawVariant).limit(VARIANT_COUNT))
-          .anyMatch(scenario -> Attributor.showsCause(tested.target(), scenario, findingId));
+          .filter(scenario -> Attributor.showsCause(tested.target(), scenario, findingId))
+          .limit(maxCount)
+          .count();
     } catch (IllegalArgumentException | IllegalStateException exception) {
       // A scenario that cannot run, such as one with an unknown setting, shows no known bug.
-      return false;
+      return 0;
     }
   }
 }

@@ -73,7 +73,7 @@ final class WorkerCommand implements Callable<Integer> {
       jvmOptions.add("-XX:+UseParallelGC");
     }
     jvmOptions.addAll(ProcessSupervisor.listUserOptions());
-jvmOptions.addAll(javaOptions);
+    jvmOptions.addAll(javaOptions);
     try (StopSignal stopSignal = new StopSignal()) {
       Worker.runWorker(
           new WorkerSettings(

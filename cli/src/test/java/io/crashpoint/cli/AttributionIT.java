@@ -78,6 +78,23 @@ class AttributionIT {
   }
 
   @Test
+  void aNewBugIsNotMutedThoughAnotherEditShiftsItsRuns() throws IOException {
+    String campaign = "runs: 90\n";
+    Path oldBug = Launcher.buildMutant("self-vote-not-durable");
+    Path edited =
+        Launcher.buildMutant(
+            "self-vote-not-durable",
+            "../cli/src/test/resources/vote-for-peer-not-recovered",
+            "legal/leader-syncs-before-sending");
+    String muted =
+        campaign + formatMutes(runCampaign(campaign, oldBug, "night", 1, "--seed", 1553));
+
+    assertThat(runCampaign(muted, edited, "night", 1, "--seed", 2772))
+        .map(finding -> finding.get("muted").asBoolean())
+        .containsExactlyInAnyOrder(true, false);
+  }
+
+  @Test
   void aNewBugWithAMutedSymptomIsNeitherMutedNorOngoing() throws IOException {
     Path oldBug = Launcher.buildMutant("ack-before-log-sync");
     List<JsonNode> known = runCampaign(CAMPAIGN, oldBug, "first", 1);

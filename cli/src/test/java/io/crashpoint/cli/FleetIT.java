@@ -216,14 +216,28 @@ final class FleetIT {
         cluster: {voters: 3, spares: 0}
         steps: [elect: A, write: 5, snapshot: A, write: 5, snapshot: B, write: 500]
         """);
-    Process worker = fleet.startCommand("worker", "worker", "--threads", 8, "--java-option=-Xmx600M", "--coordinator", fleet.getUrls());
+    Process worker =
+        fleet.startCommand(
+            "worker",
+            "worker",
+            "--threads",
+            8,
+            "--java-option=-Xmx600M",
+            "--coordinator",
+            fleet.getUrls());
     fleet
         .getLauncher()
         .runCommand("check", "large.yaml", "--threads", 1, "--coordinator", fleet.getUrls())
         .assertStatus(0);
     assertThat(fleet.readLog("worker")).doesNotContain("OutOfMemoryError");
     // The JVM takes the last value, so --java-option must follow JAVA_OPTS.
-    assertThat(worker.children().findFirst().flatMap(executor -> executor.info().commandLine()).orElseThrow()).containsSubsequence("-Xmx600m", "-Xmx600M");
+    assertThat(
+            worker
+                .children()
+                .findFirst()
+                .flatMap(executor -> executor.info().commandLine())
+                .orElseThrow())
+        .containsSubsequence("-Xmx600m", "-Xmx600M");
   }
 
   @Test

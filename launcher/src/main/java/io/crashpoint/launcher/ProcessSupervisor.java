@@ -95,7 +95,9 @@ public final class ProcessSupervisor implements AutoCloseable {
 
   /** Returns the options in JAVA_OPTS. */
   public static List<String> listUserOptions() {
-    return Arrays.stream(System.getenv().getOrDefault("JAVA_OPTS", "").split("\\s+")).filter(option -> !option.isEmpty()).toList();
+    return Arrays.stream(System.getenv().getOrDefault("JAVA_OPTS", "").split("\\s+"))
+        .filter(option -> !option.isEmpty())
+        .toList();
   }
 
   /** Makes this process exit soon after its supervisor is killed, if it has a supervisor. */
