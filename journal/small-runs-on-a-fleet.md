@@ -79,3 +79,10 @@ Publishing rounds and saving the page now have a thread of their own, so the pla
 With it, `benchmarks/fleet-load` stored 84,000 to 108,000 results a second on one machine, which is not comparable with the 70,000 above.
 Results stopped after 578 s. Three copies of the ledger shared one disk, which had 33 GB free three minutes earlier, so it may have filled; the logs were not examined
 before the benchmark deleted them. The client read only 60,000 results a second.
+
+## The slow runs are cold runs
+
+In one warm JVM, 39,524 default runs took 15 ms on average. Six took over 1.6 s, and none over 2.9 s; five of those had a 2 GiB snapshot. One of them
+takes 7 to 11 CPU seconds in a new JVM on one core. Each of 200 workers meets its first such run cold, so that explains a part of the 20 to 40 s; the rest is not explained.
+By calculation, an open share of 60% after 30,000 runs would shorten the ramp by about two minutes, and would double the delay of feedback in
+every longer campaign. That is little gain for a night of hours, so it was not built.
