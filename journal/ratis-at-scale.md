@@ -87,3 +87,9 @@ two changes in a row and a group of two. A liveness check with a minority down w
 
 RATIS-2001 and RATIS-2605 give the same `wrong-apply` finding, and only a build with one fix tells which one the shrunk run shows.
 That is why `score` has its control. The builds hold model-written fixes of one to three lines, and are not committed.
+
+## An open case
+
+In `check --target ratis --runs 20000 --seed 2031` at commit fe1a3ca, run 10,169 is inconclusive: a probe's violation did not recur with the same two crashes in the
+whole cluster. The result does not keep the probe's violation, which is the first thing to add. Three such campaigns beside the whole test suite then exhausted
+the machine's memory while two of them were shrinking on 20 threads each, so none has a report.
