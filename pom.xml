@@ -30,6 +30,7 @@
     <module>sandbox</module>
     <module>simulator</module>
     <module>explorer</module>
+    <module>task</module>
     <module>ledger</module>
     <module>report</module>
     <module>campaign</module>
@@ -95,6 +96,11 @@
       <dependency>
         <groupId>io.crashpoint</groupId>
         <artifactId>crashpoint-explorer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.crashpoint</groupId>
+        <artifactId>crashpoint-task</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

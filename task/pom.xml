@@ -1,0 +1,13 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.crashpoint</groupId>
+    <artifactId>crashpoint-parent</artifactId>
+    <version>0.2.0</version>
+  </parent>
+
+  <artifactId>crashpoint-task</artifactId>
+  <description>The contract between a campaign and what executes its tasks</description>
+</project>
