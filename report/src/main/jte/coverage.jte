@@ -38,9 +38,9 @@
     </svg>
   </section>
 @endif
-<h2>Situations <span class="note">${Situation.values().length - report.listUnreachedSituations().size()} of ${Situation.values().length} reached</span></h2>
+<h2>Situations <span class="note">${Situation.listGoals().size() - report.listUnreachedSituations().size()} of ${Situation.listGoals().size()} reached</span></h2>
 <section id="situations">
-  @for(Situation situation : Situation.values())
+  @for(Situation situation : Situation.listGoals())
     !{long count = totals.getReachCount(situation);}
     !{long minimum = TotalsChecks.computeMinimum(report.campaign().config(), totals, situation);}
     <div class="${count < minimum ? "required" : count == 0 ? "unreached" : "reached"}">${formatName(situation)}
@@ -48,6 +48,9 @@
       @if(count > 0)<span class="share" style="width: ${100 * count / totals.getCompletedCount()}%"></span>@endif</div>
   @endfor
 </section>
+@if(!report.describeExcuses().isEmpty())
+  <p class="note">Excuses: ${String.join(", ", report.describeExcuses())}.</p>
+@endif
 @if(report.coverageGaps() != null)
   <h2>Library coverage</h2>
   <section class="card" id="library-coverage">

@@ -143,7 +143,7 @@ public record CampaignReport(
     phrases.add(
         listUnreachedSituations().size()
             + " of "
-            + Situation.values().length
+            + Situation.listGoals().size()
             + " situations never reached");
     if (coverageGaps != null) {
       coverageGaps
@@ -162,9 +162,21 @@ public record CampaignReport(
 
   /** Returns the names of the situations that no run reached. */
   public List<String> listUnreachedSituations() {
-    return Arrays.stream(Situation.values())
+    return Situation.listGoals().stream()
         .filter(situation -> totals.getReachCount(situation) == 0)
         .map(ValueType::formatName)
+        .toList();
+  }
+
+  /** Returns, for each kind of excuse that was used, its name and the number of such runs. */
+  public List<String> describeExcuses() {
+    return Arrays.stream(Situation.values())
+        .filter(situation -> situation.isExcuse() && totals.getReachCount(situation) > 0)
+        .map(
+            situation ->
+                ValueType.formatName(situation)
+                    + " in "
+                    + Formats.formatCount(totals.getReachCount(situation), "run"))
         .toList();
   }
 }

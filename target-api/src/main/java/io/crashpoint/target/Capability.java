@@ -60,5 +60,11 @@ public enum Capability {
    * A node that does not stop after a failed call recovers without a restart. Otherwise the error
    * excuses a stall for the rest of that incarnation.
    */
-  PROGRESS_AFTER_IO_ERROR
+  PROGRESS_AFTER_IO_ERROR,
+  /** A leader leaves a committed joint configuration without a further request to do so. */
+  AUTOMATIC_JOINT_EXIT,
+  /** Once faults have ended, a member closes every descriptor of a file that it has deleted. */
+  CLOSES_DELETED_FILES,
+  /** Any earlier message may arrive again, also after a restart of its sender or its receiver. */
+  STALE_MESSAGES
 }

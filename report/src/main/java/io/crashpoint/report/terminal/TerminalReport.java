@@ -77,6 +77,9 @@ public final class TerminalReport {
             + (report.campaign().config().getStrategy() == Strategy.RECOVERED_STATE
                 ? "; " + Formats.formatCount(totals.getRecoveredStateCount(), "recovered state")
                 : ""));
+    if (!report.describeExcuses().isEmpty()) {
+      lines.add(formatLine("excuses", String.join(", ", report.describeExcuses())));
+    }
     // A script reaches only what it was written for, and a campaign that found a bug may have
     // stopped early.
     List<String> unreached = report.listUnreachedSituations();
@@ -86,7 +89,7 @@ public final class TerminalReport {
       lines.add(
           "never reached "
               + (unreached.isEmpty()
-                  ? "none of " + Situation.values().length + " situations"
+                  ? "none of " + Situation.listGoals().size() + " situations"
                   : String.join(", ", unreached)));
     }
     lines.add(

@@ -1,5 +1,8 @@
 package io.crashpoint.scenario.config;
 
+import java.util.Arrays;
+import java.util.List;
+
 /** A situation that a run may reach. A campaign counts the runs that reach each. */
 public enum Situation {
   FIVE_VOTERS,
@@ -40,11 +43,29 @@ public enum Situation {
   MIXED_BUILDS,
   FULL_DISK,
   DESCRIPTOR_LIMIT,
-  FAULT_CYCLE;
+  FAULT_CYCLE,
+  EXCUSED_BY_INJECTED_ERROR,
+  EXCUSED_BY_DAMAGE,
+  EXCUSED_BY_LOST_DISK,
+  EXCUSED_BY_MASK,
+  EXCUSED_LIVELOCK;
 
-  /** Returns whether only a target's capability or an earlier build makes it reachable. */
+  /** Returns the situations that a campaign aims to reach: all but the excuses. */
+  public static List<Situation> listGoals() {
+    return Arrays.stream(values()).filter(situation -> !situation.isExcuse()).toList();
+  }
+
+  /** Returns whether it means that a fault or a mask excused a failure or a lack of progress. */
+  public boolean isExcuse() {
+    return name().startsWith("EXCUSED_");
+  }
+
+  /**
+   * Returns whether only a target's capability or behaviour, or an earlier build, makes it
+   * reachable.
+   */
   public boolean isOptional() {
-    return compareTo(CLEAN_STOP) >= 0 && compareTo(FAULT_CYCLE) <= 0;
+    return compareTo(CLEAN_STOP) >= 0 && compareTo(EXCUSED_LIVELOCK) <= 0;
   }
 
   /** Returns this situation's bit in a set of situations. */

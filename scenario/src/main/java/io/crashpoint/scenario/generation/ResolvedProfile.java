@@ -45,6 +45,7 @@ record ResolvedProfile(
       Map.ofEntries(
           Map.entry(Setting.FOREIGN_FILES, Set.of(Capability.FOREIGN_FILES)),
           Map.entry(Setting.SHORT_READS, Set.of(Capability.SHORT_READS)),
+          Map.entry(Setting.REPLAY_PERCENT, Set.of(Capability.STALE_MESSAGES)),
           Map.entry(Setting.IO_ERRORS, Set.of(Capability.IO_ERROR_HANDLING)),
           Map.entry(Setting.RESOURCE_LIMITS, Set.of(Capability.IO_ERROR_HANDLING)),
           Map.entry(Setting.LOST_DISK_PERCENT, Set.of(Capability.LOST_DISK_RECOVERY)),

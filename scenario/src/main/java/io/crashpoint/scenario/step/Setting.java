@@ -420,6 +420,13 @@ public final class Setting<T> {
           "false | false false false false false false false true | false",
           "A read of over 512 bytes returns only half of them, as a network file system may, if the target supports it.");
 
+  public static final Setting<Long> REPLAY_PERCENT =
+      new Setting<>(
+          "network.replay_percent",
+          PERCENT,
+          "0 | 0 0 50 | 0",
+          "Share of restarts after whose recovery old messages of every kind, to and from the node, arrive again, if the target supports it.");
+
   private final int index;
   private final String key;
   private final ValueType<T> type;

@@ -68,8 +68,8 @@ public final class LoadCheck {
    */
   public void checkProgress(long requestedVoters) {
     long voters = context.getClaimLevel().includes(ClaimLevel.VOTERS) ? requestedVoters : 0;
-    if (cluster.isAnyNodeCorrupted()) {
-      return; // Damaged data may legally keep a node down, and with it a quorum.
+    if (cluster.excuseStallByDamage()) {
+      return;
     }
     LivenessCheck liveness = new LivenessCheck(context, cluster, clients, recorder);
     liveness.endFaults();

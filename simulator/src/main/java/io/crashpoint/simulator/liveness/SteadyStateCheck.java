@@ -69,7 +69,7 @@ public final class SteadyStateCheck {
     }
     requireVoterRemoval();
     long followers = getFollowers();
-    if (followers != 0 && hasCapability(Capability.LEADERSHIP_TRANSFER)) {
+    if (followers != 0 && cluster.hasCapability(Capability.LEADERSHIP_TRANSFER)) {
       requireTransfer(
           context
               .createRandom("successor", 0)
@@ -142,9 +142,10 @@ public final class SteadyStateCheck {
   /** Unlike an addition, a removal has no catch-up that a library may abandon. */
   private void requireVoterRemoval() {
     long previousVoters = cluster.getSavedVoters();
-    int minimumCount = hasCapability(Capability.SMALL_GROUPS) ? 2 : 3;
+    int minimumCount = cluster.hasCapability(Capability.SMALL_GROUPS) ? 2 : 3;
     if (!context.getClaimLevel().includes(ClaimLevel.VOTERS)
-        || !hasCapability(Capability.REJOIN_AFTER_REMOVAL) // A later step may name the node.
+        || !cluster.hasCapability(
+            Capability.REJOIN_AFTER_REMOVAL) // A later step may name the node.
         || Long.bitCount(previousVoters) <= minimumCount) {
       return;
     }
@@ -175,12 +176,6 @@ public final class SteadyStateCheck {
 
   private long getFollowers() {
     return cluster.getSavedVoters() & ~cluster.resolveNodes(Nodes.LEADER);
-  }
-
-  /** Some nodes may still run an earlier build. */
-  private boolean hasCapability(Capability capability) {
-    return cluster.getNodes().stream()
-        .allMatch(node -> node.getRunningTarget().getCapabilities().contains(capability));
   }
 
   /** Runs {@code request} in each election timeout. After a fault, nothing more is required. */

@@ -8,12 +8,18 @@ import java.util.regex.Pattern;
  *
  * @param site the exception's class and the library method that threw it, which groups findings
  * @param stack that of the root exception; empty without one
+ * @param namesInjectedError whether the exception, or one that it wraps, has the message of an
+ *     injected error
  */
-public record FailureCause(String reason, String site, List<StackTraceElement> stack) {
+public record FailureCause(
+    String reason, String site, List<StackTraceElement> stack, boolean namesInjectedError) {
+  /** The message of the exception that is injected into a state machine. */
+  public static final String STATE_MACHINE_ERROR = "injected failure of the state machine";
+
   private static final Pattern LAMBDA_NAME = Pattern.compile("^lambda\\$(.*)\\$[0-9]+$");
 
   public FailureCause(String reason, String site) {
-    this(reason, site, List.of());
+    this(reason, site, List.of(), false);
   }
 
   public FailureCause {
@@ -24,7 +30,10 @@ public record FailureCause(String reason, String site, List<StackTraceElement> s
   /** Returns this failure with the site and stack of the earlier {@code cause}. */
   FailureCause addExplanation(String relation, FailureCause cause) {
     return new FailureCause(
-        reason + "; " + relation + " " + cause.reason, "earlier " + cause.site, cause.stack);
+        reason + "; " + relation + " " + cause.reason,
+        "earlier " + cause.site,
+        cause.stack,
+        namesInjectedError || cause.namesInjectedError);
   }
 
   /** Returns a frame such as "Log.append(Log.java:12)". */

@@ -29,6 +29,11 @@ final class FailureClassifier {
   private static final Pattern HOST_PATH =
       Pattern.compile("/(var/)?tmp(/[^/]+)?|/(dev|etc|proc|sys)/.*");
 
+  private static final Pattern INJECTED_MESSAGES =
+      Pattern.compile(
+          "Input/output error|No space left on device|Too many open files|"
+              + FailureCause.STATE_MACHINE_ERROR);
+
   private static final int MAX_REASON_LENGTH = 500;
   private static final int MAX_CAUSE_DEPTH = 20;
   private static final int MAX_WORD_COUNT = 4;
@@ -194,7 +199,16 @@ final class FailureClassifier {
                     element ->
                         " in " + FailureCause.formatMethod(element) + extractWords(root, element))
                 .orElse(""),
-        List.of(root.getStackTrace()));
+        List.of(root.getStackTrace()),
+        namesInjectedError(exception));
+  }
+
+  /** A library may pass on only the text of an error, so the message identifies it. */
+  private static boolean namesInjectedError(Throwable exception) {
+    return listCauses(exception).stream()
+        .flatMap(cause -> Stream.concat(Stream.of(cause), Arrays.stream(cause.getSuppressed())))
+        .map(cause -> String.valueOf(cause.getMessage()))
+        .anyMatch(INJECTED_MESSAGES.asPredicate());
   }
 
   /**

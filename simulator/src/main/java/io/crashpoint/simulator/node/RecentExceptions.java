@@ -127,7 +127,10 @@ final class RecentExceptions {
                 failure.reason()
                     + "; thrown outside the library, at "
                     + FailureCause.formatFrame(frame))
-        .map(reason -> new FailureCause(reason, failure.site(), failure.stack()))
+        .map(
+            reason ->
+                new FailureCause(
+                    reason, failure.site(), failure.stack(), failure.namesInjectedError()))
         .orElse(failure);
   }
 

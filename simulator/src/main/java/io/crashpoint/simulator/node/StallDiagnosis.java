@@ -55,7 +55,8 @@ public final class StallDiagnosis {
                 new FailureCause(
                     FailureClassifier.formatStacks(waiters),
                     "wait in " + FailureCause.formatMethod(frame),
-                    frames))
+                    frames,
+                    false))
         .map(cause -> stall.addExplanation("a lock is never released:", cause));
   }
 }

@@ -71,8 +71,7 @@ final class ScriptMonitor {
         && !step.optional()
         && firstIncompleteStep == null
         && !cluster.getFaultInjector().hasSkippedStep()
-        // Damaged data may legally keep a node down, and with it a quorum.
-        && !cluster.isAnyNodeCorrupted()) {
+        && !cluster.excuseStallByDamage()) {
       firstIncompleteStep =
           "step " + (stepIndex + 1) + " (" + step.format() + ") did not complete: " + cause;
     }

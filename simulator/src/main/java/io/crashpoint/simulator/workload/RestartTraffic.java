@@ -2,13 +2,17 @@ package io.crashpoint.simulator.workload;
 
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.network.Network;
+import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.trace.Event;
 
 /**
  * Sends a client call and late messages to half of the nodes that have just restarted, which must
- * not serve them before their recovery ends.
+ * not serve them before their recovery ends. At the end of a recovery, it replays stale messages as
+ * {@code network.replay_percent} says.
  */
 public final class RestartTraffic {
   private static final int MAX_MESSAGE_COUNT = 3;
@@ -18,14 +22,31 @@ public final class RestartTraffic {
   private final Clients clients;
   private final RandomStream random;
 
-  public RestartTraffic(RunContext context, Network network, Clients clients) {
+  private RestartTraffic(RunContext context, Network network, Clients clients) {
     this.context = context;
     this.network = network;
     this.clients = clients;
     random = context.createRandom("restarts", 0);
   }
 
-  public void handleRestart(ClusterNode node) {
+  public static void attachToRun(
+      RunContext context, Cluster cluster, Clients clients, Recorder recorder) {
+    RestartTraffic traffic = new RestartTraffic(context, cluster.getNetwork(), clients);
+    cluster.setRestartListener(traffic::handleRestart);
+    long replayPercent = context.getSetting(Setting.REPLAY_PERCENT);
+    if (replayPercent > 0) {
+      recorder.addObserver(
+          (node, event) -> {
+            if (event instanceof Event.Recovered
+                && cluster.getNode(node).getIncarnationNumber() > 1
+                && traffic.random.drawPercent(replayPercent)) {
+              cluster.getNetwork().replayStalePackets(node);
+            }
+          });
+    }
+  }
+
+  private void handleRestart(ClusterNode node) {
     if (random.nextBoolean()) {
       long count = random.nextInt(MAX_MESSAGE_COUNT + 1);
       context

@@ -1,0 +1,97 @@
+package io.crashpoint.simulator.cluster;
+
+import io.crashpoint.disk.CallKind;
+import io.crashpoint.disk.StorageCall;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.Capability;
+import io.crashpoint.target.Target;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The errors that were injected into one incarnation, and the failures that they excuse.
+ *
+ * <p>An error always excuses a stop or an exception that names it. It excuses any other only until
+ * the node has outlived it: after a grace period, the node has synced a file and applied a command.
+ */
+final class InjectedErrors {
+  /** In election timeouts. A failure may pass through several tasks before the node stops. */
+  private static final int GRACE_PERIOD = 10;
+
+  private final RunContext context;
+
+  /** The time of the latest failed call, or -1. */
+  private long failedCallMicros = -1;
+
+  /** The file of a short write whose remainder has not been written. */
+  private @Nullable String shortWritePath;
+
+  /** The time of the latest failed call or short write. */
+  private long errorMicros;
+
+  private long syncMicros;
+  private long applyMicros;
+
+  InjectedErrors(RunContext context) {
+    this.context = context;
+  }
+
+  /** Records that a storage call or a call of the state machine throws. */
+  void recordFailedCall() {
+    errorMicros = context.queue().getNowMicros();
+    failedCallMicros = errorMicros;
+  }
+
+  void recordShortWrite(String path) {
+    errorMicros = context.queue().getNowMicros();
+    shortWritePath = path;
+  }
+
+  /** Records {@code call}, before any error that is injected into it. */
+  void recordCall(StorageCall call) {
+    if (call.kind() == CallKind.SYNC || call.kind() == CallKind.DATA_SYNC) {
+      syncMicros = context.queue().getNowMicros();
+    } else if (call.kind() == CallKind.WRITE && call.path().equals(shortWritePath)) {
+      shortWritePath = null;
+    }
+  }
+
+  void recordApply() {
+    applyMicros = context.queue().getNowMicros();
+  }
+
+  /** Returns whether a call failed at or after {@code startMicros}. */
+  boolean hasFailedCallSince(long startMicros) {
+    return failedCallMicros >= Math.max(0, startMicros);
+  }
+
+  /** Returns whether a call failed, or a short write is incomplete. */
+  boolean hasError() {
+    return failedCallMicros >= 0 || shortWritePath != null;
+  }
+
+  /**
+   * Returns whether an error excuses a stop or an exception with {@code cause}.
+   *
+   * @param blockedUntilMicros the end of the last pause, disk stall or slow call
+   */
+  boolean isStopExcused(FailureCause cause, long blockedUntilMicros) {
+    long graceEndMicros =
+        Math.max(errorMicros, blockedUntilMicros)
+            + context.getElectionTimeouts(GRACE_PERIOD)
+            + context.getMicros(Setting.DISK_STALL);
+    return hasError()
+        && (cause.namesInjectedError() || Math.min(syncMicros, applyMicros) <= graceEndMicros);
+  }
+
+  /**
+   * Returns whether an error excuses a stall. Only a restart cures that of a target which does not
+   * declare {@link Capability#PROGRESS_AFTER_IO_ERROR}.
+   */
+  boolean isStallExcused(Target target) {
+    return target.getCapabilities().contains(Capability.PROGRESS_AFTER_IO_ERROR)
+        ? hasFailedCallSince(context.queue().getNowMicros() - context.getLivenessBoundMicros())
+        : hasError();
+  }
+}
