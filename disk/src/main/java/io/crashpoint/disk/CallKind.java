@@ -14,7 +14,8 @@ public enum CallKind {
   DELETE(true),
   CREATE_DIRECTORY(true),
   LIST(false),
-  STAT(false);
+  STAT(false),
+  LINK(true);
 
   private final boolean isMutation;
 
@@ -25,5 +26,9 @@ public enum CallKind {
   /** Returns whether the call can change what a crash leaves, which includes the syncs. */
   public boolean isMutation() {
     return isMutation;
+  }
+
+  boolean canNeedSpace() {
+    return isMutation && this != DELETE && this != TRUNCATE;
   }
 }

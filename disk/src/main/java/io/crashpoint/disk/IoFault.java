@@ -4,11 +4,11 @@ package io.crashpoint.disk;
 public enum IoFault {
   /** The call throws; a write stores nothing. */
   EIO,
-  /** The call throws; a write first stores half of its bytes, rounded down. */
+  /** As {@link #EIO}, for a call that needs space. */
   ENOSPC,
   /** A write stores half of its bytes, rounded up, and returns that count. */
   SHORT_WRITE,
-  /** As {@link #ENOSPC}, but a write stores nothing. */
+  /** A write stores the bytes that fit in the capacity of the disk, and returns their count. */
   DISK_FULL,
   /** The call needs a descriptor, and throws because the process has none left. */
   EMFILE;
@@ -21,9 +21,13 @@ public enum IoFault {
     return switch (this) {
       case EIO -> kind != CallKind.STAT;
       case EMFILE -> kind == CallKind.OPEN || kind == CallKind.CREATE || kind == CallKind.LIST;
-      case ENOSPC, DISK_FULL ->
-          kind.isMutation() && kind != CallKind.DELETE && kind != CallKind.TRUNCATE;
-      case SHORT_WRITE -> kind == CallKind.WRITE;
+      case ENOSPC -> kind.canNeedSpace();
+      case SHORT_WRITE, DISK_FULL -> kind == CallKind.WRITE;
     };
+  }
+
+  /** Returns whether {@code call} can fail this way. */
+  public boolean isApplicableTo(StorageCall call) {
+    return this == ENOSPC ? call.needsSpace() : isApplicableTo(call.kind());
   }
 }

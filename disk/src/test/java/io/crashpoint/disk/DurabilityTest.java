@@ -227,9 +227,19 @@ class DurabilityTest {
         if (image.matches(readSet)) {
           TestDisk other = new TestDisk(image);
           assertThat(runProgram(other, programSeed, stepCount)).isEqualTo(expected);
-          assertThat(other.calls).isEqualTo(recovery.calls);
+          // Without a fault, no result depends on needsSpace.
+          assertThat(describeCalls(other)).isEqualTo(describeCalls(recovery));
         }
       }
     }
+  }
+
+  private static List<StorageCall> describeCalls(TestDisk disk) {
+    return disk.calls.stream()
+        .map(
+            call ->
+                new StorageCall(
+                    call.kind(), call.path(), call.targetPath(), call.offset(), call.length()))
+        .toList();
   }
 }

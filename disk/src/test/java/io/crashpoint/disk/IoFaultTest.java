@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.device.DiskState;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import org.junit.jupiter.api.Test;
 
 class IoFaultTest {
@@ -19,13 +22,41 @@ class IoFaultTest {
   }
 
   @Test
-  void failedWriteMayBePartial() throws IOException {
+  void failedWriteStoresNothing() throws IOException {
     TestDisk disk = TestDisk.createDurable("append f a");
 
     failScript(disk, CallKind.WRITE, IoFault.EIO, "append f bc");
     failScript(disk, CallKind.WRITE, IoFault.ENOSPC, "append f de");
 
-    assertThat(Files.readString(disk.getPath("f"))).isEqualTo("ad");
+    assertThat(Files.readString(disk.getPath("f"))).isEqualTo("a");
+  }
+
+  @Test
+  void fullDiskFailsOnlyWritesThatNeedSpace() throws IOException {
+    TestDisk disk = TestDisk.createDurable("append f abc; write sparse 9000 x");
+    disk.interceptor = call -> IoFault.ENOSPC;
+    disk.runScript("write f 1 XY");
+    assertThat(Files.readString(disk.getPath("f"))).isEqualTo("aXY");
+    failScript(disk, CallKind.WRITE, IoFault.ENOSPC, "write sparse 0 x");
+    disk.disk.setCopyOnWrite(true);
+    failScript(disk, CallKind.WRITE, IoFault.ENOSPC, "write f 1 XY");
+  }
+
+  @Test
+  void writeBeyondTheCapacityIsShortAndTheNextOneThrows() throws IOException {
+    TestDisk disk = TestDisk.createDurable("append f abc");
+    disk.disk.setCapacity(() -> 5);
+    disk.interceptor = call -> IoFault.DISK_FULL;
+    ByteBuffer source = TestDisk.encodeText("x*9");
+    assertThat(Files.getFileStore(disk.getPath("f")).getUsableSpace()).isEqualTo(2);
+    try (FileChannel channel = FileChannel.open(disk.getPath("f"), StandardOpenOption.WRITE)) {
+      assertThat(channel.write(source)).isEqualTo(5);
+      assertThatThrownBy(() -> channel.write(source))
+          .isExactlyInstanceOf(IOException.class)
+          .hasMessage("No space left on device");
+      assertThat(source.position()).isEqualTo(5);
+      assertThat(channel.position()).isEqualTo(5);
+    }
   }
 
   @Test

@@ -137,7 +137,7 @@ class MappedFileTest {
 
   @Test
   void failedStoreChangesNothing() throws IOException {
-    disk.interceptor = call -> IoFault.ENOSPC;
+    disk.interceptor = call -> IoFault.EIO;
 
     assertThatThrownBy(() -> mappedBuffers.endStore(buffer.put(0, (byte) 'X')))
         .isInstanceOf(InternalError.class);

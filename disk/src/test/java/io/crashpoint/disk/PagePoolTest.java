@@ -9,7 +9,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
@@ -95,5 +97,20 @@ class PagePoolTest {
       copiedByteCount += length;
       target.put(bytes.array(), (int) position, length);
     }
+  }
+
+  @Test
+  void writtenZerosTakeNoPageButAreAllocated() throws IOException {
+    PagePool pool = new PagePool(1 << 22);
+    TestDisk disk = new TestDisk(DiskImage.EMPTY, pool);
+    byte[] bytes = new byte[1 << 20];
+    bytes[bytes.length - 1] = 1;
+    try (FileChannel channel =
+        FileChannel.open(disk.getPath("f"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      channel.write(ByteBuffer.wrap(bytes));
+    }
+    pool.releaseAll();
+    assertThat(Files.readAllBytes(disk.getPath("f"))).isEqualTo(bytes);
+    assertThat(disk.runScript("write f 9000 x").calls).last().matches(call -> !call.needsSpace());
   }
 }

@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -45,16 +46,17 @@ final class RandomProgram implements AutoCloseable {
     random = new Random(seed);
   }
 
-  /** Makes one call, and returns it with its result or the class of its exception. */
+  /** Makes one call, and returns it with its result or its exception. */
   String runStep() {
-    int choice = random.nextInt(channels.isEmpty() ? 15 : 36);
+    int choice = random.nextInt(channels.isEmpty() ? 17 : 38);
     try {
-      Object result = choice < 15 ? callFiles(choice) : callChannel(choice - 15);
+      Object result = choice < 17 ? callFiles(choice) : callChannel(choice - 17);
       return choice + ": " + result;
-    } catch (IOException
-        | UncheckedIOException
-        | IllegalArgumentException
-        | IllegalStateException e) {
+    } catch (IOException e) {
+      return choice
+          + ": "
+          + e.toString().replace(root.resolve("x").toString().replaceFirst("x$", ""), "/");
+    } catch (UncheckedIOException | IllegalArgumentException | IllegalStateException e) {
       return choice + ": " + e.getClass().getSimpleName();
     }
   }
@@ -87,7 +89,8 @@ final class RandomProgram implements AutoCloseable {
 
   private Object callFiles(int choice) throws IOException {
     // Calls that begin with a stat report ENOTDIR differently on JDK 17 and JDK 25.
-    boolean allowsFileAsParent = choice <= 4 || choice == 6 || choice == 9 || choice == 11;
+    boolean allowsFileAsParent =
+        choice <= 4 || choice == 6 || choice == 9 || choice == 11 || choice == 14;
     Path path = choosePath(allowsFileAsParent);
     Path other = choosePath(allowsFileAsParent);
     Path directory = root.resolve(chooseFrom(DIRECTORY_NAMES));
@@ -107,6 +110,8 @@ final class RandomProgram implements AutoCloseable {
       case 11 -> listNames(random.nextBoolean() ? path : root);
       case 12 -> Files.exists(path) && Files.exists(other) && Files.isSameFile(path, other);
       case 13 -> readStream(path);
+      case 14 -> Files.createLink(path, other).equals(path);
+      case 15 -> Files.isDirectory(path) ? 0 : Files.getAttribute(path, "unix:nlink");
       default -> {
         try (FileChannel channel = FileChannel.open(random.nextBoolean() ? directory : root)) {
           channel.force(true);
@@ -120,6 +125,9 @@ final class RandomProgram implements AutoCloseable {
     Set<OpenOption> options = new HashSet<>(List.of(READ, WRITE, CREATE));
     if (random.nextBoolean()) {
       options.clear();
+      if (!Files.isDirectory(path) && random.nextInt(8) == 0) {
+        options.add(StandardOpenOption.DELETE_ON_CLOSE);
+      }
       for (OpenOption option :
           List.of(READ, WRITE, CREATE, CREATE_NEW, APPEND, TRUNCATE_EXISTING)) {
         if (random.nextInt(3) == 0) {

@@ -1,7 +1,6 @@
 package io.crashpoint.disk;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -57,7 +56,7 @@ class SimulatedDiskTest {
     assertThat(disk.calls)
         .contains(
             new StorageCall(CallKind.RENAME, "d/a", "b", 0, 0),
-            new StorageCall(CallKind.WRITE, "e/c", null, 0, 2));
+            new StorageCall(CallKind.WRITE, "e/c", null, 0, 2, /* needsSpace= */ false));
   }
 
   @Test
@@ -205,14 +204,13 @@ class SimulatedDiskTest {
 
     calls.put("Path.toFile", file::toFile);
     calls.put("Path.toUri", file::toUri);
-    calls.put("createLink", () -> Files.createLink(disk.getPath("g"), file));
+
     calls.put("createSymbolicLink", () -> Files.createSymbolicLink(disk.getPath("g"), file));
-    calls.put("getFileStore", () -> Files.getFileStore(file));
 
     calls.put("setAttribute", () -> Files.setAttribute(file, "dos:hidden", true));
     calls.put("DosFileAttributes", () -> Files.readAttributes(file, DosFileAttributes.class));
     calls.put("unix:mode", () -> Files.getAttribute(file, "unix:mode"));
-    calls.put("DELETE_ON_CLOSE", () -> FileChannel.open(file, DELETE_ON_CLOSE));
+
     calls.put("AsynchronousFileChannel", () -> AsynchronousFileChannel.open(file));
     calls.put("newWatchService", () -> file.getFileSystem().newWatchService());
 

@@ -57,6 +57,7 @@ final class TestDisk {
       Path path = getPath(words[1]);
       switch (words[0]) {
         case "mkdir" -> Files.createDirectory(path);
+        case "link" -> Files.createLink(getPath(words[2]), path);
         case "unlink" -> Files.delete(path);
         case "rename" -> Files.move(path, getPath(words[2]), StandardCopyOption.ATOMIC_MOVE);
         case "fsync", "fdatasync" -> {

@@ -41,6 +41,16 @@ public final class DiskImage {
     return state.listFiles();
   }
 
+  /** Returns whether damage has ever changed synced bytes of this disk, in any incarnation. */
+  public boolean isDamaged() {
+    return state.isDamaged();
+  }
+
+  /** Returns an equal image for which {@link #isDamaged} holds. */
+  public DiskImage markDamaged() {
+    return new DiskImage(state.markDamaged());
+  }
+
   VolumeState getVolumeState() {
     return state;
   }

@@ -1,7 +1,6 @@
 package io.crashpoint.explorer.strategy;
 
 import io.crashpoint.disk.CallKind;
-import io.crashpoint.disk.IoFault;
 import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.probe.CrashContext;
 import io.crashpoint.explorer.probe.KnownFeatures;
@@ -54,7 +53,7 @@ final class ErrorChooser implements FaultPolicy {
       return null;
     }
     errorCount++;
-    boolean diskFull = random.nextBoolean() && IoFault.ENOSPC.isApplicableTo(address.call());
+    boolean diskFull = random.nextBoolean() && point.call().needsSpace();
     return FaultEffect.drawIoError(diskFull ? FaultKind.ENOSPC : FaultKind.EIO, random);
   }
 }

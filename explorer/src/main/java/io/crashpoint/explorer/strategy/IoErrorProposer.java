@@ -62,7 +62,7 @@ final class IoErrorProposer {
       return;
     }
     FaultKind kind = random.drawElement(FaultKind.IO_ERRORS);
-    if (!Objects.requireNonNull(kind.getIoFault()).isApplicableTo(last.address().call())) {
+    if (!Objects.requireNonNull(kind.getIoFault()).isApplicableTo(last.call())) {
       kind = FaultKind.EIO;
     }
 

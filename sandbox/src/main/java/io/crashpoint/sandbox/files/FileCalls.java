@@ -68,6 +68,21 @@ public final class FileCalls {
   }
 
   @Replaces(File.class)
+  public static long getTotalSpace(File file) {
+    return applyOrDefault(file, path -> Files.getFileStore(path).getTotalSpace(), 0L);
+  }
+
+  @Replaces(File.class)
+  public static long getUsableSpace(File file) {
+    return applyOrDefault(file, path -> Files.getFileStore(path).getUsableSpace(), 0L);
+  }
+
+  @Replaces(File.class)
+  public static long getFreeSpace(File file) {
+    return getUsableSpace(file);
+  }
+
+  @Replaces(File.class)
   public static long lastModified(File file) {
     return applyOrDefault(file, path -> Files.getLastModifiedTime(path).toMillis(), 0L);
   }
@@ -87,6 +102,8 @@ public final class FileCalls {
       return true;
     } catch (FileAlreadyExistsException exception) {
       return false;
+    } catch (IOException exception) {
+      throw new IOException(PathCalls.getReason(exception), exception);
     }
   }
 
@@ -99,12 +116,14 @@ public final class FileCalls {
       throw Escapes.blockEscape(
           "a temporary file without a directory; pass one below the data directory");
     }
-    return PathCalls.toFile(
-        Files.createFile(
+    File file =
+        PathCalls.toFile(
             PathCalls.createUnusedPath(
                 PathCalls.resolveFile(directory),
                 prefix,
-                Objects.requireNonNullElse(suffix, ".tmp"))));
+                Objects.requireNonNullElse(suffix, ".tmp")));
+    createNewFile(file);
+    return file;
   }
 
   @Replaces(File.class)

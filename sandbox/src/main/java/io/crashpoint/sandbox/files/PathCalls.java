@@ -136,16 +136,21 @@ public final class PathCalls {
       }
       return channel;
     } catch (IOException exception) {
-      String reason =
-          exception instanceof FileSystemException failure && failure.getReason() != null
-              ? failure.getReason()
-              : exception instanceof NoSuchFileException
-                  ? "No such file or directory"
-                  : exception.toString();
-      FileNotFoundException failure = new FileNotFoundException(file + " (" + reason + ")");
+      FileNotFoundException failure =
+          new FileNotFoundException(file + " (" + getReason(exception) + ")");
       failure.initCause(exception);
       throw failure;
     }
+  }
+
+  /** Returns the text of the error number behind {@code exception}. */
+  static String getReason(IOException exception) {
+    if (exception instanceof FileSystemException failure && failure.getReason() != null) {
+      return failure.getReason();
+    }
+    return exception instanceof NoSuchFileException
+        ? "No such file or directory"
+        : exception.toString();
   }
 
   static Path createUnusedPath(Path directory, @Nullable String prefix, String suffix) {

@@ -60,9 +60,9 @@ public final class SimulatedFileDescriptor {
     return channel;
   }
 
-  private FileChannel requireChannel() throws IOException {
-    if (channel == null) {
-      throw new IOException("Bad file descriptor");
+  FileChannel requireChannel() throws IOException {
+    if (channel == null || !channel.isOpen()) {
+      throw new IOException("Stream Closed");
     }
     return channel;
   }

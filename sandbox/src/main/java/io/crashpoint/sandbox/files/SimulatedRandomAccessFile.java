@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.crashpoint.disk.DiskChannel;
 import java.io.Closeable;
 import java.io.DataInput;
 import java.io.DataInputStream;
@@ -13,7 +14,6 @@ import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.NonWritableChannelException;
 import java.nio.file.OpenOption;
@@ -61,28 +61,28 @@ public class SimulatedRandomAccessFile implements DataInput, DataOutput, Closeab
   }
 
   public long getFilePointer() throws IOException {
-    return getChannel().position();
+    return descriptor.requireChannel().position();
   }
 
   public void seek(long position) throws IOException {
     if (position < 0) {
-      throw new IOException("seek position " + position + " is negative");
+      throw new IOException("Negative seek offset");
     }
-    getChannel().position(position);
+    descriptor.requireChannel().position(position);
   }
 
   public long length() throws IOException {
-    return getChannel().size();
+    return descriptor.requireChannel().size();
   }
 
   public void setLength(long length) throws IOException {
     try {
-      getChannel().truncate(length);
+      descriptor.requireChannel().truncate(length);
     } catch (NonWritableChannelException | IllegalArgumentException exception) {
       throw new IOException("Invalid argument", exception);
     }
     if (length() < length) {
-      getChannel().write(ByteBuffer.allocate(1), length - 1);
+      ((DiskChannel) getChannel()).extendTo(length);
     }
   }
 

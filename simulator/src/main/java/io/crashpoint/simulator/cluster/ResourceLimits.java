@@ -51,12 +51,12 @@ public final class ResourceLimits {
     if (queue.getNowMicros() >= capacityEndMicros || call.kind() != CallKind.WRITE) {
       return null;
     }
-    long maxFileBytes =
-        disk.peekFileSize(call.path())
-            + Math.max(0, capacityBytes - disk.measureUsage().byteCount());
-    if (call.offset() + call.length() <= maxFileBytes) {
+    long fileBytes = disk.peekFileSize(call.path());
+    long maxFileBytes = fileBytes + Math.max(0, capacityBytes - disk.measureUsage().byteCount());
+    boolean addsHole = !call.needsSpace() && call.offset() >= fileBytes;
+    if (addsHole || call.offset() + call.length() <= maxFileBytes) {
       return null;
     }
-    return call.offset() + call.length() / 2 <= maxFileBytes ? IoFault.ENOSPC : IoFault.DISK_FULL;
+    return call.offset() < maxFileBytes ? IoFault.DISK_FULL : IoFault.ENOSPC;
   }
 }

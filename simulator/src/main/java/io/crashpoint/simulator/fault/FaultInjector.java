@@ -83,27 +83,33 @@ public final class FaultInjector {
             NodeSet.formatNode(address.node()),
             address.incarnation(),
             address.formatCall(),
-            isApplicable(fault.effect(), address)
+            isApplicable(fault.effect(), address, /* needsSpace= */ true)
                 ? "the run never made that storage call"
+                    + (fault.effect().kind() == FaultKind.ENOSPC ? ", or it needed no space" : "")
                 : "that kind of call cannot fail with this kind of error");
   }
 
-  private static boolean isApplicable(FaultEffect effect, CallAddress address) {
+  private static boolean isApplicable(FaultEffect effect, CallAddress address, boolean needsSpace) {
     IoFault error = effect.kind().getIoFault();
-    return error == null || error.isApplicableTo(address.call());
+    return error == null
+        || (error.isApplicableTo(address.call()) && (needsSpace || error != IoFault.ENOSPC));
   }
 
   public int getPendingFaultCount() {
     return pendingFaults.size();
   }
 
-  /** Counts the call at {@code address}; returns the fault to inject at it, or null. */
   public @Nullable Injection findInjection(CallAddress address) {
-    ArmedCrash due = advanceCountdowns(address);
+    return findInjection(address, /* needsSpace= */ true);
+  }
+
+  /** Counts the call at {@code address}; returns the fault to inject at it, or null. */
+  public @Nullable Injection findInjection(CallAddress address, boolean needsSpace) {
+    ArmedCrash due = advanceCountdowns(address, needsSpace);
     for (int index = 0; index < pendingFaults.size(); index++) {
       CallAddress expected = pendingFaults.get(index).address();
       if (expected.isSameCall(address)
-          && isApplicable(pendingFaults.get(index).effect(), address)) {
+          && isApplicable(pendingFaults.get(index).effect(), address, needsSpace)) {
         return new Injection(pendingFaults.remove(index).effect(), -1);
       }
     }
@@ -115,7 +121,7 @@ public final class FaultInjector {
   }
 
   /** Counts the call at {@code address}; returns the first armed crash that is due, or null. */
-  private @Nullable ArmedCrash advanceCountdowns(CallAddress address) {
+  private @Nullable ArmedCrash advanceCountdowns(CallAddress address, boolean needsSpace) {
     if (!address.isJdkIndependent()) {
       return null;
     }
@@ -126,7 +132,7 @@ public final class FaultInjector {
           && armed.countdown().getStep().phase().matchesPhase(address.phase())
           && armed.countdown().countOccurrence(address.node())
           && due == null
-          && isApplicable(armed.effect(), address)) {
+          && isApplicable(armed.effect(), address, needsSpace)) {
         due = armed;
       }
     }

@@ -24,30 +24,30 @@ class FaultInjectorTest {
     CallAddress address = new CallAddress(0, 1, Phase.FOLLOWER, hashedRole, CallKind.SYNC, 2);
     FaultInjector injector = new FaultInjector(List.of(new Fault(address, POWER_LOSS)));
 
-    assertThat(injector.findInjection(createAddress(0, CallKind.SYNC, 1))).isNull();
+    assertThat(injector.findInjection(createAddress(0, CallKind.SYNC, 1), true)).isNull();
     assertThat(injector.describeMissingFault()).contains("never made that storage call");
-    assertThat(injector.findInjection(createAddress(0, CallKind.SYNC, 2)))
+    assertThat(injector.findInjection(createAddress(0, CallKind.SYNC, 2), true))
         .isEqualTo(new FaultInjector.Injection(POWER_LOSS, -1));
-    assertThat(injector.findInjection(createAddress(0, CallKind.SYNC, 2))).isNull();
+    assertThat(injector.findInjection(createAddress(0, CallKind.SYNC, 2), true)).isNull();
     assertThat(injector.describeMissingFault()).isNull();
   }
 
   @Test
   void countsOnlyMutationsOfTheArmedNodes() {
     FaultInjector injector = armCrash(2);
-    assertThat(injector.findInjection(createAddress(0, CallKind.WRITE, 1))).isNull();
-    assertThat(injector.findInjection(createAddress(0, CallKind.READ, 1))).isNull();
-    assertThat(injector.findInjection(createAddress(1, CallKind.WRITE, 1))).isNull();
-    assertThat(injector.findInjection(createAddress(0, CallKind.SYNC, 1)))
+    assertThat(injector.findInjection(createAddress(0, CallKind.WRITE, 1), true)).isNull();
+    assertThat(injector.findInjection(createAddress(0, CallKind.READ, 1), true)).isNull();
+    assertThat(injector.findInjection(createAddress(1, CallKind.WRITE, 1), true)).isNull();
+    assertThat(injector.findInjection(createAddress(0, CallKind.SYNC, 1), true))
         .isEqualTo(new FaultInjector.Injection(POWER_LOSS, 4));
   }
 
   @Test
   void namesAStepThatWasDisarmedBeforeItsCall() {
     FaultInjector injector = armCrash(2);
-    assertThat(injector.findInjection(createAddress(0, CallKind.WRITE, 1))).isNull();
+    assertThat(injector.findInjection(createAddress(0, CallKind.WRITE, 1), true)).isNull();
     injector.disarmSteps();
-    assertThat(injector.findInjection(createAddress(0, CallKind.WRITE, 2))).isNull();
+    assertThat(injector.findInjection(createAddress(0, CallKind.WRITE, 2), true)).isNull();
     assertThat(injector.describeMissingFault()).startsWith("step 5 ").endsWith("was only 1");
   }
 

@@ -12,6 +12,11 @@ public final class Page {
   /** The capacity of a bulk page; below half of G1's smallest region, so never humongous. */
   static final int BULK_SIZE = 256 * 1024;
 
+  /**
+   * Stands for every long run of written zeros. A bulk page caches no hash, so threads share it.
+   */
+  static final Page ZEROS = new Page(new byte[BULK_SIZE], 0);
+
   private static final int CHECKPOINT_INTERVAL = 512;
   private static final int SAMPLE_SIZE = 32;
 

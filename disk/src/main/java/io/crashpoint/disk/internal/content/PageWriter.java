@@ -25,6 +25,13 @@ public final class PageWriter {
     Content result = content;
     int writtenCount = 0;
     while (writtenCount < length) {
+      int zeroCount = countZeros(source, Math.min(length - writtenCount, Page.BULK_SIZE));
+      if (zeroCount >= Range.BLOCK_SIZE) {
+        result = result.addExtent(offset + writtenCount, zeroCount, Page.ZEROS, 0);
+        source.position(source.position() + zeroCount);
+        writtenCount += zeroCount;
+        continue;
+      }
       if (page == null || page.getFillPosition() == page.getCapacity()) {
         page = allocatePage(page == null ? 0 : page.getCapacity(), length - writtenCount);
       }
@@ -38,6 +45,18 @@ public final class PageWriter {
       writtenCount += count;
     }
     return result;
+  }
+
+  /** Counts the leading zeros in the next {@code length} bytes; may return 0 for under a block. */
+  private static int countZeros(ByteBuffer source, int length) {
+    if (length < Range.BLOCK_SIZE || source.getLong(source.position()) != 0) {
+      return 0;
+    }
+    int mismatch =
+        source
+            .slice(source.position(), length)
+            .mismatch(ByteBuffer.wrap(Page.ZEROS.getBytes(), 0, length));
+    return mismatch < 0 ? length : mismatch;
   }
 
   private Page allocatePage(int previousCapacity, int neededBytes) {

@@ -1,10 +1,10 @@
 package io.crashpoint.disk.internal.crash;
 
-import io.crashpoint.disk.internal.content.Content;
 import io.crashpoint.disk.internal.content.Hashes;
 import io.crashpoint.disk.internal.content.Range;
 import io.crashpoint.disk.internal.state.InodeState;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** Damage to synced bytes of one file: an inverted bit, or zeros. */
 public record Damage(int inode, Range range, boolean isBitFlip) {
@@ -19,12 +19,14 @@ public record Damage(int inode, Range range, boolean isBitFlip) {
     return new Damage(file.id(), range, isBitFlip);
   }
 
-  public Content applyTo(Content content) {
+  /** Returns the fully synced {@code file} with this damage, or itself if no byte changes. */
+  public InodeState applyTo(InodeState file) {
     byte[] bytes = new byte[(int) (range.end() - range.start())];
+    file.durable().readBytes(range.start(), bytes.length, ByteBuffer.wrap(bytes));
+    byte[] damaged = new byte[bytes.length];
     if (isBitFlip) {
-      content.readBytes(range.start(), 1, ByteBuffer.wrap(bytes));
-      bytes[0] = (byte) (bytes[0] ^ (1 << (range.start() % Byte.SIZE)));
+      damaged[0] = (byte) (bytes[0] ^ (1 << (range.start() % Byte.SIZE)));
     }
-    return content.writeBytes(range.start(), bytes);
+    return Arrays.equals(bytes, damaged) ? file : file.addDamage(range, damaged);
   }
 }

@@ -31,10 +31,14 @@ final class FileRecovery {
     size = content.getSize();
   }
 
-  static Content recoverContent(CrashPlan plan, InodeState file) {
-    Content content = applyLoss(plan, file);
+  static InodeState recoverInode(CrashPlan plan, InodeState file) {
+    InodeState recovered = file.recoverContent(applyLoss(plan, file));
     Damage damage = plan.findDamage(file.id());
-    return damage == null ? content : damage.applyTo(content);
+    return damage == null ? recovered : damage.applyTo(recovered);
+  }
+
+  static Content recoverContent(CrashPlan plan, InodeState file) {
+    return recoverInode(plan, file).durable();
   }
 
   static Content applyLoss(CrashPlan plan, InodeState file) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 
 /** Builds the state that a crash leaves. */
 public final class ImageBuilder {
@@ -48,27 +49,26 @@ public final class ImageBuilder {
       if (evictsDiscardedBytes(model, loss)) {
         inodes.replaceAll(InodeState::evictDiscardedBytes);
       }
-      return new VolumeState(state.getJournal(), inodes, state.getNextInodeId(), lineageHash);
+      return new VolumeState(
+          state.getJournal(), inodes, state.getNextInodeId(), lineageHash, state.isDamaged());
     }
     CrashPlan plan = new CrashPlan(new PendingWork(state, model), loss);
     keptEffects.forEach(plan::keepEffect);
     Namespace namespace = state.getJournal().createNamespace(plan.droppedIndexes);
     List<InodeState> inodes = new ArrayList<>(List.of(state.getInode(Namespace.ROOT_INODE)));
     BitSet usedIds = new BitSet();
-    int nextInodeId = state.getNextInodeId();
+    boolean isDamaged = state.isDamaged();
     for (Namespace.Link link : namespace.listLinks()) {
-      int id = link.inode();
-      if (usedIds.get(id)) {
-        // Half of a move between directories left two names. Each gets its own copy.
-        id = nextInodeId++;
-        namespace = namespace.replaceEntry(link.slot(), id);
+      if (!usedIds.get(link.inode())) {
+        usedIds.set(link.inode());
+        InodeState inode = state.getInode(link.inode());
+        InodeState recovered = FileRecovery.recoverInode(plan, inode);
+        isDamaged |= !Objects.equals(recovered.damage(), inode.damage());
+        inodes.add(recovered);
       }
-      usedIds.set(id);
-      InodeState inode = state.getInode(link.inode());
-      inodes.add(inode.recoverContent(id, FileRecovery.recoverContent(plan, inode)));
     }
     inodes.sort(Comparator.comparingInt(InodeState::id));
     Journal journal = Journal.createClean(namespace, state.getJournal().getLastTransaction());
-    return new VolumeState(journal, inodes, nextInodeId, lineageHash);
+    return new VolumeState(journal, inodes, state.getNextInodeId(), lineageHash, isDamaged);
   }
 }

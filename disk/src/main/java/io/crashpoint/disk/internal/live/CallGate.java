@@ -36,14 +36,14 @@ public final class CallGate {
     checkNotFenced();
     IoFault fault = interceptor.beforeCall(call);
     checkNotFenced();
-    return fault != null && fault.isApplicableTo(call.kind()) ? fault : null;
+    return fault != null && fault.isApplicableTo(call) ? fault : null;
   }
 
-  /** Intercepts a call that has no effect when it fails, and throws if it does. */
+  /** Intercepts a call on a descriptor that has no effect when it fails, and throws if it does. */
   StorageCall admitCall(StorageCall call) throws IOException {
     IoFault fault = interceptCall(call);
     if (fault != null) {
-      throw createException(call, fault);
+      throw createException(fault);
     }
     return call;
   }
@@ -52,13 +52,31 @@ public final class CallGate {
     return admitCall(new StorageCall(kind, path, null, 0, 0));
   }
 
-  static IOException createException(StorageCall call, IoFault fault) {
-    String reason =
-        switch (fault) {
-          case ENOSPC, DISK_FULL -> "No space left on device";
-          case EMFILE -> "Too many open files";
-          case EIO, SHORT_WRITE -> "Input/output error";
-        };
-    return new FileSystemException(call.path(), call.targetPath(), reason);
+  /** As {@link #admitCall}, for a call on paths, which the exception names as the caller did. */
+  StorageCall admitPathCall(StorageCall call, Location location, @Nullable Location other)
+      throws IOException {
+    IoFault fault = interceptCall(call);
+    if (fault != null) {
+      throw new FileSystemException(
+          location.text(), other == null ? null : other.text(), getReason(fault));
+    }
+    return call;
+  }
+
+  StorageCall admitPathCall(CallKind kind, Location location) throws IOException {
+    return admitPathCall(new StorageCall(kind, location.getPath(), null, 0, 0), location, null);
+  }
+
+  /** Returns the exception of a call on a descriptor: the JDK gives it no subclass and no path. */
+  static IOException createException(IoFault fault) {
+    return new IOException(getReason(fault));
+  }
+
+  private static String getReason(IoFault fault) {
+    return switch (fault) {
+      case ENOSPC, DISK_FULL -> "No space left on device";
+      case EMFILE -> "Too many open files";
+      case EIO, SHORT_WRITE -> "Input/output error";
+    };
   }
 }

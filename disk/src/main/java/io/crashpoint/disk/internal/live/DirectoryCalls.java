@@ -85,7 +85,7 @@ public final class DirectoryCalls {
   }
 
   public Inode statInode(Location location) throws IOException {
-    gate.admitCall(CallKind.STAT, location.getPath());
+    gate.admitPathCall(CallKind.STAT, location);
     return location.requireInode();
   }
 
@@ -97,7 +97,7 @@ public final class DirectoryCalls {
 
   /** Returns the names in a directory, in an order that depends only on the names. */
   public List<String> listNames(Location location) throws IOException {
-    gate.admitCall(CallKind.LIST, location.getPath());
+    gate.admitPathCall(CallKind.LIST, location);
     Inode directory = location.requireInode();
     if (!directory.isDirectory()) {
       throw new NotDirectoryException(location.text());
@@ -122,7 +122,7 @@ public final class DirectoryCalls {
   }
 
   public OpenFile openFile(Location location) throws IOException {
-    gate.admitCall(CallKind.OPEN, location.getPath());
+    gate.admitPathCall(CallKind.OPEN, location);
     return new OpenFile(volume, location.requireInode());
   }
 
@@ -142,25 +142,54 @@ public final class DirectoryCalls {
     if (location.inode() != null) {
       throw new FileAlreadyExistsException(location.text());
     }
-    StorageCall call = gate.admitCall(kind, location.getPath());
+    StorageCall call = gate.admitPathCall(kind, location);
     Inode inode = volume.createInode(kind == CallKind.CREATE_DIRECTORY, permissions);
-    location.directory().addChild(location.name(), inode, call.path());
     volume.updateModificationTime(inode);
+    addName(call, location, inode);
+    return inode;
+  }
+
+  /** Gives the file at {@code existing} the further name {@code link}. */
+  public void createLink(Location link, Location existing) throws IOException {
+    Inode inode = existing.requireInode();
+    if (link.inode() != null) {
+      throw new FileAlreadyExistsException(link.text(), existing.text(), null);
+    } else if (inode.isDirectory()) {
+      throw new FileSystemException(link.text(), existing.text(), "Operation not permitted");
+    }
+    StorageCall call = new StorageCall(CallKind.LINK, link.getPath(), existing.getPath(), 0, 0);
+    addName(gate.admitPathCall(call, link, existing), link, inode);
+  }
+
+  private void addName(StorageCall call, Location location, Inode inode) {
+    location.directory().addChild(location.name(), inode, call.path());
     volume.updateModificationTime(location.directory());
     long transaction = volume.getNextTransaction();
     volume.addOperation(
         Operation.createNameChange(
             call, transaction, inode.id, null, location.getSlot(), null, List.of()));
-    return inode;
+  }
+
+  /** Returns the free space, which makes the read set depend on every name and size. */
+  public long statFreeBytes() throws IOException {
+    gate.admitCall(CallKind.STAT, volume.root.path);
+    for (Inode inode : volume.inodes) {
+      if (inode.isDirectory()) {
+        inode.readNames();
+      } else {
+        inode.readSize();
+      }
+    }
+    return volume.countFreeBytes();
   }
 
   public void deleteEntry(Location location) throws IOException {
     Inode inode = location.requireInode();
     checkRemovable(location, inode);
-    StorageCall call = gate.admitCall(CallKind.DELETE, inode.path);
+    StorageCall call = gate.admitPathCall(CallKind.DELETE, location);
     location.directory().children.remove(location.name());
     volume.updateModificationTime(location.directory());
-    volume.removeName(inode);
+    volume.removeName(inode, call.path());
     long transaction = volume.getNextTransaction();
     volume.addOperation(
         Operation.createNameChange(
@@ -186,6 +215,10 @@ public final class DirectoryCalls {
     String error = null;
     if (source.isAlias() || target.isAlias() || ancestors.contains(inode.id)) {
       error = "Invalid argument";
+    } else if (replaced != null
+        && replaced.isDirectory()
+        && source.directory().listAncestorIds().contains(replaced.id)) {
+      error = "Directory not empty";
     } else if (replaced != null && replaced.isDirectory() != inode.isDirectory()) {
       error = inode.isDirectory() ? NOT_A_DIRECTORY : "Is a directory";
     } else if (replaced != null && replaced.isDirectory() && !replaced.readNames().isEmpty()) {
@@ -196,13 +229,16 @@ public final class DirectoryCalls {
     }
     String targetPath = target.getPath();
     StorageCall call =
-        gate.admitCall(new StorageCall(CallKind.RENAME, inode.path, targetPath, 0, 0));
+        gate.admitPathCall(
+            new StorageCall(CallKind.RENAME, source.getPath(), targetPath, 0, 0), source, target);
+
     source.directory().children.remove(source.name());
-    target.directory().addChild(target.name(), inode, targetPath);
+    target.directory().children.put(target.name(), inode);
+    inode.moveTo(target.directory(), targetPath);
     volume.updateModificationTime(source.directory());
     volume.updateModificationTime(target.directory());
     if (replaced != null) {
-      volume.removeName(replaced);
+      volume.removeName(replaced, targetPath);
     }
     volume.updateInode(inode, inode.state.recordRename());
     journalRename(call, source, target, ancestors);

@@ -21,16 +21,17 @@ public final class Inode {
   final PageWriter writer;
   InodeState state;
 
-  /** Null for the root, and for an inode without a name. */
+  /** The directory of {@link #path}. Null for the root, and for an inode without a name. */
   @Nullable Inode parent;
 
-  /** The current path relative to the root, or the last one if the inode has no name. */
+  /** One current path relative to the root, or the last one if the inode has no name. */
   String path = Namespace.ROOT_PATH;
 
   /** Null for an inode that had no name in the initial image. */
   @Nullable ReadRecorder recorder;
 
   int openCount;
+  int linkCount;
 
   Inode(InodeState state, PageWriter writer) {
     this.state = state;
@@ -62,6 +63,17 @@ public final class Inode {
     }
   }
 
+  public int getId() {
+    return id;
+  }
+
+  /** Returns {@code st_nlink}, which for a directory counts "." and each subdirectory's "..". */
+  public int countLinks() {
+    return isDirectory()
+        ? 2 + (int) readNames().stream().map(children::get).filter(Inode::isDirectory).count()
+        : linkCount;
+  }
+
   public Attributes getAttributes() {
     return state.attributes();
   }
@@ -90,13 +102,35 @@ public final class Inode {
   /** Calls on {@code child} pass this instance of {@code childPath}, which is hashed only once. */
   void addChild(String name, Inode child, String childPath) {
     children.put(name, child);
-    child.parent = this;
-    child.setPath(childPath);
+    if (child.linkCount++ == 0) {
+      child.moveTo(this, childPath);
+    }
+  }
+
+  void moveTo(Inode directory, String newPath) {
+    parent = directory;
+    setPath(newPath);
+  }
+
+  /** Makes a name that {@code file} has in this directory, if any, its path. */
+  void assignPath(Inode file) {
+    children.forEach(
+        (name, child) -> {
+          if (child == file) {
+            file.parent = this;
+            file.path = Namespace.joinPath(path, name);
+          }
+        });
   }
 
   private void setPath(String newPath) {
     path = newPath;
-    children.forEach((name, child) -> child.setPath(Namespace.joinPath(newPath, name)));
+    children.forEach(
+        (name, child) -> {
+          if (child.parent == this) {
+            child.setPath(Namespace.joinPath(newPath, name));
+          }
+        });
   }
 
   /** Returns the ids of this inode and the directories above it. */

@@ -20,7 +20,9 @@ public record Location(String text, Inode directory, String name, @Nullable Inod
   }
 
   String getPath() {
-    return inode == null ? Namespace.joinPath(directory.path, name) : inode.path;
+    return inode == null || inode.linkCount > 1
+        ? Namespace.joinPath(directory.path, name)
+        : inode.path;
   }
 
   Slot getSlot() {

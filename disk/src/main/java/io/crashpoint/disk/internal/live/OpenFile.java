@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
-import java.nio.file.FileSystemException;
 import java.util.List;
 
 /** The system calls that take a file descriptor. */
@@ -24,6 +23,7 @@ public final class OpenFile {
   private final Volume volume;
   private final CallGate gate;
   private final Inode inode;
+  private boolean isDirect;
 
   OpenFile(Volume volume, Inode inode) {
     this.volume = volume;
@@ -34,6 +34,11 @@ public final class OpenFile {
 
   OpenFile duplicateHandle() {
     return new OpenFile(volume, inode);
+  }
+
+  /** Makes reads and writes transfer whole blocks, as {@code O_DIRECT} does. */
+  public void enableDirectIo() {
+    isDirect = true;
   }
 
   public CallGate getGate() {
@@ -57,7 +62,9 @@ public final class OpenFile {
   /** Reads at most {@code length} bytes; returns their count, or -1 at the end of the file. */
   public long readBytes(long offset, ByteBuffer[] targets, long length) throws IOException {
     return readRange(
-        offset, targets, volume.shortReads && length > Range.SECTOR_SIZE ? length / 2 : length);
+        offset,
+        targets,
+        volume.shortReads && !isDirect && length > Range.SECTOR_SIZE ? length / 2 : length);
   }
 
   private long readRange(long offset, ByteBuffer[] targets, long length) throws IOException {
@@ -89,39 +96,60 @@ public final class OpenFile {
 
   /** Writes the {@code length} bytes of {@code sources} as one call; returns the stored count. */
   public long writeBytes(long offset, ByteBuffer[] sources, long length) throws IOException {
-    if (offset > MAXIMUM_FILE_SIZE - length) {
-      throw new FileSystemException(inode.path, null, "File too large");
-    }
-    StorageCall call = new StorageCall(CallKind.WRITE, inode.path, null, offset, length);
-    IoFault fault = gate.interceptCall(call);
-    long storedCount = length;
-    if (fault != null) {
-      storedCount =
-          switch (fault) {
-            case EIO, DISK_FULL, EMFILE -> 0;
-            case ENOSPC -> length / 2;
-            case SHORT_WRITE -> (length + 1) / 2;
-          };
-    }
-    if (storedCount > 0) {
-      flushMappings();
-      storeBytes(offset, offset + storedCount, sources);
-    }
-    if (fault != null && fault != IoFault.SHORT_WRITE) {
-      throw CallGate.createException(call, fault);
-    }
+    IoFault fault = gate.interceptCall(createWrite(offset, length, needsSpaceAt(offset)));
+    long storedCount = fault == null ? length : countStoredBytes(offset, length, fault);
+    flushMappings();
+    storeBytes(offset, offset + storedCount, sources);
     return storedCount;
   }
 
-  /** Writes one page of a mapping as a storage call. A store cannot be short. */
-  void storePage(Range page, ByteBuffer source) throws IOException {
-    StorageCall call =
-        new StorageCall(CallKind.WRITE, inode.path, null, page.start(), source.remaining());
-    IoFault fault = gate.interceptCall(call);
-    if (fault != null && fault != IoFault.SHORT_WRITE) {
-      throw CallGate.createException(call, fault);
+  /** Returns the positive result of a write with {@code fault}, or throws its exception. */
+  private long countStoredBytes(long offset, long length, IoFault fault) throws IOException {
+    int unit = isDirect ? Range.BLOCK_SIZE : 1;
+    long count =
+        switch (fault) {
+          case EIO, ENOSPC, EMFILE -> 0;
+          case SHORT_WRITE -> Range.alignUp((length + 1) / 2, unit);
+          case DISK_FULL ->
+              Range.alignDown(
+                  Math.min(length, inode.peekSize() + volume.countFreeBytes() - offset), unit);
+        };
+    if (count <= 0) {
+      throw CallGate.createException(fault);
     }
-    storeBytes(page.start(), page.end(), source);
+    return count;
+  }
+
+  private boolean needsSpaceAt(long offset) {
+    return offset >= inode.peekSize()
+        || volume.isCopyOnWrite
+        || inode.state.visible().hasUnallocatedBlock(offset, offset + 1);
+  }
+
+  private StorageCall createWrite(long offset, long length, boolean needsSpace) throws IOException {
+    if (offset > MAXIMUM_FILE_SIZE - length) {
+      throw new IOException("File too large");
+    }
+    return new StorageCall(CallKind.WRITE, inode.path, null, offset, length, needsSpace);
+  }
+
+  /** Extends the file by a hole, which needs no space. The call is a write of the last byte. */
+  public void extendTo(long size) throws IOException {
+    writeWholly(createWrite(size - 1, 1, /* needsSpace= */ false), ByteBuffer.allocate(1));
+  }
+
+  /** Writes one page of a mapping as a storage call. */
+  void storePage(Range page, ByteBuffer source) throws IOException {
+    writeWholly(createWrite(page.start(), source.remaining(), needsSpaceAt(page.start())), source);
+  }
+
+  /** Makes a write call that cannot be short. */
+  private void writeWholly(StorageCall call, ByteBuffer source) throws IOException {
+    IoFault fault = gate.interceptCall(call);
+    if (fault == IoFault.EIO || fault == IoFault.ENOSPC) {
+      throw CallGate.createException(fault);
+    }
+    storeBytes(call.offset(), call.offset() + call.length(), source);
   }
 
   void storeBytes(long start, long end, ByteBuffer... sources) {
@@ -204,7 +232,7 @@ public final class OpenFile {
       volume.updateInode(inode, fault == null ? state.completeSync() : state.failSync());
     }
     if (fault != null) {
-      throw CallGate.createException(call, fault);
+      throw CallGate.createException(fault);
     }
   }
 

@@ -28,10 +28,15 @@ final class OpenMode {
   /** One bit for each {@link StandardOpenOption}, by ordinal. */
   private int optionBits;
 
+  private boolean isDirect;
+
   OpenMode(Set<? extends OpenOption> options) {
     for (OpenOption option : options) {
-      if (option instanceof StandardOpenOption standard && standard != DELETE_ON_CLOSE) {
+      if (option instanceof StandardOpenOption standard) {
         optionBits |= 1 << standard.ordinal();
+      } else if (option.getClass().getName().equals("com.sun.nio.file.ExtendedOpenOption")
+          && option.toString().equals("DIRECT")) {
+        isDirect = true;
       } else if (!(option instanceof LinkOption)) {
         throw Unsupported.createException("the open option " + option);
       }
@@ -65,7 +70,29 @@ final class OpenMode {
     return hasOption(SYNC);
   }
 
+  boolean isDirect() {
+    return isDirect;
+  }
+
   OpenFile openFile(
+      DirectoryCalls calls, Location location, @Nullable Set<PosixFilePermission> permissions)
+      throws IOException {
+    OpenFile file = openOrCreateFile(calls, location, permissions);
+    if (isDirect) {
+      file.enableDirectIo();
+    }
+    if (hasOption(DELETE_ON_CLOSE)) {
+      try {
+        calls.deleteEntry(
+            new Location(location.text(), location.directory(), location.name(), file.getInode()));
+      } catch (IOException ignored) {
+        // On Linux the JDK unlinks the file at once, and ignores a failure.
+      }
+    }
+    return file;
+  }
+
+  private OpenFile openOrCreateFile(
       DirectoryCalls calls, Location location, @Nullable Set<PosixFilePermission> permissions)
       throws IOException {
     if (!isWritable()) {
@@ -83,7 +110,8 @@ final class OpenMode {
         file.truncateTo(0);
       } catch (IOException e) {
         file.closeFile();
-        throw e;
+        // The truncation is a flag of the open call.
+        throw new FileSystemException(location.text(), null, e.getMessage());
       }
     }
     return file;

@@ -10,7 +10,6 @@ import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Basic and POSIX attributes. The creation and access times are the modification time.
@@ -37,6 +36,11 @@ final class SimulatedAttributes implements PosixFileAttributes {
 
   /** Returns the attributes that {@code selection} names, as in {@code Files.readAttributes}. */
   Map<String, Object> selectAttributes(String selection) {
+    if (selection.equals("unix:nlink")) {
+      return Map.of("nlink", inode.countLinks());
+    } else if (selection.equals("unix:ino")) {
+      return Map.of("ino", (long) inode.getId());
+    }
     String names =
         selection.startsWith("basic:") || selection.startsWith("posix:")
             ? selection.substring(6)
@@ -51,7 +55,7 @@ final class SimulatedAttributes implements PosixFileAttributes {
             values.putAll(
                 selectAttributes(
                     "size,creationTime,lastAccessTime,lastModifiedTime,"
-                        + "isDirectory,isRegularFile,isSymbolicLink,isOther"
+                        + "isDirectory,isRegularFile,isSymbolicLink,isOther,fileKey"
                         + (selection.startsWith("posix:") ? ",permissions,owner,group" : "")));
         case "size" -> values.put(name, size());
         case "creationTime", "lastAccessTime", "lastModifiedTime" ->
@@ -61,7 +65,7 @@ final class SimulatedAttributes implements PosixFileAttributes {
         case "isSymbolicLink", "isOther" -> values.put(name, false);
         case "permissions" -> values.put(name, permissions());
         case "owner", "group" -> values.put(name, OWNER);
-        case "fileKey" -> {}
+        case "fileKey" -> values.put(name, fileKey());
         default -> throw new IllegalArgumentException("Unknown attribute '" + name + "'");
       }
     }
@@ -111,8 +115,8 @@ final class SimulatedAttributes implements PosixFileAttributes {
   }
 
   @Override
-  public @Nullable Object fileKey() {
-    return null;
+  public Object fileKey() {
+    return inode.getId();
   }
 
   @Override

@@ -25,7 +25,7 @@ public final class SimulatedFileSystem extends FileSystem implements DiskFileSys
   /** {@code Files.move} is atomic only within one provider, so all file systems share this one. */
   private static final SimulatedProvider PROVIDER = new SimulatedProvider();
 
-  private static final Set<String> ATTRIBUTE_VIEWS =
+  static final Set<String> ATTRIBUTE_VIEWS =
       Collections.unmodifiableSet(new TreeSet<>(List.of("basic", "posix")));
 
   private final Supplier<DirectoryCalls> calls;
@@ -113,7 +113,7 @@ public final class SimulatedFileSystem extends FileSystem implements DiskFileSys
 
   @Override
   public Iterable<FileStore> getFileStores() {
-    throw Unsupported.createException("FileSystem.getFileStores");
+    return List.of(new SimulatedFileStore(getCalls()));
   }
 
   @Override

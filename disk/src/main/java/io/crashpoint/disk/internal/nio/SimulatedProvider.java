@@ -11,6 +11,7 @@ import io.crashpoint.disk.internal.state.Attributes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.FileChannel;
 import java.nio.channels.SeekableByteChannel;
@@ -36,6 +37,7 @@ import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.spi.FileSystemProvider;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -161,13 +163,42 @@ public final class SimulatedProvider extends FileSystemProvider {
     if (!clearTarget(inode, target, options)) {
       return;
     }
+    FileAttribute<?> permissions =
+        PosixFilePermissions.asFileAttribute(inode.getAttributes().permissions());
     if (inode.isDirectory()) {
-      createDirectory(target);
-      return;
+      createDirectory(target, permissions);
+    } else {
+      copyFile(source, target, permissions);
     }
+    if (Arrays.asList(options).contains(StandardCopyOption.COPY_ATTRIBUTES)) {
+      inode.recordTimeRead();
+      updateAttributes(target, old -> inode.getAttributes());
+    }
+  }
+
+  /** As in the JDK, a copy that fails deletes its incomplete target. */
+  private void copyFile(Path source, Path target, FileAttribute<?> permissions) throws IOException {
     try (FileChannel input = FileChannel.open(source);
-        FileChannel output = FileChannel.open(target, WRITE, CREATE_NEW)) {
-      input.transferTo(0, Long.MAX_VALUE, output);
+        FileChannel output = newFileChannel(target, Set.of(WRITE, CREATE_NEW), permissions)) {
+      try {
+        long size = input.size();
+        ByteBuffer buffer =
+            ByteBuffer.allocate((int) Math.min(size, SimulatedChannel.TRANSFER_SIZE));
+        while (input.position() < size && input.read(buffer.clear()) > 0) {
+          for (buffer.flip(); buffer.hasRemaining(); ) {
+            output.write(buffer);
+          }
+        }
+      } catch (IOException e) {
+        IOException failure =
+            new FileSystemException(source.toString(), target.toString(), e.getMessage());
+        try {
+          delete(target);
+        } catch (IOException ignored) {
+          // The JDK reports only the first error.
+        }
+        throw failure;
+      }
     }
   }
 
@@ -176,18 +207,43 @@ public final class SimulatedProvider extends FileSystemProvider {
   public void move(Path source, Path target, CopyOption... options) throws IOException {
     if (Arrays.asList(options).contains(StandardCopyOption.COPY_ATTRIBUTES)) {
       throw Unsupported.createException("COPY_ATTRIBUTES in Files.move");
-    } else if (getCalls(source) != getCalls(target)) {
-      throw new ProviderMismatchException(target + " is on another simulated disk");
     }
+    checkSameDisk(source, target);
     if (Arrays.asList(options).contains(StandardCopyOption.ATOMIC_MOVE)
         || clearTarget(resolvePath(source).requireInode(), target, options)) {
-      getCalls(source).renameEntry(resolvePath(source), resolvePath(target));
+      try {
+        getCalls(source).renameEntry(resolvePath(source), resolvePath(target));
+      } catch (FileSystemException e) {
+        throw nameBothPaths(e, source, target);
+      }
     }
+  }
+
+  private static void checkSameDisk(Path source, Path target) {
+    if (getCalls(source) != getCalls(target)) {
+      throw new ProviderMismatchException(target + " is on another simulated disk");
+    }
+  }
+
+  /** The JDK cannot tell which path of a system call caused its error. */
+  private static FileSystemException nameBothPaths(
+      FileSystemException failure, Path first, Path second) {
+    if (failure.getOtherFile() != null) {
+      return failure;
+    }
+    return failure instanceof NoSuchFileException
+        ? new NoSuchFileException(first.toString(), second.toString(), null)
+        : new FileSystemException(first.toString(), second.toString(), failure.getReason());
   }
 
   /** Deletes {@code target} if the options allow it; returns false if it is {@code source}. */
   private boolean clearTarget(Inode source, Path target, CopyOption[] options) throws IOException {
-    Location location = resolvePath(target);
+    Location location;
+    try {
+      location = resolvePath(target);
+    } catch (FileSystemException unreachable) {
+      return true; // The call that follows reports the error.
+    }
     if (location.inode() == source) {
       return false;
     } else if (location.inode() != null) {
@@ -262,13 +318,21 @@ public final class SimulatedProvider extends FileSystemProvider {
   }
 
   @Override
-  public FileStore getFileStore(Path path) {
-    throw Unsupported.createException("Files.getFileStore");
+  public FileStore getFileStore(Path path) throws IOException {
+    statInode(path);
+    return new SimulatedFileStore(getCalls(path));
   }
 
   @Override
-  public void createLink(Path link, Path existing) {
-    throw Unsupported.createException("Files.createLink");
+  public void createLink(Path link, Path existing) throws IOException {
+    checkSameDisk(existing, link);
+    try {
+      Location source = resolvePath(existing);
+      source.requireInode();
+      getCalls(link).createLink(resolvePath(link), source);
+    } catch (FileSystemException e) {
+      throw nameBothPaths(e, link, existing);
+    }
   }
 
   @Override

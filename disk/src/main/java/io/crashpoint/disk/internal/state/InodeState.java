@@ -3,7 +3,9 @@ package io.crashpoint.disk.internal.state;
 import io.crashpoint.disk.internal.content.Content;
 import io.crashpoint.disk.internal.content.Hashes;
 import io.crashpoint.disk.internal.content.Range;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param damageLimit the offset from which damage would look like a torn write; -1 after a
  *     truncation, which makes the start of the last batch unknown
  * @param modifiedTransaction the newest transaction when the modification time last changed
+ * @param damage the newest damage that the content holds
  */
 public record InodeState(
     int id,
@@ -27,11 +30,12 @@ public record InodeState(
     Content visible,
     @Nullable Change lastChange,
     long damageLimit,
-    long modifiedTransaction) {
+    long modifiedTransaction,
+    @Nullable DamageRecord damage) {
 
   public static InodeState createEmpty(int id, boolean isDirectory, Attributes attributes) {
     return new InodeState(
-        id, isDirectory, attributes, Content.EMPTY, Content.EMPTY, Content.EMPTY, null, 0, 0);
+        id, isDirectory, attributes, Content.EMPTY, Content.EMPTY, Content.EMPTY, null, 0, 0, null);
   }
 
   /** Returns whether reads see anything that is not durable. */
@@ -50,6 +54,14 @@ public record InodeState(
 
   /** Returns the state after a write to the given range made {@code written} visible. */
   public InodeState addWrite(Content written, long start, long end, long transaction) {
+    if (damage != null && start <= damage.laterBatchOffset()) {
+      return undoDamage(damage)
+          .addWrite(
+              damage.restoreContent(written).copyRange(written, start, end),
+              start,
+              end,
+              transaction);
+    }
     Change.Kind kind = Change.Kind.APPEND;
     if (end <= current.getSize()) {
       kind =
@@ -67,10 +79,41 @@ public record InodeState(
   }
 
   public InodeState addTruncation(long size, long transaction) {
+    if (damage != null) {
+      return undoDamage(damage).addTruncation(size, transaction);
+    }
     Content result = current.setSize(size);
     return addChange(
         new Change(lastChange, Change.Kind.TRUNCATE, size, size, result, transaction),
         visible == current ? result : visible.setSize(size));
+  }
+
+  /** Returns this fully synced state with {@code bytes} in {@code range}. */
+  public InodeState addDamage(Range range, byte[] bytes) {
+    Content content = durable.writeBytes(range.start(), bytes);
+    DamageRecord record = new DamageRecord(range, durable, damageLimit, damage);
+    return new InodeState(
+        id, isDirectory, attributes, content, content, content, null, damageLimit, 0, record);
+  }
+
+  private InodeState undoDamage(DamageRecord record) {
+    Change last = null;
+    for (Change change : listChanges()) {
+      Content result = record.restoreContent(change.result);
+      last = new Change(last, change.kind, change.start, change.end, result, change.transaction);
+    }
+    Content newCurrent = record.restoreContent(current);
+    return new InodeState(
+        id,
+        isDirectory,
+        attributes,
+        record.restoreContent(durable),
+        newCurrent,
+        visible == current ? newCurrent : record.restoreContent(visible),
+        last,
+        damageLimit,
+        modifiedTransaction,
+        null);
   }
 
   private InodeState addChange(Change change, Content newVisible) {
@@ -83,7 +126,8 @@ public record InodeState(
         newVisible,
         change,
         damageLimit,
-        change.transaction);
+        change.transaction,
+        damage);
   }
 
   public InodeState replaceAttributes(Attributes newAttributes) {
@@ -96,7 +140,8 @@ public record InodeState(
         visible,
         lastChange,
         damageLimit,
-        modifiedTransaction);
+        modifiedTransaction,
+        damage);
   }
 
   public InodeState completeSync() {
@@ -105,7 +150,16 @@ public record InodeState(
     }
     long limit = lastChange.lowestOffset < current.getSize() ? lastChange.lowestOffset : -1;
     return new InodeState(
-        id, isDirectory, attributes, current, current, visible, null, limit, modifiedTransaction);
+        id,
+        isDirectory,
+        attributes,
+        current,
+        current,
+        visible,
+        null,
+        limit,
+        modifiedTransaction,
+        damage);
   }
 
   /** Returns the state after a failed sync: size changes stay pending, but written bytes do not. */
@@ -130,7 +184,8 @@ public record InodeState(
         visible,
         last,
         damageLimit,
-        modifiedTransaction);
+        modifiedTransaction,
+        damage);
   }
 
   /** Returns whether {@code range} contains every unsynced write. */
@@ -189,8 +244,9 @@ public record InodeState(
         newCurrent,
         visible,
         last,
-        getDamageableSize(),
-        modifiedTransaction);
+        getDamageLimit(),
+        modifiedTransaction,
+        damage);
   }
 
   /** A file that was synced in one batch and then renamed has no tail that could be torn. */
@@ -206,7 +262,8 @@ public record InodeState(
             visible,
             null,
             durable.getSize(),
-            modifiedTransaction);
+            modifiedTransaction,
+            damage);
   }
 
   /** Returns the state without the cached bytes that a failed sync discarded. */
@@ -222,17 +279,31 @@ public record InodeState(
             current,
             lastChange,
             damageLimit,
-            modifiedTransaction);
+            modifiedTransaction,
+            damage);
   }
 
-  /** Returns the state of inode {@code newId} after a power loss that left {@code content}. */
-  public InodeState recoverContent(int newId, Content content) {
+  /** Returns the state after a power loss that left {@code content}. */
+  public InodeState recoverContent(Content content) {
     return new InodeState(
-        newId, isDirectory, attributes, content, content, content, null, getDamageableSize(), 0);
+        id, isDirectory, attributes, content, content, content, null, getDamageLimit(), 0, damage);
   }
 
-  /** Returns the size of the prefix in which damage cannot be mistaken for a torn write. */
+  /**
+   * Returns the size of the prefix in which damage cannot be mistaken for a torn write. There is
+   * none if the last batch starts with zeros, as after a preallocation or a failed sync.
+   */
   public long getDamageableSize() {
+    long limit = getDamageLimit();
+    if (limit <= 0 || limit >= durable.getSize()) {
+      return limit;
+    }
+    byte[] bytes = new byte[(int) Math.min(Range.SECTOR_SIZE, durable.getSize() - limit)];
+    durable.readBytes(limit, bytes.length, ByteBuffer.wrap(bytes));
+    return Arrays.equals(bytes, new byte[bytes.length]) ? 0 : limit;
+  }
+
+  private long getDamageLimit() {
     if (lastChange == null) {
       return damageLimit;
     }

@@ -3,6 +3,7 @@ package io.crashpoint.disk.internal.state;
 import io.crashpoint.disk.internal.content.Hashes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +23,7 @@ public final class Namespace {
   /** A name that is reachable from the root. */
   public record Link(String path, long pathHash, Slot slot, int inode) {}
 
-  private record Index(List<Link> links, Map<Integer, Long> listings) {}
+  private record Index(List<Link> links, Map<Integer, Long> listings, long hardLinkHash) {}
 
   private static final class Entry {
     final Slot slot;
@@ -76,7 +77,7 @@ public final class Namespace {
     return result;
   }
 
-  public Namespace replaceEntry(Slot slot, int inode) {
+  private Namespace replaceEntry(Slot slot, int inode) {
     int position = findPosition(slot.inode(), slot.name());
     int tailStart = hasSlotAt(position, slot) ? position + 1 : position;
     Entry[] result = Arrays.copyOf(entries, position + 1 + entries.length - tailStart);
@@ -115,26 +116,37 @@ public final class Namespace {
     return low;
   }
 
-  private @Nullable Entry findEntry(int inode) {
+  /** Returns one path of {@code inode}; null if it is unreachable. */
+  public @Nullable String findPath(int inode) {
+    if (inode == ROOT_INODE) {
+      return ROOT_PATH;
+    }
     for (Entry entry : entries) {
-      if (entry.inode == inode) {
-        return entry;
+      String directoryPath = entry.inode == inode ? findPath(entry.slot.inode()) : null;
+      if (directoryPath != null) {
+        return entry.getLink(directoryPath).path;
       }
     }
     return null;
   }
 
-  /** Returns the path of {@code inode}, which has at most one name; null if it is unreachable. */
-  public @Nullable String findPath(int inode) {
-    if (inode == ROOT_INODE) {
-      return ROOT_PATH;
+  /** Returns a hash of which paths name the same file; 0 if no two do. */
+  public long hashHardLinks() {
+    return getIndex().hardLinkHash;
+  }
+
+  private static long computeHardLinkHash(List<Link> links) {
+    BitSet inodes = new BitSet();
+    long hash = 0;
+    for (Link link : links) {
+      if (inodes.get(link.inode)) {
+        Link first =
+            links.stream().filter(other -> other.inode == link.inode).findFirst().orElseThrow();
+        hash += Hashes.combineHashes(first.pathHash, link.pathHash);
+      }
+      inodes.set(link.inode);
     }
-    Entry entry = findEntry(inode);
-    if (entry == null) {
-      return null;
-    }
-    String directoryPath = findPath(entry.slot.inode());
-    return directoryPath == null ? null : entry.getLink(directoryPath).path;
+    return hash;
   }
 
   /** Returns the reachable names sorted by path, so a directory precedes its entries. */
@@ -180,29 +192,32 @@ public final class Namespace {
   private Index getIndex() {
     Index result = index;
     if (result == null) {
-      result = new Index(new ArrayList<>(entries.length), new HashMap<>());
-      indexDirectory(ROOT_INODE, ROOT_PATH, result);
-      result.links.sort(Comparator.comparing(Link::path));
+      List<Link> links = new ArrayList<>(entries.length);
+      Map<Integer, Long> listings = new HashMap<>();
+      indexDirectory(ROOT_INODE, ROOT_PATH, links, listings);
+      links.sort(Comparator.comparing(Link::path));
+      result = new Index(links, listings, computeHardLinkHash(links));
       index = result;
     }
     return result;
   }
 
-  private void indexDirectory(int directory, String path, Index result) {
+  private void indexDirectory(
+      int directory, String path, List<Link> links, Map<Integer, Long> listings) {
     int lastDirectory = entries.length == 0 ? -1 : entries[entries.length - 1].slot.inode();
     long listingHash = 0;
     for (int position = findPosition(directory, "");
         position < entries.length && entries[position].slot.inode() == directory;
         position++) {
       Link link = entries[position].getLink(path);
-      result.links.add(link);
+      links.add(link);
       listingHash += link.pathHash;
       if (link.inode <= lastDirectory) {
-        indexDirectory(link.inode, link.path, result);
+        indexDirectory(link.inode, link.path, links, listings);
       }
     }
     if (listingHash != 0) {
-      result.listings.put(directory, listingHash);
+      listings.put(directory, listingHash);
     }
   }
 }

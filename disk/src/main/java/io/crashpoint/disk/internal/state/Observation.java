@@ -66,4 +66,12 @@ public sealed interface Observation {
           && inode.visible().hashRange(range.start(), range.end()) == hash;
     }
   }
+
+  /** The same paths name the same files, so a fact about one path of a file holds for all. */
+  record HardLinks(long hash) implements Observation {
+    @Override
+    public boolean matches(VolumeState state) {
+      return state.getJournal().getCurrentNamespace().hashHardLinks() == hash;
+    }
+  }
 }

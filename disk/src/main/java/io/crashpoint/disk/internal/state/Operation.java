@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param transaction its position in the ordered journal
  * @param removed the name that it removes
  * @param added the name that it points at {@code inode}
- * @param unlinkedInode the inode that loses its last name
+ * @param unlinkedInode the inode that loses a name
  * @param requiredKeys it can persist only after the earlier operations that provide one of these
  */
 public record Operation(
@@ -38,7 +38,7 @@ public record Operation(
   /**
    * Creates an operation on names.
    *
-   * @param unlinkedInode the inode that loses its last name, whose entries must be removed first
+   * @param unlinkedInode the inode that loses a name, whose entries must be removed first
    * @param targetAncestors the directories that must have their names first, or a move into them
    *     would make {@code inode} unreachable
    */

@@ -13,12 +13,14 @@ public final class VolumeState {
           Journal.EMPTY,
           List.of(InodeState.createEmpty(Namespace.ROOT_INODE, true, Attributes.OF_DIRECTORY)),
           1,
-          0);
+          0,
+          false);
 
   private final Journal journal;
   private final List<InodeState> inodes;
   private final int nextInodeId;
   private final long lineageHash;
+  private final boolean isDamaged;
   private volatile long fingerprint;
 
   /**
@@ -26,8 +28,15 @@ public final class VolumeState {
    *
    * @param inodes every inode that has a name or could regain one, sorted by id
    * @param lineageHash identifies the history that led here, and seeds the identities of new pages
+   * @param isDamaged whether damage has changed synced bytes anywhere in that history
    */
-  public VolumeState(Journal journal, List<InodeState> inodes, int nextInodeId, long lineageHash) {
+  public VolumeState(
+      Journal journal,
+      List<InodeState> inodes,
+      int nextInodeId,
+      long lineageHash,
+      boolean isDamaged) {
+    this.isDamaged = isDamaged;
     this.journal = journal;
     this.inodes = inodes;
     this.nextInodeId = nextInodeId;
@@ -44,6 +53,14 @@ public final class VolumeState {
 
   public int getNextInodeId() {
     return nextInodeId;
+  }
+
+  public boolean isDamaged() {
+    return isDamaged;
+  }
+
+  public VolumeState markDamaged() {
+    return new VolumeState(journal, inodes, nextInodeId, lineageHash, true);
   }
 
   public long getLineageHash() {
@@ -97,7 +114,7 @@ public final class VolumeState {
 
   public long getFingerprint() {
     if (fingerprint == 0) {
-      long hash = 0;
+      long hash = journal.getCurrentNamespace().hashHardLinks();
       for (Namespace.Link link : listLinks()) {
         hash += Hashes.combineHashes(link.pathHash(), getInode(link.inode()).getHash());
       }
