@@ -10,7 +10,6 @@ import io.crashpoint.trace.codec.TraceEncoding;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,9 +24,7 @@ class RollingUpgradeCheck {
   @ParameterizedTest(name = "the first leader is at position {0}")
   @ValueSource(ints = {0, 1, 2})
   void servesWhileEachNodeIsReplaced(int leaderPosition) throws Exception {
-    String previousHome =
-        Objects.requireNonNull(
-            System.getProperty("crashpoint.previousHome"), "crashpoint.previousHome is not set");
+    String previousHome = TestCluster.getHome("crashpoint.previousHome");
     List<Operation> history;
     try (TestCluster cluster = new TestCluster(directory, 3, SETTINGS)) {
       for (int nodeId = 0; nodeId < 3; nodeId++) {

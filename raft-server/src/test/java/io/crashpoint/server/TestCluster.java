@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -53,6 +54,11 @@ final class TestCluster implements AutoCloseable {
     directory.createCluster(config);
     token = AccessToken.readFile(directory.getTokenFile());
     client = new ApiClient(token);
+  }
+
+  /** Returns the build directory that the system property {@code name} gives. */
+  static String getHome(String name) {
+    return Objects.requireNonNull(System.getProperty(name), name + " is not set");
   }
 
   /** Returns a builder that runs the packaged service with {@code arguments}. */

@@ -9,8 +9,7 @@ import java.util.List;
  * @param senderStamp the sender's storage stamp
  * @param receiverStamp the newest stamp of the receiver that the sender knows
  * @param senderStatus the sender's status when it created {@code body}
- * @param minorVersion the sender's revision of the protocol: {@link #MINOR_VERSION}, or 0 for a
- *     sender that is never unconfirmed and confirms only lost nodes
+ * @param minorVersion the sender's revision of the protocol: at least 1
  */
 public record Message(
     int senderId,
@@ -85,6 +84,9 @@ public record Message(
 
   /** Orders the receiver to start an election now. */
   public record TimeoutNow() implements Body {}
+
+  /** Forwards a voter change to the leader that it makes the only voter. */
+  public record OnlyVoterRequest() implements Body {}
 
   /** Carries only the two stamps: announces a new one, or answers an outdated one. */
   public record StampNotice() implements Body {}

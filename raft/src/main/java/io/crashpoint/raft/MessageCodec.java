@@ -8,8 +8,9 @@ import java.util.List;
 /**
  * The versioned, checksummed wire format of a {@link Message}. Framing is the transport's job.
  *
- * <p>Minor versions decode each other's messages. Their additions are in the last byte of the
- * receiver's stamp, which minor version 0 writes as 0 or 1 and ignores on receipt.
+ * <p>The minor version and the flags are in the last byte of the receiver's stamp. Minor version 0
+ * is refused: its senders ignore {@link StorageStatus}, so they would count an old disk in a
+ * quorum.
  */
 public final class MessageCodec {
   /** No node produces a larger message, so a transport should refuse larger frames. */
@@ -34,6 +35,7 @@ public final class MessageCodec {
   private static final byte CHUNK_REQUEST = 6;
   private static final byte TIMEOUT_NOW = 7;
   private static final byte STAMP_NOTICE = 8;
+  private static final byte ONLY_VOTER_REQUEST = 9;
 
   private MessageCodec() {}
 
@@ -91,6 +93,12 @@ public final class MessageCodec {
     StorageStamp senderStamp = Encoding.getStamp(buffer);
     StorageStamp echo = Encoding.getStamp(buffer);
     int flags = Byte.toUnsignedInt(buffer.get(buffer.position() - 1));
+    if (flags >> MINOR_VERSION_SHIFT == 0) {
+      throw new IllegalArgumentException(
+          "node "
+              + senderId
+              + " uses the protocol of release 0.1.0 (minor version 0); upgrade or stop it");
+    }
     StorageStatus status = StorageStatus.CONFIRMED;
     if (senderStamp.catchingUp() || (flags & SENDER_LOST_FLAG) != 0) {
       status = StorageStatus.LOST;
@@ -161,6 +169,8 @@ public final class MessageCodec {
       Encoding.putBoolean(buffer.putInt(chunk.checksum()), chunk.last());
     } else if (body instanceof Message.ChunkRequest request) {
       buffer.put(CHUNK_REQUEST).putLong(request.snapshotIndex()).putLong(request.nextOffset());
+    } else if (body instanceof Message.OnlyVoterRequest) {
+      buffer.put(ONLY_VOTER_REQUEST);
     } else {
       buffer.put(body instanceof Message.TimeoutNow ? TIMEOUT_NOW : STAMP_NOTICE);
     }
@@ -197,6 +207,7 @@ public final class MessageCodec {
           new Message.ChunkRequest(Encoding.getCounter(buffer), Encoding.getCounter(buffer));
       case TIMEOUT_NOW -> new Message.TimeoutNow();
       case STAMP_NOTICE -> new Message.StampNotice();
+      case ONLY_VOTER_REQUEST -> new Message.OnlyVoterRequest();
       default -> throw new IllegalArgumentException("unknown message type " + type);
     };
   }

@@ -36,6 +36,7 @@ class MessageCodecTest {
               new SnapshotMetadata(7, 3, JOINT), 1L << 33, new byte[5], -1, true),
           new Message.ChunkRequest(7, 1L << 33),
           new Message.TimeoutNow(),
+          new Message.OnlyVoterRequest(),
           new Message.StampNotice());
 
   /** The result of {@link #createVoteRequest}, as the encoder of minor version 0 wrote it. */
@@ -65,13 +66,14 @@ class MessageCodecTest {
   }
 
   @Test
-  void decodesMinorVersion0() {
-    assertThat(MessageCodec.decodeMessage(MINOR_VERSION_0_BYTES))
-        .isEqualTo(createVoteRequest(StorageStatus.CONFIRMED, 0, false));
+  void refusesMinorVersion0() {
+    assertThatThrownBy(() -> MessageCodec.decodeMessage(MINOR_VERSION_0_BYTES))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("node 1 uses the protocol of release 0.1.0");
   }
 
   @Test
-  void differsFromMinorVersion0OnlyInTheByteThatItIgnores() {
+  void differsFromMinorVersion0OnlyInTheFlags() {
     byte[] bytes =
         encodeMessage(createVoteRequest(StorageStatus.UNCONFIRMED, Message.MINOR_VERSION, true));
     int flagsOffset = 4 * Integer.BYTES + Long.BYTES + 2 * Encoding.STAMP_BYTES - 1;

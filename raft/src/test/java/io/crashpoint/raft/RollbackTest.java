@@ -303,33 +303,6 @@ class RollbackTest {
     assertThat(cluster.getStorageStatus(B)).isEqualTo(StorageStatus.LOST);
   }
 
-  @Test
-  void leaderOfMinorVersion0ConfirmsWithAnyAppendRequest() throws IOException {
-    startCluster(3);
-    cluster.stopNode(C);
-    cluster.stopNode(B);
-    cluster.startNode(B);
-    cluster.runFor(50);
-    assertThat(cluster.getStorageStatus(B)).isEqualTo(StorageStatus.UNCONFIRMED);
-    List<Message> requests =
-        cluster.findMessages(isSentTo(B).and(hasBody(Message.AppendRequest.class)));
-    Message last = requests.get(requests.size() - 1);
-
-    cluster.deliverMessages(
-        List.of(
-            new Message(
-                A,
-                B,
-                last.term(),
-                last.senderStamp(),
-                last.receiverStamp(),
-                StorageStatus.CONFIRMED,
-                0,
-                last.body())));
-
-    assertThat(cluster.getStorageStatus(B)).isEqualTo(StorageStatus.CONFIRMED);
-  }
-
   /** A leads, "a" is committed, and every voter is confirmed. */
   private void startCluster(int voterCount) throws IOException {
     cluster = new TestCluster(directory, TestCluster.SETTINGS, voterCount, voterCount);

@@ -37,6 +37,7 @@ final class TestCluster implements AutoCloseable {
     Role role = Role.FOLLOWER;
     int installCount;
     int catchUpCount;
+    long durableIndex;
     final List<Long> wonTerms = new ArrayList<>();
     NodeSet missingVoters = NodeSet.EMPTY;
 
@@ -56,6 +57,11 @@ final class TestCluster implements AutoCloseable {
     @Override
     public void onQuorumIncomplete(NodeSet unconfirmedVoters, NodeSet newMissingVoters) {
       missingVoters = newMissingVoters;
+    }
+
+    @Override
+    public void onLogDurable(long index, long term) {
+      durableIndex = index;
     }
 
     @Override

@@ -1,0 +1,49 @@
+package io.crashpoint.server;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A replaced node of release 0.1.0 starts again. {@code .ci/previous-release} runs it. */
+class FirstReleasePeerCheck extends RollbackFixture {
+  private static final int A = 0;
+  private static final int B = 1;
+  private static final int C = 2;
+  private static final int D = 3;
+
+  @Test
+  void replacedNodeAndOldCopyGrantNoSecondLock() throws Exception {
+    String firstHome = TestCluster.getHome("crashpoint.firstHome");
+    String previousHome = TestCluster.getHome("crashpoint.previousHome");
+    startVoters(List.of(previousHome, previousHome, firstHome));
+    cluster.waitUntilConfirmed(A, B);
+    cluster.waitForLeader(C);
+    cluster.retryRequest(C, "PUT", "/v1/keys/ready", "before the copy");
+    cluster.copyNodeData(B, getCopyDirectory(B));
+    long copiedIndex =
+        cluster.waitForStatus(B, "it runs", status -> true).get("last_index").asLong();
+    cluster.waitForStatus(
+        C,
+        "its log can win against the copy",
+        status -> status.get("applied_index").asLong() >= copiedIndex);
+    cluster.killNodes(C);
+    startSpares(D);
+    cluster.retryRequest(A, "PUT", "/v1/voters", "A,B,D");
+    for (int nodeId : new int[] {A, B}) {
+      cluster.killNodes(nodeId);
+      startNode(nodeId, false);
+      cluster.waitUntilConfirmed(nodeId);
+    }
+    cluster.retryRequest(A, "PUT", LOCK, "first owner");
+
+    proxy.separateNodes(B, C);
+    restoreNode(B, false);
+    startNode(firstHome, C, false);
+
+    assertNeverAnswers(200, C, "PUT", LOCK);
+    assertNeverAnswers(200, B, "PUT", LOCK);
+    TestCluster.waitUntil(
+        "B logs why it refuses C", () -> readLog(B).contains("protocol of release 0.1.0"));
+    proxy.separateNodes();
+    assertValue(B, "first owner");
+  }
+}
