@@ -74,6 +74,8 @@ final class DiskLossGenerator {
         fullSize ? 0 : 25, new Step.Snapshot(random.nextBoolean() ? ALL : LEADER));
     if (fullSize || random.drawPercent(15)) {
       steps.addStep(new Step.RollBackDisk(node, drawEventCount()));
+    } else if (settings.getLong(Setting.VOTER_CHANGES) > 0 && random.drawPercent(40)) {
+      addRollbackAmongFormerVoters(node, voterChanges);
     } else if (random.drawPercent(35)) {
       addRollbackInElection(node, voters);
     } else {
@@ -159,6 +161,15 @@ final class DiskLossGenerator {
       steps.addCrash(lagging, steps.drawDuration());
     }
     addLossWithoutLeader(new Step.RollBackDisk(node, 0), node, lagging);
+  }
+
+  /** The voters change, and the node returns among some of the voters that its copy names. */
+  private void addRollbackAmongFormerVoters(Nodes node, VoterChangeGenerator voterChanges) {
+    Nodes formerPeers = voterChanges.getVoters().minus(node);
+    voterChanges.addResizes(random.drawPercent(80) ? node : Nodes.NONE);
+    Nodes reachable =
+        random.nextBoolean() ? formerPeers : formerPeers.minus(voterChanges.getVoters());
+    addLossWithoutLeader(new Step.RollBackDisk(node, 0), node, reachable);
   }
 
   /** After {@code loss}, {@code node} reaches only the {@code lagging} voters, and may restart. */
