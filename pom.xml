@@ -29,6 +29,7 @@
     <module>scenario</module>
     <module>sandbox</module>
     <module>simulator</module>
+    <module>triage</module>
     <module>explorer</module>
     <module>task</module>
     <module>ledger</module>
@@ -91,6 +92,11 @@
       <dependency>
         <groupId>io.crashpoint</groupId>
         <artifactId>crashpoint-simulator</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.crashpoint</groupId>
+        <artifactId>crashpoint-triage</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -9,12 +9,12 @@
   </parent>
 
   <artifactId>crashpoint-explorer</artifactId>
-  <description>Round planning, shrinking and grouping of findings</description>
+  <description>Chooses and executes the runs of a campaign</description>
 
   <dependencies>
     <dependency>
       <groupId>io.crashpoint</groupId>
-      <artifactId>crashpoint-simulator</artifactId>
+      <artifactId>crashpoint-triage</artifactId>
     </dependency>
     <dependency>
       <groupId>io.crashpoint</groupId>

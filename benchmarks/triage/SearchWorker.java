@@ -1,12 +1,12 @@
 import java.util.ArrayList;
-import io.crashpoint.explorer.attribution.Attributor;
-import io.crashpoint.campaign.Build;
+import io.crashpoint.triage.attribution.Attributor;
+import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.scenario.config.ConfigReader;
-import io.crashpoint.explorer.finding.FindingGroup;
-import io.crashpoint.explorer.finding.FindingId;
+import io.crashpoint.triage.finding.FindingGroup;
+import io.crashpoint.triage.finding.FindingId;
 import java.io.IOException;
 import java.util.List;
 import io.crashpoint.explorer.execution.LocalRunner;
@@ -15,7 +15,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.nio.file.Path;
 import io.crashpoint.explorer.execution.ResultStore;
 import io.crashpoint.explorer.execution.RunExecutor;
-import io.crashpoint.explorer.RunFinding;
+import io.crashpoint.triage.finding.RunFinding;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.scenario.step.Scenario;
@@ -25,7 +25,7 @@ import io.crashpoint.simulator.Simulation;
 import io.crashpoint.sandbox.TargetBundle;
 import java.util.TreeMap;
 import io.crashpoint.model.Verdict;
-import io.crashpoint.explorer.finding.ViolatingRuns;
+import io.crashpoint.triage.finding.ViolatingRuns;
 import com.fasterxml.jackson.databind.MappingIterator;
 
 /**

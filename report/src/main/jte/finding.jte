@@ -1,4 +1,4 @@
-@import io.crashpoint.explorer.finding.*
+@import io.crashpoint.triage.finding.*
 @import io.crashpoint.model.*
 @import io.crashpoint.report.*
 @import io.crashpoint.report.evidence.*
@@ -72,6 +72,6 @@
   @if(evidence.faultCount() > 3)<p class="note">The scenario file lists ${formatCount(evidence.faultCount() - 3, "further fault")}.</p>@endif
   <h3>Replay, in this output directory or a copy of it</h3>
   <pre class="command">${report.provenance().formatPortableCommand(finding)}</pre>
-  <p class="note"><a class="scenario-file" download="${finding.getId()}.yaml" href="data:application/yaml;base64,${HtmlReport.encodeBase64(finding.finding().formatFile(report.campaign()))}">Download the scenario file</a>
+  <p class="note"><a class="scenario-file" download="${finding.getId()}.yaml" href="data:application/yaml;base64,${HtmlReport.encodeBase64(finding.fileText())}">Download the scenario file</a>
     · Seed <code>${finding.finding().seed()}</code></p>
 </details>

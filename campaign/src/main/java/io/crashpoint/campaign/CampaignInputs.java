@@ -1,12 +1,15 @@
 package io.crashpoint.campaign;
 
+import io.crashpoint.campaign.finding.Baseline;
+import io.crashpoint.campaign.finding.FindingFile;
+import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.execution.RunExecutor;
-import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Policy;
+import io.crashpoint.triage.finding.FindingId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,18 +23,14 @@ import org.jspecify.annotations.Nullable;
  * refused at once and a baseline may be the output directory.
  *
  * @param includes further campaigns, by the name that the configuration gives them
- * @param earlierFindings of the baseline, then the saved ones; null if neither is given
- * @param savedFindings those of {@code earlierFindings} that saved_findings lists
+ * @param baseline null without a baseline directory and saved findings
  */
 record CampaignInputs(
-    @Nullable Canary canary,
-    Map<String, CampaignConfig> includes,
-    @Nullable List<FindingFile> earlierFindings,
-    List<FindingFile> savedFindings) {
+    @Nullable Canary canary, Map<String, CampaignConfig> includes, @Nullable Baseline baseline) {
   static CampaignInputs readInputs(Build build, CampaignRequest request) throws IOException {
     LibrarySettingTrial.checkValues(request.config(), build.target());
     Policy policy = request.config().policy();
-    policy.mutes().forEach(CampaignInputs::checkMute);
+    policy.mutes().forEach(FindingId::checkMute);
     Path baseline = request.baselineDirectory();
     Path directory = request.getConfigDirectory();
     Map<String, CampaignConfig> includes = new LinkedHashMap<>();
@@ -50,36 +49,23 @@ record CampaignInputs(
       LibrarySettingTrial.checkValues(included, build.target());
       includes.put(name, included);
     }
-    List<FindingFile> earlier =
-        new ArrayList<>(
-            baseline == null
-                ? List.of()
-                : FindingFile.readBaseline(baseline, build.bundle().name()));
+
     List<FindingFile> saved = new ArrayList<>();
     for (String name : policy.savedFindings()) {
       for (FindingFile file : FindingFile.readSaved(directory.resolve(name))) {
-        checkFile(build, request, file.path().toString(), file.config());
+        checkFile(build, request, file.path(), file.parseConfig());
         saved.add(file);
       }
     }
-    earlier.addAll(saved);
+
     return new CampaignInputs(
         policy.canary() == null
             ? null
             : Canary.locateCanary(policy.canary(), build.bundle(), request),
         includes,
-        baseline == null && policy.savedFindings().isEmpty() ? null : earlier,
-        saved);
-  }
-
-  private static void checkMute(Policy.Mute mute) {
-    if (FindingId.isSymptomId(mute.id())) {
-      throw new ConfigException(
-          "muted: "
-              + mute.id()
-              + " is the id of a symptom, which different bugs share. To upgrade, run the campaign"
-              + " without this entry, and mute the id of the finding that lists it under symptoms");
-    }
+        baseline == null && policy.savedFindings().isEmpty()
+            ? null
+            : Baseline.readBaseline(build.bundle(), baseline, saved));
   }
 
   /** Refuses a file for another target, or with library settings that the target rejects. */

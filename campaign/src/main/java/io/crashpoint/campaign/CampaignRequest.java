@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param home the installation that resolves the names of targets and mutants; null if the target
  *     comes from a class path, in which case the {@code target} key of files is not compared
  * @param baselineDirectory the output directory of an earlier campaign, or null
- * @param previousDirectory holds the reports that this campaign replaces, if any; or null
  * @param findingsDirectory where the files of confirmed findings are written
  * @param timeLimit bounds the search, but not the checks that follow it; or null
  * @param failFast whether to stop at the first confirmed finding that is not muted
@@ -23,7 +22,6 @@ public record CampaignRequest(
     ReplayCommands commands,
     @Nullable Path home,
     @Nullable Path baselineDirectory,
-    @Nullable Path previousDirectory,
     Path findingsDirectory,
     int threadCount,
     @Nullable Duration timeLimit,

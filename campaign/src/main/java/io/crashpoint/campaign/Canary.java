@@ -1,6 +1,6 @@
 package io.crashpoint.campaign;
 
-import io.crashpoint.explorer.finding.FindingGroup;
+import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.Check;
@@ -9,6 +9,7 @@ import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.Option;
+import io.crashpoint.triage.finding.FindingGroup;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -60,7 +61,8 @@ record Canary(String name, TargetBundle bundle, Path source) {
             .withOption(Option.RUNS, MAX_RUN_COUNT);
     try (Build build = Build.loadBuild(bundle.withLibraryJars(List.of(buildJar())))) {
       CampaignTotals totals =
-          build.runLocally(
+          InMemoryRunner.runLocally(
+              build,
               config,
               threadCount,
               (current, round, results) -> current.getFindingGroups().isEmpty());

@@ -1,5 +1,6 @@
 package io.crashpoint.campaign;
 
+import io.crashpoint.campaign.library.Build;
 import io.crashpoint.disk.CallInterceptor;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;

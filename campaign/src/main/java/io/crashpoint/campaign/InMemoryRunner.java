@@ -1,11 +1,13 @@
 package io.crashpoint.campaign;
 
+import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.execution.CampaignRunner;
 import io.crashpoint.explorer.execution.LocalRunner;
 import io.crashpoint.explorer.execution.ResultStore;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.plan.CampaignTotals;
+import io.crashpoint.scenario.config.CampaignConfig;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -25,4 +27,13 @@ record InMemoryRunner(Campaign campaign, RunExecutor executor, int threadCount)
 
   @Override
   public void close() {}
+
+  /** Runs {@code config} until {@code listener} stops it. */
+  static CampaignTotals runLocally(
+      Build build, CampaignConfig config, int threadCount, LocalRunner.RoundListener listener)
+      throws InterruptedException {
+    Campaign campaign = build.createCampaign(config);
+    return new InMemoryRunner(campaign, new RunExecutor(campaign, build.target()), threadCount)
+        .runCampaign(null, listener);
+  }
 }

@@ -1,5 +1,6 @@
 package io.crashpoint.campaign;
 
+import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.LoadedTarget;

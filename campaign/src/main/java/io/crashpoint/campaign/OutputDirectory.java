@@ -1,17 +1,15 @@
 package io.crashpoint.campaign;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crashpoint.campaign.corpus.ChangedCode;
 import io.crashpoint.campaign.corpus.CorpusFile;
-import io.crashpoint.campaign.reference.ReferenceBuilds;
+import io.crashpoint.campaign.library.Build;
+import io.crashpoint.campaign.library.SavedBuilds;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.SummaryWriter;
 import io.crashpoint.report.html.HtmlReport;
 import io.crashpoint.report.xml.JUnitWriter;
-import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.ConfigException;
-import java.io.BufferedReader;
 import java.io.BufferedWriter;
 import java.io.Closeable;
 import java.io.IOException;
@@ -24,7 +22,6 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -113,42 +110,12 @@ public final class OutputDirectory implements Closeable {
     }
   }
 
-  /** {@code newIdsByRun} has, for some runs, new finding ids by those that were appended. */
-  void replaceFindingIds(Map<Long, Map<String, String>> newIdsByRun) throws IOException {
-    if (newIdsByRun.isEmpty()) {
-      return;
-    }
-    Path partial = path.resolve(RUNS + ".partial");
-    ObjectMapper mapper = new ObjectMapper();
-    try (BufferedReader reader = Files.newBufferedReader(path.resolve(RUNS));
-        BufferedWriter writer = Files.newBufferedWriter(partial)) {
-      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-        long runId = mapper.readTree(line).get("run_id").asLong();
-        for (Map.Entry<String, String> ids : newIdsByRun.getOrDefault(runId, Map.of()).entrySet()) {
-          line = line.replace(ids.getKey(), ids.getValue());
-        }
-        writer.write(line + "\n");
-      }
-    }
-    Files.move(partial, path.resolve(RUNS), StandardCopyOption.ATOMIC_MOVE);
-  }
-
-  void saveBuilds(
-      TargetBundle bundle,
-      Map<String, Path> filesByFinding,
-      List<ReferenceBuilds.Reference> retained)
-      throws IOException {
-    writeFile(
-        ReferenceBuilds.INDEX,
-        ReferenceBuilds.saveBuilds(
-            path,
-            bundle,
-            filesByFinding,
-            retained,
-            ReferenceBuilds.readReferences(path.resolve(PREVIOUS), path)));
-  }
-
   void writeReports(CampaignReport report, Build build) throws IOException {
+    SavedBuilds.saveBuild(
+        path,
+        build.bundle(),
+        !report.findings().isEmpty(),
+        path.resolve(PREVIOUS).resolve(SUMMARY));
     writeFile(HTML, HtmlReport.renderReport(report));
     writeFile(JUNIT, JUnitWriter.formatReport(report));
     writeFile(CorpusFile.NAME, CorpusFile.formatSeeds(report.totals().getCorpus().listSeeds()));
@@ -168,14 +135,7 @@ public final class OutputDirectory implements Closeable {
   private List<Path> listEarlierReports(@Nullable Path inputFile) throws IOException {
     List<Path> reports =
         new ArrayList<>(
-            Stream.of(
-                    SUMMARY,
-                    RUNS,
-                    CorpusFile.NAME,
-                    ChangedCode.FILE_NAME,
-                    ReferenceBuilds.INDEX,
-                    HTML,
-                    JUNIT)
+            Stream.of(SUMMARY, RUNS, CorpusFile.NAME, ChangedCode.FILE_NAME, HTML, JUNIT)
                 .map(path::resolve)
                 .filter(Files::exists)
                 .toList());

@@ -8,6 +8,7 @@ final class ExitStatus {
   static final int VIOLATION = 1;
   static final int BAD_INPUT = 2;
   static final int UNDECIDED = 3;
+  static final int KNOWN_VIOLATIONS = 4;
 
   /** Tells git bisect to skip the commit. It reads 2 and 3 as bad. */
   static final int BISECT_SKIP = 125;
@@ -22,6 +23,7 @@ final class ExitStatus {
       case PASS -> PASS;
       case VIOLATION -> VIOLATION;
       case INCONCLUSIVE, ERROR -> UNDECIDED;
+      case KNOWN_VIOLATIONS -> KNOWN_VIOLATIONS;
     };
   }
 }

@@ -2,15 +2,14 @@ package io.crashpoint.cli;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.crashpoint.campaign.BisectCheck;
-import io.crashpoint.campaign.Build;
 import io.crashpoint.campaign.DiskExport;
 import io.crashpoint.campaign.LibrarySettingTrial;
-import io.crashpoint.campaign.ProcessClock;
-import io.crashpoint.campaign.reference.ReferenceBuilds;
+import io.crashpoint.campaign.finding.BisectCheck;
+import io.crashpoint.campaign.library.Build;
+import io.crashpoint.campaign.library.ProcessClock;
+import io.crashpoint.campaign.library.SavedBuilds;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.WatchedTask;
-import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.model.Violation;
 import io.crashpoint.report.Formats;
 import io.crashpoint.report.ReplayCommands;
@@ -32,6 +31,7 @@ import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.codec.TraceDirectoryWriter;
 import io.crashpoint.trace.codec.TraceEncoding;
 import io.crashpoint.trace.codec.TraceManifest;
+import io.crashpoint.triage.finding.FindingId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -149,7 +149,7 @@ final class ReplayCommand implements Callable<Integer> {
               + " holds a campaign, not one scenario; run it with check, or replay one of its seeds with --config");
     }
     String buildHint =
-        ReferenceBuilds.findSavedBuild(Path.of(source), config)
+        SavedBuilds.findSavedBuild(Path.of(source), config)
             .map(directory -> "; for the finding's own build, pass --target " + directory)
             .orElse("");
     try (Build build = loadBuild(config, buildHint)) {

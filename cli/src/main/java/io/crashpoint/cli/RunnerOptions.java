@@ -1,6 +1,6 @@
 package io.crashpoint.cli;
 
-import io.crashpoint.campaign.Build;
+import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.execution.CampaignRunner;
 import io.crashpoint.explorer.execution.RunExecutor;

@@ -1,6 +1,6 @@
 package io.crashpoint.cli;
 
-import io.crashpoint.campaign.Build;
+import io.crashpoint.campaign.library.Build;
 import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.crashpoint.explorer.finding.FindingId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,44 +62,12 @@ class AttributionIT {
   }
 
   @Test
-  void aNewBugIsNotMutedThoughVariantsOfItsRunsShowTheOldOne() throws IOException {
-    String campaign =
-        "runs: 8\nstrategy: random\ncluster: {voters: 3}\nsteps: [{write: 1}, {crash: B}]\n";
-    Path oldBug = Launcher.buildMutant("self-vote-not-durable");
-    Path bothBugs =
-        Launcher.buildMutant(
-            "self-vote-not-durable", "../cli/src/test/resources/vote-for-peer-not-recovered");
-    String muted = campaign + formatMutes(runCampaign(campaign, oldBug, "night", 1));
-
-    assertThat(runCampaign(muted, bothBugs, "night", 1))
-        .map(finding -> finding.get("muted").asBoolean())
-        .containsExactlyInAnyOrder(true, false);
-  }
-
-  @Test
-  void aNewBugIsNotMutedThoughAnotherEditShiftsItsRuns() throws IOException {
-    String campaign = "runs: 90\n";
-    Path oldBug = Launcher.buildMutant("self-vote-not-durable");
-    Path edited =
-        Launcher.buildMutant(
-            "self-vote-not-durable",
-            "../cli/src/test/resources/vote-for-peer-not-recovered",
-            "legal/leader-syncs-before-sending");
-    String muted =
-        campaign + formatMutes(runCampaign(campaign, oldBug, "night", 1, "--seed", 1553));
-
-    assertThat(runCampaign(muted, edited, "night", 1, "--seed", 2772))
-        .map(finding -> finding.get("muted").asBoolean())
-        .containsExactlyInAnyOrder(true, false);
-  }
-
-  @Test
   void aNewBugWithAMutedSymptomIsNeitherMutedNorOngoing() throws IOException {
     Path oldBug = Launcher.buildMutant("ack-before-log-sync");
     List<JsonNode> known = runCampaign(CAMPAIGN, oldBug, "first", 1);
     String muted = CAMPAIGN + formatMutes(known);
 
-    runCampaign(muted, oldBug, "same", 0);
+    runCampaign(muted, oldBug, "same", 4);
     List<JsonNode> findings =
         runCampaign(
             muted,
@@ -181,25 +148,6 @@ class AttributionIT {
   }
 
   @Test
-  void bugsWithOneSymptomAndOneStackHaveDifferentIds() throws IOException {
-    List<JsonNode> known =
-        runCampaign(
-            CAMPAIGN, Launcher.buildMutant("unseen/held-messages-sent-in-later-term"), "first", 1);
-
-    List<JsonNode> findings =
-        runCampaign(
-            CAMPAIGN + formatMutes(known),
-            Launcher.buildMutant("unseen/earlier-hard-state-write-releases-vote"),
-            "second",
-            1);
-
-    assertThat(findings)
-        .noneMatch(finding -> finding.get("muted").asBoolean())
-        .flatMap(finding -> listTexts(finding.get("symptoms")))
-        .containsAnyElementsOf(listTexts(known.get(0).get("symptoms")));
-  }
-
-  @Test
   void anUnsyncedWriteKeepsItsIdThroughADiskRollback() throws IOException {
     Path mutant = Launcher.buildMutant("snapshot-published-unsynced");
     List<String> ids = new ArrayList<>();
@@ -219,75 +167,7 @@ class AttributionIT {
   }
 
   @Test
-  void aBugWithAMutedIdIsNewIfItsScenarioPassesOnTheBaselinesBuild() throws IOException {
-    String oldBug = "reported/full-segment-not-synced-at-rollover";
-    List<JsonNode> known = runCampaign(CAMPAIGN, Launcher.buildMutant(oldBug), "out", 1);
-    String muted = CAMPAIGN + formatMutes(known);
-    Path bothBugs = Launcher.buildMutant(oldBug, "../cli/src/test/resources/log-never-synced");
-    String signature = FindingId.getSignature(known.get(0).get("id").asText());
-
-    assertThat(runCampaign(muted, bothBugs, "without-baseline", 1))
-        .filteredOn(finding -> finding.get("id").asText().startsWith(signature))
-        .isNotEmpty()
-        .noneMatch(finding -> finding.get("muted").asBoolean());
-    for (String expectedStatus : List.of("new", "ongoing")) {
-      List<JsonNode> findings =
-          runCampaign(muted, bothBugs, "out", 1, "--baseline", "out").stream()
-              .filter(
-                  finding ->
-                      finding.get("id").asText().startsWith(signature)
-                          && !finding.get("muted").asBoolean())
-              .toList();
-
-      assertThat(findings)
-          .extracting(finding -> finding.get("status").asText())
-          .containsExactly(expectedStatus);
-      assertThat(directory.resolve("out/runs.ndjson"))
-          .content()
-          .contains(findings.get(0).get("id").asText());
-    }
-  }
-
-  /** The shortest run of the new bug keeps 22 steps, so a second one is shrunk and reported. */
-  @Test
-  void aNewBugKeepsItsOwnIdWhicheverOfItsRunsIsShrunk() throws IOException {
-    String config =
-        """
-        runs: 100
-        strategy: random
-        cluster: {voters: 3}
-        disk: {model: portable, latency: 5ms}
-        snapshot: {interval: 0, bytes: 1KB}
-        traffic: {value_bytes: 200}
-        require: {repeated_runs: 0}
-        profiles:
-          - name: rollover
-            weight: 20
-            library: {segment_bytes: 128, max_batch_entries: 16}
-            steps: [{elect: A}, {write: {count: 6, wait: false}}, {write: 1}, {catch_up: B}, {crash: B}]
-          - name: one-step
-            library: {segment_bytes: 1000000}
-            steps: [{elect: A}, {write: 200}, {catch_up: B}, {crash: B}]
-          - name: many-steps
-            library: {segment_bytes: 1000000}
-            steps: [{elect: A}, %s {catch_up: B}, {crash: B}]
-        """
-            .formatted("{write: 1},".repeat(22));
-    String oldBug = "reported/full-segment-not-synced-at-rollover";
-    List<JsonNode> known = runCampaign(config, Launcher.buildMutant(oldBug), "out", 1);
-    Path edited =
-        Launcher.buildMutant(
-            oldBug,
-            "legal/leader-syncs-before-sending",
-            "../cli/src/test/resources/late-entries-not-synced");
-
-    assertThat(runCampaign(config + formatMutes(known), edited, "out", 1, "--baseline", "out"))
-        .extracting(finding -> finding.get("status").asText() + listTexts(finding.get("profiles")))
-        .containsExactlyInAnyOrder("ongoing[rollover]", "new[many-steps, one-step]");
-  }
-
-  @Test
-  void theOutputDirectoryKeepsAMutedIdThroughEditsOfItsClassAndOfTheSchedule() throws IOException {
+  void aMuteOutlastsEditsAndNeedsNoEarlierOutput() throws IOException {
     List<JsonNode> known =
         runCampaign(CAMPAIGN, Launcher.buildMutant("self-vote-not-durable"), "first", 1);
     Path edited =
@@ -297,7 +177,7 @@ class AttributionIT {
             "legal/leader-syncs-before-sending");
     String id = known.get(0).get("id").asText();
 
-    List<JsonNode> findings = runCampaign(CAMPAIGN + formatMutes(known), edited, "first", 0);
+    List<JsonNode> findings = runCampaign(CAMPAIGN + formatMutes(known), edited, "second", 4);
 
     assertThat(findings).extracting(finding -> finding.get("id").asText()).contains(id);
     assertThat(
@@ -307,8 +187,7 @@ class AttributionIT {
                 .parseOutput()
                 .get("id")
                 .asText())
-        .startsWith(FindingId.getSignature(id))
-        .isNotEqualTo(id);
+        .isEqualTo(id);
   }
 
   @Test

@@ -2,21 +2,19 @@ package io.crashpoint.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.campaign.Build;
+import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.execution.LocalRunner;
 import io.crashpoint.explorer.execution.ResultStore;
 import io.crashpoint.explorer.execution.RunExecutor;
-import io.crashpoint.explorer.finding.FindingGroup;
-import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
+import io.crashpoint.triage.finding.FindingGroup;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,41 +39,6 @@ class CauseIT {
         .singleElement()
         .asString()
         .startsWith(expectedKind);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "unseen/held-messages-sent-in-later-term, unseen/earlier-hard-state-write-releases-vote",
-    "ack-before-log-sync, reported/full-segment-not-synced-at-rollover",
-    // Neither of these is in a class that the cause names.
-    "self-vote-not-durable, ../cli/src/test/resources/vote-for-peer-not-recovered"
-  })
-  void bugsWithOneSignatureHaveDifferentIds(String first, String second)
-      throws InterruptedException {
-    List<String> firstIds =
-        listFindings(first, "disk: {model: portable}").stream().map(FindingGroup::id).toList();
-
-    assertThat(listFindings(second, "disk: {model: portable}"))
-        .map(FindingGroup::id)
-        .doesNotContainAnyElementsOf(firstIds)
-        .map(FindingId::getSignature)
-        .containsAnyElementsOf(firstIds.stream().map(FindingId::getSignature).toList());
-  }
-
-  @Test
-  void bugsThatThrowInOneHelperHaveDifferentIds() throws InterruptedException {
-    String settings =
-        "{search: {focused_percent: 0}, snapshot: {interval: 3}, disk: {stall_percent: 20}}";
-    List<String> firstIds =
-        listFindings("unseen/snapshot-published-before-term-durable", settings).stream()
-            .map(FindingGroup::id)
-            .toList();
-
-    assertThat(listFindings("reported-2/compaction-index-precedes-log-start", settings))
-        .map(FindingGroup::id)
-        .doesNotContainAnyElementsOf(firstIds)
-        .map(FindingId::getSignature)
-        .containsAnyElementsOf(firstIds.stream().map(FindingId::getSignature).toList());
   }
 
   /** Makes at least 30 runs, and more until three of them violate, so that causes can differ. */

@@ -3,8 +3,7 @@ package io.crashpoint.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.crashpoint.campaign.Build;
-import io.crashpoint.explorer.finding.Cause;
+import io.crashpoint.campaign.library.Build;
 import io.crashpoint.report.evidence.Evidence;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.ConfigReader;
@@ -12,6 +11,7 @@ import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.triage.finding.Cause;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

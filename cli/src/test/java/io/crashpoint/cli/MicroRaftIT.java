@@ -2,7 +2,7 @@ package io.crashpoint.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.campaign.Build;
+import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.execution.LocalRunner;

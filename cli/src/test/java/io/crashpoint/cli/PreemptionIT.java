@@ -3,12 +3,7 @@ package io.crashpoint.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.crashpoint.campaign.Build;
-import io.crashpoint.explorer.attribution.Attributor;
-import io.crashpoint.explorer.finding.Cause;
-import io.crashpoint.explorer.finding.Finding;
-import io.crashpoint.explorer.finding.FindingGroup;
-import io.crashpoint.explorer.location.PreemptionTrial;
+import io.crashpoint.campaign.library.Build;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.step.Scenario;
@@ -16,6 +11,11 @@ import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.node.ThreadSwitch;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.triage.attribution.Attributor;
+import io.crashpoint.triage.finding.Cause;
+import io.crashpoint.triage.finding.Finding;
+import io.crashpoint.triage.finding.FindingGroup;
+import io.crashpoint.triage.location.PreemptionTrial;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -73,7 +73,6 @@ class PreemptionIT {
               scenario,
               Objects.requireNonNull(outcome.violation()),
               outcome.traceDigest(),
-              scenario.settings().getDiskModel(),
               1);
 
       Cause attributed = PreemptionTrial.addPreemptions(build.target(), finding).cause();

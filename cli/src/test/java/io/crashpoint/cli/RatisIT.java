@@ -2,14 +2,10 @@ package io.crashpoint.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.campaign.Build;
+import io.crashpoint.campaign.library.Build;
 import io.crashpoint.disk.Loss;
-import io.crashpoint.explorer.attribution.Attributor;
 import io.crashpoint.explorer.execution.RunExecutor;
-import io.crashpoint.explorer.finding.Cause;
-import io.crashpoint.explorer.probe.CapturedCrashPoint;
 import io.crashpoint.explorer.probe.ConfirmationRun;
-import io.crashpoint.explorer.probe.RunPosition;
 import io.crashpoint.explorer.probe.UnconfirmedViolation;
 import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.TargetBundle;
@@ -27,6 +23,10 @@ import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.triage.attribution.Attributor;
+import io.crashpoint.triage.finding.Cause;
+import io.crashpoint.triage.probe.CapturedCrashPoint;
+import io.crashpoint.triage.probe.RunPosition;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -9,9 +9,7 @@ import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.execution.LocalRunner;
 import io.crashpoint.explorer.execution.ResultStore;
 import io.crashpoint.explorer.execution.RunExecutor;
-import io.crashpoint.explorer.finding.FindingGroup;
 import io.crashpoint.explorer.plan.CampaignTotals;
-import io.crashpoint.explorer.shrink.Shrinker;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;
@@ -28,6 +26,9 @@ import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.Event;
+import io.crashpoint.triage.finding.Finding;
+import io.crashpoint.triage.finding.FindingGroup;
+import io.crashpoint.triage.shrink.Shrinker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -278,7 +279,7 @@ steps:
 
       // The shrinker first replays the seed, and throws if its trace digest differs.
       FindingGroup group = FindingGroup.create(result.findings().get(0), 0, "default");
-      assertThat(Shrinker.shrinkGroup(executor, group).faultCount()).isEqualTo(2);
+      assertThat(shrinkGroup(executor, group).faultCount()).isEqualTo(2);
     }
   }
 
@@ -287,8 +288,7 @@ steps:
     String config = "runs: 40\nstrategy: random\nfaults: {crashes: 30}";
     try (LoadedTarget mutant = loadTarget(Launcher.buildMutant("ack-before-log-sync"))) {
       FindingGroup group = runCampaign(mutant, config).getFindingGroups().get(0);
-      assertThat(Shrinker.shrinkGroup(createExecutor(mutant, config), group).faultCount())
-          .isEqualTo(1);
+      assertThat(shrinkGroup(createExecutor(mutant, config), group).faultCount()).isEqualTo(1);
     }
   }
 
@@ -311,7 +311,7 @@ steps:
 """;
     try (LoadedTarget mutant = loadTarget(Launcher.buildMutant(mutantName))) {
       FindingGroup group = runCampaign(mutant, config).getFindingGroups().get(0);
-      assertThat(Shrinker.shrinkGroup(createExecutor(mutant, config), group).scenario().faults())
+      assertThat(shrinkGroup(createExecutor(mutant, config), group).scenario().faults())
           .extracting(fault -> fault.effect().kind())
           .containsExactly(expectedKind);
     }
@@ -338,5 +338,9 @@ steps:
       assertThat(groups.stream().map(group -> group.violation().rule().getId()))
           .contains("durable-entry-lost", "wrong-recovered-voters", "incoherent-recovery");
     }
+  }
+
+  private static Finding shrinkGroup(RunExecutor executor, FindingGroup group) {
+    return Shrinker.shrinkGroup(executor.getTarget(), executor.getScenarioFactory(), false, group);
   }
 }

@@ -2,9 +2,7 @@ package io.crashpoint.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.campaign.Build;
-import io.crashpoint.explorer.attribution.Attributor;
-import io.crashpoint.explorer.finding.Cause;
+import io.crashpoint.campaign.library.Build;
 import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;
@@ -22,6 +20,8 @@ import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
+import io.crashpoint.triage.attribution.Attributor;
+import io.crashpoint.triage.finding.Cause;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

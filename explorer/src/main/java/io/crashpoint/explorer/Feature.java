@@ -1,5 +1,6 @@
 package io.crashpoint.explorer;
 
+import io.crashpoint.trace.Digests;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,11 @@ public record Feature(Kind kind, long hash) {
   /** Keeps the lowest 60 bits of {@code hash}. */
   public Feature {
     hash &= HASH_MASK;
+  }
+
+  /** Returns the feature that records {@code findingId} as reported. */
+  public static Feature createFinding(String findingId) {
+    return new Feature(Kind.FINDING, Digests.combine(-1, findingId.hashCode()));
   }
 
   /** Returns the feature of {@code key}, or null if it is not of {@code kind}. */

@@ -8,6 +8,7 @@ import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.seed.SeedToken;
 import io.crashpoint.simulator.node.ExceptionText;
 import io.crashpoint.trace.Digests;
+import io.crashpoint.triage.finding.RunFinding;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -55,7 +56,7 @@ public record RunResult(
               ? List.of()
               : List.of(
                   new RunFinding(
-                      findingId, 0, findingId, violation, seed, traceDigest, eventCount));
+                      findingId, findingId, findingId, violation, seed, traceDigest, eventCount));
     }
     feedback = Objects.requireNonNullElse(feedback, RunFeedback.NONE);
   }
@@ -85,7 +86,7 @@ public record RunResult(
         RunFeedback.NONE);
   }
 
-  /** Returns whether the run was repeated with a mask, to get past a muted finding. */
+  /** Returns whether the run has masks, which avoid frequent findings. */
   @JsonIgnore
   public boolean isMasked() {
     return findings.stream().anyMatch(finding -> !finding.seed().equals(seed))

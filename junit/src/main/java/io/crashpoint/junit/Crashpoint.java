@@ -1,8 +1,8 @@
 package io.crashpoint.junit;
 
-import io.crashpoint.campaign.Build;
 import io.crashpoint.campaign.CampaignPipeline;
 import io.crashpoint.campaign.CampaignRequest;
+import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.explorer.verification.CheckResult;
@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.opentest4j.TestAbortedException;
 
 /**
  * The checker inside a test. A violation throws {@link ViolationError}. A run that is inconclusive
@@ -65,7 +66,7 @@ public final class Crashpoint implements AutoCloseable {
   /**
    * Runs the campaign in {@code configFile} as {@code crashpoint check --fail-fast} does: with its
    * requirements, mutes, included files and saved findings, until the first violation that is not
-   * muted.
+   * muted. If every finding is muted, the test is aborted, which JUnit reports as skipped.
    *
    * @return the totals of the campaign's own runs
    */
@@ -81,7 +82,6 @@ public final class Crashpoint implements AutoCloseable {
             new ReplayCommands("crashpoint", configFile, List.of()),
             /* home= */ null,
             /* baselineDirectory= */ null,
-            /* previousDirectory= */ null,
             outputDirectory,
             CampaignPipeline.chooseThreadCount(config),
             /* timeLimit= */ null,
@@ -91,6 +91,9 @@ public final class Crashpoint implements AutoCloseable {
       if (!report.isMuted(reported)) {
         throw new ViolationError(reported.finding().violation(), reported.file());
       }
+    }
+    if (report.getVerdict() == Verdict.KNOWN_VIOLATIONS) {
+      throw new TestAbortedException("known-violations: " + report.formatHeadline());
     }
     if (report.getVerdict() != Verdict.PASS) {
       throw new IllegalStateException(

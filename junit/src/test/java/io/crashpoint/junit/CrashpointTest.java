@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.opentest4j.TestAbortedException;
 
 @CrashpointTarget(adapter = RaftTarget.class, library = RaftNode.class)
 class CrashpointTest {
@@ -118,14 +119,16 @@ class CrashpointTest {
     }
 
     @Test
-    void honoursAMute(Crashpoint crashpoint) throws Exception {
+    void abortsTheTestIfEveryFindingIsMuted(Crashpoint crashpoint) throws Exception {
       Path config = writeFile(ONE_WRITE);
       Path finding =
           catchThrowableOfType(ViolationError.class, () -> crashpoint.checkCampaign(config))
               .getFindingFile();
       String id = finding.getFileName().toString().replace(".yaml", "");
       String muted = ONE_WRITE + "muted: [{id: " + id + ", reason: known, until: 2999-01-01}]\n";
-      assertThat(crashpoint.checkCampaign(writeFile(muted)).getRunCount(Verdict.VIOLATION)).isOne();
+      assertThatThrownBy(() -> crashpoint.checkCampaign(writeFile(muted)))
+          .isInstanceOf(TestAbortedException.class)
+          .hasMessageStartingWith("known-violations");
     }
 
     @Test

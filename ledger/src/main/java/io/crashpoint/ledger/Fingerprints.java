@@ -57,7 +57,7 @@ public final class Fingerprints {
     HashStream64 hash = Hashing.komihash5_0().hashStream();
     hash.putString(checkerId).putString(campaign.buildId()).putString(campaign.config().text());
     campaign.config().corpus().forEach(hash::putString);
-    campaign.config().policy().inheritedIds().forEach(hash::putString);
+
     for (Option<?> option : Option.listOptions()) {
       hash.putString(campaign.config().getValue(option).toString());
     }

@@ -5,5 +5,7 @@ public enum Verdict {
   PASS,
   VIOLATION,
   INCONCLUSIVE,
-  ERROR
+  ERROR,
+  /** Only a campaign has it: runs violated, every finding is muted, and nothing else is wrong. */
+  KNOWN_VIOLATIONS
 }

@@ -5,6 +5,7 @@ import io.crashpoint.explorer.feedback.CoverageGaps;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.Mute;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.step.ValueType;
@@ -39,15 +40,39 @@ public record CampaignReport(
     Usage usage,
     Instant time,
     @Nullable CoverageGaps coverageGaps) {
-  /** Returns the verdict. A violation that does not replay is a failed check, not an alarm. */
+  /** Sorts {@code findings}, and combines the reruns in {@code earlierFindings} with them. */
+  public CampaignReport {
+    findings = findings.stream().sorted(Comparator.comparing(ReportedFinding::getRule)).toList();
+    earlierFindings =
+        earlierFindings == null
+            ? null
+            : EarlierFinding.mergeReruns(
+                earlierFindings, findings.stream().map(ReportedFinding::getId).toList());
+  }
+
+  /**
+   * Returns the verdict, which is never a pass if a run violated. A violation that does not replay
+   * is an error, not an alarm.
+   */
   public Verdict getVerdict() {
     if (findings.stream().anyMatch(finding -> !isMuted(finding))) {
       return Verdict.VIOLATION;
     }
-    return checks.stream()
-        .map(Check::verdict)
-        .max(Comparator.naturalOrder())
-        .orElse(Verdict.INCONCLUSIVE);
+    if (hasUnconfirmedViolation()) {
+      return Verdict.ERROR;
+    }
+    Verdict verdict =
+        checks.stream()
+            .map(Check::verdict)
+            .max(Comparator.naturalOrder())
+            .orElse(Verdict.INCONCLUSIVE);
+    return verdict == Verdict.PASS && !findings.isEmpty() ? Verdict.KNOWN_VIOLATIONS : verdict;
+  }
+
+  private boolean hasUnconfirmedViolation() {
+    List<String> confirmedIds = findings.stream().map(ReportedFinding::getId).toList();
+    return (findings.isEmpty() && totals.getRunCount(Verdict.VIOLATION) > 0)
+        || totals.getFindingGroups().stream().anyMatch(group -> !confirmedIds.contains(group.id()));
   }
 
   /** Returns a phrase such as "3 findings (1 new, 2 ongoing), 1 fixed, in 500 runs". */
@@ -102,15 +127,15 @@ public record CampaignReport(
     return campaign
         .config()
         .policy()
-        .isMuted(finding.getId(), LocalDate.ofInstant(time, ZoneOffset.UTC));
+        .isMuted(
+            finding.getId(), finding.getSignature(), LocalDate.ofInstant(time, ZoneOffset.UTC));
   }
 
   /** Returns the date and reason of the finding's mute, expired or not; empty if it has none. */
   public String describeMute(ReportedFinding finding) {
-    return campaign
-        .config()
-        .policy()
-        .findMute(finding.getId())
+    return campaign.config().policy().mutes().stream()
+        .filter(mute -> mute.matchesFinding(finding.getId(), finding.getSignature()))
+        .max(Comparator.comparing(Mute::until))
         .map(
             mute ->
                 (isMuted(finding) ? "muted until " : "its mute expired after ")

@@ -17,7 +17,7 @@ public record Check(String name, Verdict verdict, String detail) {
     return switch (verdict) {
       case PASS -> "ok";
       case INCONCLUSIVE -> "incomplete";
-      case VIOLATION, ERROR -> "error";
+      case VIOLATION, KNOWN_VIOLATIONS, ERROR -> "error";
     };
   }
 }

@@ -1,14 +1,16 @@
 package io.crashpoint.report;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A finding of the baseline, or a saved one, after it was rerun on this build.
  *
  * @param status never {@link FindingStatus#NEW}
  * @param detail the reason for {@code status}
- * @param findingIds the findings of this build that are this one: {@code id}, or if that names a
- *     symptom, the causes of that symptom in the finding's own scenario
+ * @param findingIds the findings of this build that are this one: {@code id}, or those that its own
+ *     scenario shows instead
  */
 public record EarlierFinding(
     String id, String message, FindingStatus status, String detail, List<String> findingIds) {
@@ -18,5 +20,31 @@ public record EarlierFinding(
 
   public EarlierFinding withFindingIds(List<String> otherIds) {
     return new EarlierFinding(id, message, status, detail, otherIds);
+  }
+
+  /**
+   * Returns one element for each id in {@code reruns}; those in {@code reportedIds} are ongoing.
+   */
+  static List<EarlierFinding> mergeReruns(List<EarlierFinding> reruns, List<String> reportedIds) {
+    Map<String, EarlierFinding> rerunsById = new LinkedHashMap<>();
+    for (EarlierFinding rerun : reruns) {
+      // Two files may hold one id; it is fixed only if both are.
+      rerunsById.merge(
+          rerun.id,
+          rerun,
+          (first, second) ->
+              first.status == FindingStatus.FIXED || second.status == FindingStatus.ONGOING
+                  ? second
+                  : first);
+    }
+    return rerunsById.values().stream()
+        .map(
+            rerun ->
+                reportedIds.contains(rerun.id) && rerun.status != FindingStatus.ONGOING
+                    ? rerun.withStatus(
+                        FindingStatus.ONGOING,
+                        "another run has the same signature, although " + rerun.detail)
+                    : rerun)
+        .toList();
   }
 }

@@ -1,11 +1,12 @@
 package io.crashpoint.report;
 
-import io.crashpoint.explorer.finding.CodeLocation;
-import io.crashpoint.explorer.finding.Finding;
 import io.crashpoint.model.Rule;
 import io.crashpoint.report.evidence.Evidence;
+import io.crashpoint.triage.finding.CodeLocation;
+import io.crashpoint.triage.finding.Finding;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ public record ReportedFinding(
     List<CodeLocation> suspectedLocations,
     Evidence evidence,
     Path file,
+    String fileText,
     @Nullable Path seedConfig,
     String replayCommand,
     double shrinkCpuSeconds) {
@@ -32,5 +34,17 @@ public record ReportedFinding(
 
   public Rule getRule() {
     return finding.violation().rule();
+  }
+
+  public String getSignature() {
+    return finding.cause().signature();
+  }
+
+  /** Returns the content of {@code file}, and of the library's log if it has one, by file name. */
+  public Map<String, String> formatFiles() {
+    List<String> logLines = evidence.log().formatLines();
+    return logLines.isEmpty()
+        ? Map.of(getId() + ".yaml", fileText)
+        : Map.of(getId() + ".yaml", fileText, getId() + ".log", String.join("\n", logLines) + "\n");
   }
 }

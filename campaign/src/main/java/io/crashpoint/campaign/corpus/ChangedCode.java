@@ -1,7 +1,6 @@
 package io.crashpoint.campaign.corpus;
 
 import io.crashpoint.explorer.WatchedTask;
-import io.crashpoint.explorer.finding.CodeLocation;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.sandbox.coverage.LibraryLines;
@@ -10,6 +9,7 @@ import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.triage.finding.CodeLocation;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

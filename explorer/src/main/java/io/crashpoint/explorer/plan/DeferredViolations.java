@@ -2,7 +2,6 @@ package io.crashpoint.explorer.plan;
 
 import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.RunResult;
-import io.crashpoint.explorer.finding.FindingId;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +18,7 @@ final class DeferredViolations {
 
   void addResult(RunResult result) {
     if (result.violation() != null) {
-      reportedHashes.add(FindingId.createFeature(result.findingId()).hash());
+      reportedHashes.add(Feature.createFinding(result.findingId()).hash());
     }
     for (long key : result.probedKeys()) {
       Feature deferred = Feature.parseKey(key, Feature.Kind.DEFERRED_VIOLATION);

@@ -3,9 +3,9 @@ package io.crashpoint.explorer.plan;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.CoverageMap;
+import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
-import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Profile;
@@ -121,7 +121,7 @@ public final class Planner {
         addKey(key, newKeys);
       }
       if (result.violation() != null) {
-        addKey(FindingId.createFeature(result.findingId()).toKey(), newKeys);
+        addKey(Feature.createFinding(result.findingId()).toKey(), newKeys);
       }
       int newStateCount = 0;
       for (CorpusCandidate candidate : result.corpusCandidates()) {

@@ -14,6 +14,7 @@ import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.triage.probe.RecordingFaultPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

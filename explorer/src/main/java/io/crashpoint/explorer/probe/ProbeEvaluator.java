@@ -6,12 +6,14 @@ import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.CrashPointCounts;
 import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.Signature;
-import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.simulator.node.IsolatedNode;
 import io.crashpoint.trace.Digests;
+import io.crashpoint.triage.probe.CapturedCrashPoint;
+import io.crashpoint.triage.probe.CrashContext;
+import io.crashpoint.triage.probe.Prober;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -136,7 +138,7 @@ public final class ProbeEvaluator {
     }
     violations.add(found);
     // A run of its own reports a new symptom even if this run reports another.
-    if (signatures.addFeature(FindingId.createFeature(found.findingId()))
+    if (signatures.addFeature(Feature.createFinding(found.findingId()))
         && found.crashPoint().chosenFaultCount() == 0) {
       corpusCandidates.add(
           CorpusCandidate.createRequired(found.getFault(), found.crashPoint().stepIndex()));

@@ -4,7 +4,6 @@ import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.LostEffect;
 import io.crashpoint.explorer.Feature;
-import io.crashpoint.explorer.finding.FindingId;
 import io.crashpoint.model.Rule;
 import io.crashpoint.scenario.seed.Branch;
 import io.crashpoint.scenario.seed.Schedule;
@@ -14,6 +13,8 @@ import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.trace.Digests;
+import io.crashpoint.triage.probe.CapturedCrashPoint;
+import io.crashpoint.triage.probe.CrashContext;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ public record UnconfirmedViolation(
 
   /** Returns the finding's feature with another {@code kind}. */
   public Feature createFeature(Feature.Kind kind) {
-    return FindingId.createFeature(findingId).withKind(kind);
+    return Feature.createFinding(findingId).withKind(kind);
   }
 
   /**
@@ -63,7 +64,7 @@ public record UnconfirmedViolation(
     return new Feature(
         Feature.Kind.FINDING,
         Digests.combine(
-            FindingId.createFeature(findingId).hash(), context + (secondCrash == null ? 0 : 1)));
+            Feature.createFinding(findingId).hash(), context + (secondCrash == null ? 0 : 1)));
   }
 
   /**

@@ -1,7 +1,6 @@
 package io.crashpoint.explorer.strategy;
 
 import io.crashpoint.disk.DiskModel;
-import io.crashpoint.explorer.probe.CrashContext;
 import io.crashpoint.explorer.probe.CrashDamageKind;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
@@ -10,6 +9,7 @@ import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.FaultPolicy;
 import io.crashpoint.trace.NodeSet;
+import io.crashpoint.triage.probe.CrashContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

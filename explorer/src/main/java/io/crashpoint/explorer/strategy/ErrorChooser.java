@@ -2,7 +2,6 @@ package io.crashpoint.explorer.strategy;
 
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.explorer.Feature;
-import io.crashpoint.explorer.probe.CrashContext;
 import io.crashpoint.explorer.probe.KnownFeatures;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
@@ -11,6 +10,7 @@ import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.FaultPolicy;
 import io.crashpoint.trace.Digests;
+import io.crashpoint.triage.probe.CrashContext;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,12 +1,12 @@
 package io.crashpoint.explorer.strategy;
 
-import io.crashpoint.explorer.probe.CrashContext;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.FaultPolicy;
+import io.crashpoint.triage.probe.CrashContext;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;

@@ -6,11 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.disk.Loss;
 import io.crashpoint.explorer.Feature;
-import io.crashpoint.explorer.probe.CapturedCrashPoint;
-import io.crashpoint.explorer.probe.RunPosition;
 import io.crashpoint.explorer.probe.UnconfirmedViolation;
 import io.crashpoint.model.Verdict;
-import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.FaultEffect;
@@ -19,6 +16,8 @@ import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.triage.probe.CapturedCrashPoint;
+import io.crashpoint.triage.probe.RunPosition;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -57,14 +56,8 @@ class ViolationReviewTest {
               }
             });
     FaultEffect kill = FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL);
-    ViolationReview review =
-        new ViolationReview(
-            CORRECT,
-            factory,
-            ConfigReader.parse("test.yaml", CONFIG).policy(),
-            schedule,
-            outcome,
-            List.of());
+    ViolationReview review = new ViolationReview(CORRECT, factory, schedule, outcome, List.of());
+
     review.confirmViolations(
         List.of(new UnconfirmedViolation(symptomId, points.get(points.size() / 2), kill, null)),
         violation -> schedule.withFault(violation.getFault(), null),

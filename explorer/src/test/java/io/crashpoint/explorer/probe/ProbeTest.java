@@ -10,21 +10,18 @@ import static io.crashpoint.explorer.TestTargets.replaySeed;
 import static io.crashpoint.explorer.TestTargets.syncPath;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.explorer.Feature;
+import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
-import io.crashpoint.explorer.TestResults;
 import io.crashpoint.explorer.execution.RunExecutor;
-import io.crashpoint.explorer.finding.FindingId;
-import io.crashpoint.explorer.plan.Planner;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.triage.finding.FindingId;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -86,14 +83,8 @@ class ProbeTest {
     assertThat(reusing.corpusCandidates()).isNotEmpty().isEqualTo(repeating.corpusCandidates());
   }
 
-  private static boolean isOtherDeferredViolation(long key, RunResult result) {
-    Feature deferred = Feature.parseKey(key, Feature.Kind.DEFERRED_VIOLATION);
-    return deferred != null
-        && deferred.hash() != FindingId.createFeature(result.findingId()).hash();
-  }
-
   @Test
-  void aRunWithItsOwnViolationDefersThatOfAProbe() {
+  void aRunWithItsOwnViolationAlsoReportsThatOfAProbe() {
     // The third start of a node fails, which only the script reaches.
     LoadedTarget target =
         addStartHook(
@@ -109,34 +100,19 @@ class ProbeTest {
     String config =
         "runs: 1\nsearch: {probes: 1000, second_crashes: false}\nsteps: [%1$s, %1$s]"
             .formatted(restart);
-    Planner planner = new Planner(TestResults.createCampaign(config));
+
     RunExecutor executor = createExecutor(target, config);
     // Probing ends at its first violation, which is the run's own for some orders of the contexts.
-    RunResult result =
-        LongStream.range(0, 20)
-            .mapToObj(
-                seed ->
-                    executor.executeRun(
-                        new RunTask(0, 0, Schedule.createFresh(0, seed), 0),
-                        planner.getCoverageMap()))
-            .filter(
-                candidate ->
-                    Arrays.stream(candidate.probedKeys())
-                        .anyMatch(key -> isOtherDeferredViolation(key, candidate)))
-            .findFirst()
-            .orElseThrow();
-    TestResults.runCampaign(planner, task -> result);
-    assertThat(planner.getTotals().getFindingGroups())
-        .singleElement()
-        .satisfies(
-            group -> {
-              assertThat(group.violation().message()).contains("too many starts");
-              assertThat(Arrays.stream(result.probedKeys()))
-                  .allMatch(key -> Feature.parseKey(key, Feature.Kind.CRASH_CONTEXT) == null);
-            });
-    assertThat(planner.getTotals().listGaps())
-        .singleElement()
-        .asString()
-        .contains("further violation");
+    assertThat(
+            LongStream.range(0, 20)
+                .mapToObj(
+                    seed ->
+                        executor.executeRun(
+                            new RunTask(0, 0, Schedule.createFresh(0, seed), 0), new CoverageMap()))
+                .map(result -> result.findings().toString()))
+        .anyMatch(
+            findings ->
+                findings.contains("too many starts")
+                    && findings.contains("identity is incomplete"));
   }
 }

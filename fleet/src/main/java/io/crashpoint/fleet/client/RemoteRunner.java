@@ -149,8 +149,7 @@ public final class RemoteRunner implements CampaignRunner {
             uploadJars(bundle.libraryJars(), timeout),
             uploadJars(bundle.dependencyJars(), timeout),
             uploadJars(bundle.earlierJars(), timeout),
-            config.corpus(),
-            config.policy().inheritedIds());
+            config.corpus());
     boolean mergeCheck =
         (config.isOpenEnded() && timeLimit != null)
             ? timeLimit.compareTo(MERGE_CHECK_TIME_LIMIT) <= 0

@@ -1,5 +1,6 @@
 package io.crashpoint.fleet.protocol;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.crashpoint.explorer.Campaign;
@@ -18,8 +19,8 @@ import java.util.stream.Stream;
  * @param profileSeeds one seed of each profile, from which a seed is formatted without the target
  * @param earlierHashes the jars to upgrade from; absent in a campaign that a release stored
  * @param corpus see {@link CampaignConfig#corpus}; likewise absent
- * @param inheritedIds those of the configuration's policy; likewise absent
  */
+@JsonIgnoreProperties("inheritedIds") // Release 0.2.0 stored it.
 public record CampaignSpecification(
     String target,
     String buildId,
@@ -30,16 +31,11 @@ public record CampaignSpecification(
     List<String> libraryHashes,
     List<String> dependencyHashes,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> earlierHashes,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> corpus,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> inheritedIds) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> corpus) {
   public Campaign createCampaign() {
     CampaignConfig config = ConfigReader.parseStored("submitted configuration", configText);
     return new Campaign(
-        target,
-        buildId,
-        OptionCodec.applyOptions(config, options)
-            .withCorpus(corpus)
-            .withInheritedIds(inheritedIds));
+        target, buildId, OptionCodec.applyOptions(config, options).withCorpus(corpus));
   }
 
   public List<String> listHashes() {

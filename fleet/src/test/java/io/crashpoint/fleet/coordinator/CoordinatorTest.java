@@ -345,7 +345,6 @@ final class CoordinatorTest {
             List.of(),
             List.of(),
             List.of(),
-            List.of(),
             List.of());
     assertThatThrownBy(
             () ->
@@ -460,7 +459,6 @@ final class CoordinatorTest {
             "full_size: true",
             new TreeMap<>(Map.of("RUNS", runCount)),
             List.of(SEED),
-            List.of(),
             List.of(),
             List.of(),
             List.of(),

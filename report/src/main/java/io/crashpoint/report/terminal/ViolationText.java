@@ -1,8 +1,5 @@
 package io.crashpoint.report.terminal;
 
-import io.crashpoint.explorer.finding.Cause;
-import io.crashpoint.explorer.finding.CodeLocation;
-import io.crashpoint.explorer.finding.FindingGroup;
 import io.crashpoint.model.Answer;
 import io.crashpoint.model.Violation;
 import io.crashpoint.report.CampaignReport;
@@ -15,6 +12,9 @@ import io.crashpoint.report.evidence.TracedCall;
 import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.simulator.node.ThreadSwitch;
 import io.crashpoint.trace.NodeSet;
+import io.crashpoint.triage.finding.Cause;
+import io.crashpoint.triage.finding.CodeLocation;
+import io.crashpoint.triage.finding.FindingGroup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

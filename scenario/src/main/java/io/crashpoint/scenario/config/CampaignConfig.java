@@ -105,11 +105,6 @@ public record CampaignConfig(
     return new CampaignConfig(text, target, options, List.of(profile), finding, policy, List.of());
   }
 
-  public CampaignConfig withInheritedIds(List<String> ids) {
-    return new CampaignConfig(
-        text, target, options, profiles, finding, policy.withInheritedIds(ids), corpus);
-  }
-
   public CampaignConfig withCorpus(List<String> seeds) {
     return new CampaignConfig(text, target, options, profiles, finding, policy, seeds);
   }

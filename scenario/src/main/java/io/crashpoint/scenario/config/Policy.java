@@ -2,20 +2,18 @@ package io.crashpoint.scenario.config;
 
 import java.time.LocalDate;
 import java.util.List;
-import java.util.Optional;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a campaign must show before it counts as tested, and which findings may not fail it. None of
- * it changes the campaign's runs.
+ * What a campaign must show before it counts as tested, and which findings are known. None of it
+ * changes the campaign's runs.
  *
  * @param canary a mutant's name or jar, which the campaign's profiles must catch; or null
  * @param fullSizeRuns the runs that must be full-size
  * @param repeatedRunCount the largest number of runs that are repeated to check determinism
  * @param includes further campaign files, as the file spells them
  * @param savedFindings finding files, or directories of them, as the file spells them
- * @param inheritedIds findings of the baseline, whose ids the causes with their signatures get
  */
 public record Policy(
     @Nullable String canary,
@@ -24,8 +22,7 @@ public record Policy(
     int repeatedRunCount,
     List<Mute> mutes,
     List<String> includes,
-    List<String> savedFindings,
-    List<String> inheritedIds) {
+    List<String> savedFindings) {
   /**
    * A number of runs: {@code runCount}, plus {@code partsPerMillion} of the campaign rounded down.
    */
@@ -35,23 +32,8 @@ public record Policy(
     }
   }
 
-  /** Keeps the finding {@code id} from failing a campaign, through the day {@code until} in UTC. */
-  public record Mute(String id, String reason, LocalDate until) {
-    public boolean isActive(LocalDate today) {
-      return !today.isAfter(until);
-    }
-  }
-
-  Policy withInheritedIds(List<String> ids) {
-    return new Policy(
-        canary, situations, fullSizeRuns, repeatedRunCount, mutes, includes, savedFindings, ids);
-  }
-
-  public Optional<Mute> findMute(String findingId) {
-    return mutes.stream().filter(mute -> mute.id().equals(findingId)).findFirst();
-  }
-
-  public boolean isMuted(String findingId, LocalDate today) {
-    return findMute(findingId).filter(mute -> mute.isActive(today)).isPresent();
+  public boolean isMuted(String id, String signature, LocalDate today) {
+    return mutes.stream()
+        .anyMatch(mute -> mute.isActive(today) && mute.matchesFinding(id, signature));
   }
 }

@@ -27,7 +27,7 @@ final class PolicyReader {
           "muted",
           "include",
           "saved_findings");
-  static final List<String> MUTE_KEYS = List.of("id", "reason", "until");
+  static final List<String> MUTE_KEYS = List.of("id", "signature", "reason", "until");
   private static final ValueType<Long> RUN_COUNT =
       ValueType.createInteger(0, CampaignConfig.OPEN_END_RUN_COUNT);
   private static final ValueType<Long> SHARE =
@@ -38,7 +38,7 @@ final class PolicyReader {
   private @Nullable String canary;
   private Policy.Minimum fullSizeRuns = new Policy.Minimum(0, 0);
   private int repeatedRunCount = DEFAULT_REPEATED_RUN_COUNT;
-  private final Map<String, Policy.Mute> mutes = new LinkedHashMap<>();
+  private final Map<String, Mute> mutes = new LinkedHashMap<>();
   private List<String> includes = List.of();
   private List<String> savedFindings = List.of();
 
@@ -67,8 +67,7 @@ final class PolicyReader {
         repeatedRunCount,
         List.copyOf(mutes.values()),
         includes,
-        savedFindings,
-        List.of());
+        savedFindings);
   }
 
   private void readSituations(YamlValue entry) {
@@ -99,7 +98,8 @@ final class PolicyReader {
 
   private void readMute(YamlValue element) {
     if (!element.isMapping()) {
-      throw element.createError("expected {id: ID, reason: TEXT, until: YYYY-MM-DD}");
+      throw element.createError(
+          "expected {id: ID, reason: TEXT, until: YYYY-MM-DD}, or signature: PATTERN instead of id");
     }
     Map<String, YamlValue> fields = new HashMap<>();
     for (YamlValue field : element.getEntries("")) {
@@ -112,15 +112,23 @@ final class PolicyReader {
         key ->
             Optional.ofNullable(fields.get(key))
                 .orElseThrow(() -> element.createError("missing key " + key));
-    String id = require.apply("id").getNonEmptyText().toLowerCase(Locale.ROOT);
+    if (fields.containsKey("id") == fields.containsKey("signature")) {
+      throw element.createError("expected exactly one of the keys id and signature");
+    }
+    Mute.Key key = fields.containsKey("id") ? Mute.Key.ID : Mute.Key.SIGNATURE;
+    String text = require.apply(ValueType.formatName(key)).getNonEmptyText();
+    String value = key == Mute.Key.ID ? text.toLowerCase(Locale.ROOT) : text;
     YamlValue until = require.apply("until");
     try {
       if (mutes.put(
-              id,
-              new Policy.Mute(
-                  id, require.apply("reason").getNonEmptyText(), LocalDate.parse(until.getText())))
+              value,
+              new Mute(
+                  key,
+                  value,
+                  require.apply("reason").getNonEmptyText(),
+                  LocalDate.parse(until.getText())))
           != null) {
-        throw element.createError("finding " + id + " is muted twice");
+        throw element.createError("finding " + value + " is muted twice");
       }
     } catch (DateTimeParseException exception) {
       throw until.createError("expected a date as YYYY-MM-DD, but found '" + until.getText() + "'");

@@ -67,9 +67,9 @@ class ConfigReaderTest {
   @Test
   void muteLastsThroughItsDate() {
     Policy policy = ConfigReader.parse("clean.yaml", CLEAN).policy();
-    assertThat(policy.isMuted("double-vote-0a1b2c", LocalDate.of(2027, 2, 1))).isTrue();
-    assertThat(policy.isMuted("double-vote-0a1b2c", LocalDate.of(2027, 2, 2))).isFalse();
-    assertThat(policy.isMuted("double-vote-ffffff", LocalDate.of(2027, 2, 1))).isFalse();
+    assertThat(policy.isMuted("double-vote-0a1b2c", "", LocalDate.of(2027, 2, 1))).isTrue();
+    assertThat(policy.isMuted("double-vote-0a1b2c", "", LocalDate.of(2027, 2, 2))).isFalse();
+    assertThat(policy.isMuted("double-vote-ffffff", "", LocalDate.of(2027, 2, 1))).isFalse();
   }
 
   @ParameterizedTest

@@ -30,8 +30,9 @@ final class ConfigSchema {
           "include": {"$ref": "#/$defs/paths"},
           "saved_findings": {"$ref": "#/$defs/paths"},
           "muted": {"type": "array", "items": {
-            "type": "object", "additionalProperties": false, "required": ["id", "reason", "until"],
-            "properties": {"id": {"type": "string"}, "reason": {"type": "string", "minLength": 1}, "until": {"type": "string", "format": "date"}}}},
+            "type": "object", "additionalProperties": false, "required": ["reason", "until"],
+            "oneOf": [{"required": ["id"]}, {"required": ["signature"]}],
+            "properties": {"id": {"type": "string"}, "signature": {"type": "string", "minLength": 1}, "reason": {"type": "string", "minLength": 1}, "until": {"type": "string", "format": "date"}}}},
           "require": {"type": "object", "additionalProperties": false, "properties": {
             "canary": {"type": "string"},
             "full_size": {"$ref": "#/$defs/minimum"},

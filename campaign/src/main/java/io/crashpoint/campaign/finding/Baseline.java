@@ -1,0 +1,41 @@
+package io.crashpoint.campaign.finding;
+
+import io.crashpoint.campaign.corpus.ChangedCode;
+import io.crashpoint.sandbox.TargetBundle;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The earlier findings of a campaign. They label its findings, and never excuse a violation.
+ *
+ * @param findings those of the baseline directory, then the saved ones
+ * @param changedMethods the methods with a line that the baseline's build did not have
+ */
+public record Baseline(List<FindingFile> findings, SortedSet<String> changedMethods) {
+  /** Reads the output directory {@code directory}, unless it is null. */
+  public static Baseline readBaseline(
+      TargetBundle bundle, @Nullable Path directory, List<FindingFile> savedFindings)
+      throws IOException {
+    if (directory == null) {
+      return new Baseline(savedFindings, new TreeSet<>());
+    }
+    return new Baseline(
+        Stream.concat(
+                FindingFile.readBaseline(directory, bundle.name()).stream(), savedFindings.stream())
+            .toList(),
+        new TreeSet<>(ChangedCode.listChangedMethods(bundle, directory)));
+  }
+
+  /** Returns {@link #changedMethods}, unless {@code findingId} is older than those changes. */
+  public Set<String> listSuspectedChanges(String findingId) {
+    return findings.stream().anyMatch(file -> file.id().equals(findingId))
+        ? Set.of()
+        : changedMethods;
+  }
+}

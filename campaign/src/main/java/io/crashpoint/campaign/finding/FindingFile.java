@@ -1,0 +1,118 @@
+package io.crashpoint.campaign.finding;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crashpoint.report.SummaryWriter;
+import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.ConfigException;
+import io.crashpoint.scenario.config.ConfigReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+
+/**
+ * A finding file of an earlier campaign, already read, so that any machine can rerun it.
+ *
+ * @param saved whether saved_findings lists it; otherwise it is the baseline's
+ */
+public record FindingFile(String path, String id, String text, boolean saved) {
+  public CampaignConfig parseConfig() {
+    return ConfigReader.parse(path, text);
+  }
+
+  /** Reads the findings that the summary in the output directory {@code baseline} lists. */
+  static List<FindingFile> readBaseline(Path baseline, String target) {
+    Path summaryFile = baseline.resolve("summary.json");
+    JsonNode summary;
+    try {
+      summary = new ObjectMapper().readTree(Files.readString(summaryFile));
+    } catch (IOException exception) {
+      throw new ConfigException(
+          "--baseline: expected the output directory of a finished campaign, but cannot read "
+              + summaryFile
+              + ": "
+              + exception
+              + (Files.exists(baseline.resolve("previous"))
+                  ? "; the campaign before it is in " + baseline.resolve("previous")
+                  : ""));
+    }
+    if (summary.path("version").asInt() != SummaryWriter.FORMAT_VERSION
+        || !summary.path("findings").isArray()) {
+      throw new ConfigException(
+          "--baseline: "
+              + summaryFile
+              + " is not a summary of version "
+              + SummaryWriter.FORMAT_VERSION);
+    }
+    if (!TargetBundle.isSameTarget(summary.path("target").asText(), target)) {
+      throw new ConfigException(
+          "--baseline: "
+              + baseline
+              + " checked target '"
+              + summary.path("target").asText()
+              + "', not '"
+              + target
+              + "'");
+    }
+    return summary
+        .path("findings")
+        .valueStream()
+        .map(
+            finding ->
+                readFile(
+                    baseline.resolve("findings").resolve(finding.path("id").asText() + ".yaml"),
+                    false))
+        .toList();
+  }
+
+  /**
+   * Reads the finding file {@code path}, or every file in the directory {@code path} and its
+   * subdirectories. The extension does not select files, because a misspelt one would silently
+   * remove a finding from the gate.
+   */
+  public static List<FindingFile> readSaved(Path path) throws IOException {
+    List<Path> files = Files.isDirectory(path) ? listFindingFiles(path) : List.of(path);
+    if (files.isEmpty()) {
+      throw new ConfigException(
+          "saved_findings: the directory "
+              + path
+              + " holds no finding file; add one, or remove the directory from saved_findings");
+    }
+    return files.stream().map(file -> readFile(file, true)).toList();
+  }
+
+  private static List<Path> listFindingFiles(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
+      return paths
+          .filter(file -> !Files.isDirectory(file) && !isIgnored(directory.relativize(file)))
+          .sorted()
+          .toList();
+    } catch (UncheckedIOException exception) {
+      throw new ConfigException(
+          "saved_findings: cannot list " + directory + ": " + exception.getCause());
+    }
+  }
+
+  /** Documentation, and the hidden files of editors and version control, are not findings. */
+  private static boolean isIgnored(Path relativePath) {
+    return relativePath.getFileName().toString().matches("(?i)readme(\\..*)?|.*\\.md")
+        || StreamSupport.stream(relativePath.spliterator(), false)
+            .anyMatch(name -> name.toString().startsWith("."));
+  }
+
+  private static FindingFile readFile(Path file, boolean saved) {
+    CampaignConfig config = ConfigReader.read(file);
+    String id = config.finding().get("id");
+    if (id == null || !config.isSingleScenario()) {
+      throw new ConfigException(
+          file + ": expected a finding file, with finding.id and one scenario");
+    }
+    return new FindingFile(file.toString(), id, config.text(), saved);
+  }
+}

@@ -1,0 +1,106 @@
+package io.crashpoint.campaign.finding;
+
+import io.crashpoint.disk.CallKind;
+import io.crashpoint.disk.IoFault;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Scenario;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Draws scenarios like a finding's, for a build whose files, storage calls or timing differ. A
+ * variant keeps the settings and the steps. It may have another seed, and has each fault at a call
+ * of this build that resembles the recorded one.
+ */
+final class ScenarioVariants {
+  /** Calls that change the disk, on each side of the drawn one. */
+  private static final int MAX_SHIFT = 8;
+
+  private final RecordedScenario recorded;
+  private final RandomStream random = new RandomStream(0, "variants", 0);
+
+  ScenarioVariants(RecordedScenario recorded) {
+    this.recorded = recorded;
+  }
+
+  /** Runs once for each fault, because a fault changes the calls that follow it. */
+  Scenario drawVariant() {
+    Scenario original = recorded.createScenario(recorded.getSchedule());
+    long seed =
+        !original.faults().isEmpty() && random.drawPercent(30)
+            ? original.seed()
+            : random.nextLong();
+    List<Fault> faults = new ArrayList<>();
+    for (Fault fault : original.faults()) {
+      IoFault error = fault.effect().kind().getIoFault();
+      List<RecordedScenario.Point> points =
+          recorded.listPoints(original.withSeedAndFaults(seed, faults), fault.address()).stream()
+              .filter(RecordedScenario.Point::followsAllFaults)
+              .filter(point -> error == null || error.isApplicableTo(point.address().call()))
+              .toList();
+      faults.add(points.isEmpty() ? fault : drawFault(points, fault));
+    }
+    return original.withSeedAndFaults(seed, faults);
+  }
+
+  private Fault drawFault(List<RecordedScenario.Point> points, Fault fault) {
+    FaultEffect effect = fault.effect();
+    int index = drawIndex(points, fault.address());
+    if (effect.kind() == FaultKind.PROCESS_KILL
+        && fault.address().call() == CallKind.WRITE
+        && random.drawPercent(30)) {
+      // A build that joins two writes needs a power loss after them to leave only the first.
+      effect =
+          new FaultEffect(FaultKind.POWER_LOSS, effect.loss(), effect.downtime(), effect.peers());
+      index++;
+    } else if (random.drawPercent(25)) {
+      index += random.nextInt(-MAX_SHIFT, MAX_SHIFT + 1);
+    }
+    List<Fault> choices =
+        points.get(Math.max(0, Math.min(index, points.size() - 1))).listFaults(effect);
+    return random.nextBoolean() ? choices.get(0) : random.drawElement(choices);
+  }
+
+  private int drawIndex(List<RecordedScenario.Point> points, CallAddress expected) {
+    List<CallAddress> addresses = points.stream().map(RecordedScenario.Point::address).toList();
+    CallAddress site = drawSite(addresses, expected);
+    List<Integer> indexes =
+        IntStream.range(0, addresses.size())
+            .filter(index -> addresses.get(index).withOccurrence(1).equals(site))
+            .boxed()
+            .toList();
+    return random.nextBoolean()
+        ? indexes.get(Math.min(expected.occurrence(), indexes.size()) - 1)
+        : random.drawElement(indexes);
+  }
+
+  /** Draws the first call of a site, with a probability in proportion to its similarity. */
+  private CallAddress drawSite(List<CallAddress> addresses, CallAddress expected) {
+    CallAddress drawn = expected;
+    double totalSimilarity = 0;
+    for (CallAddress site :
+        addresses.stream().map(address -> address.withOccurrence(1)).distinct().toList()) {
+      double similarity = measureSimilarity(site, expected);
+      totalSimilarity += similarity;
+      drawn = random.nextDouble() * totalSimilarity < similarity ? site : drawn;
+    }
+    return drawn;
+  }
+
+  private static double measureSimilarity(CallAddress site, CallAddress expected) {
+    double otherCall = isSync(site) && isSync(expected) ? 0.3 : 0.02;
+    return (site.incarnation() == expected.incarnation() ? 1 : 0.01)
+        * (site.phase() == expected.phase() ? 1 : 0.05)
+        * (CallAddress.hashRole(site.role()) == CallAddress.hashRole(expected.role()) ? 1 : 0.02)
+        * (site.call() == expected.call() ? 1 : otherCall);
+  }
+
+  private static boolean isSync(CallAddress address) {
+    return address.call() == CallKind.SYNC || address.call() == CallKind.DATA_SYNC;
+  }
+}

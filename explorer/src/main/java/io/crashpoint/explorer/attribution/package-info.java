@@ -1,5 +1,0 @@
-/** Finds the causes of a violation by intervention, as a function of the build and the scenario. */
-@NullMarked
-package io.crashpoint.explorer.attribution;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Groups violations into findings. */
-@NullMarked
-package io.crashpoint.explorer.finding;
-
-import org.jspecify.annotations.NullMarked;

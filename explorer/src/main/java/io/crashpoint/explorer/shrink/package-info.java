@@ -1,5 +1,0 @@
-/** Reduces a violating run to a small scenario that shows the same finding. */
-@NullMarked
-package io.crashpoint.explorer.shrink;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,80 @@
+package io.crashpoint.explorer.execution;
+
+import static io.crashpoint.explorer.TestTargets.CORRECT;
+import static io.crashpoint.explorer.TestTargets.addStartHook;
+import static io.crashpoint.explorer.TestTargets.createExecutor;
+import static io.crashpoint.explorer.TestTargets.executeFirstRun;
+import static io.crashpoint.explorer.TestTargets.parseSeed;
+import static io.crashpoint.explorer.TestTargets.replaySeed;
+import static io.crashpoint.explorer.TestTargets.syncPath;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.triage.finding.Finding;
+import io.crashpoint.triage.finding.FindingGroup;
+import io.crashpoint.triage.finding.FindingId;
+import io.crashpoint.triage.shrink.Shrinker;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Test;
+
+class ShrinkerTest {
+  private static final String CONFIG =
+      """
+      strategy: random
+      steps:
+        - elect: A
+        - write: 40
+        - crash: {nodes: C, kind: eio, at_call: 1}
+        - write: 5
+        - isolate: C
+        - heal
+        - crash: {nodes: B, kind: power-loss}
+        - restart: B
+        - write: 10
+      """;
+
+  /** No node can start twice, unless it lost its marker file. */
+  private static final LoadedTarget ONE_START =
+      addStartHook(
+          directory -> {
+            Files.createFile(directory.resolve("marker"));
+            syncPath(directory);
+          });
+
+  private static FindingGroup findGroup(RunExecutor executor) {
+    RunResult result = executeFirstRun(executor);
+    return FindingGroup.create(result.findings().get(0), 0, "default");
+  }
+
+  @Test
+  void keepsOneKillAndGivesASeedThatReplaysTheFinding() {
+    RunExecutor executor = createExecutor(ONE_START, CONFIG);
+    FindingGroup group = findGroup(executor);
+    Finding finding = shrinkGroup(executor, group);
+    assertThat(finding.faultCount()).isEqualTo(1);
+
+    assertThat(finding.scenario().steps()).hasSizeLessThanOrEqualTo(4);
+
+    RunOutcome replay = replaySeed(executor, finding.seed());
+    assertThat(replay.traceDigest()).isEqualTo(finding.traceDigest());
+    assertThat(FindingId.compute(replay)).isEqualTo(group.example().symptomId());
+    assertThat(executor.getScenarioFactory().createScenario(parseSeed(executor, finding.seed())))
+        .usingRecursiveComparison()
+        .isEqualTo(finding.scenario());
+    assertThat(shrinkGroup(executor, group).seed()).isEqualTo(finding.seed());
+  }
+
+  @Test
+  void refusesAnExampleThatDoesNotReplay() {
+    FindingGroup group = findGroup(createExecutor(ONE_START, CONFIG));
+    assertThatThrownBy(() -> shrinkGroup(createExecutor(CORRECT, CONFIG), group))
+        .hasMessageContaining("not deterministic");
+  }
+
+  private static Finding shrinkGroup(RunExecutor executor, FindingGroup group) {
+    return Shrinker.shrinkGroup(executor.getTarget(), executor.getScenarioFactory(), false, group);
+  }
+}

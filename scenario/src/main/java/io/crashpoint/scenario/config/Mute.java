@@ -1,0 +1,40 @@
+package io.crashpoint.scenario.config;
+
+import java.time.LocalDate;
+
+/**
+ * Marks findings as known, through the day {@code until} in UTC. It changes no run.
+ *
+ * @param value an id, or a whole signature in which each "*" stands for any text
+ */
+public record Mute(Key key, String value, String reason, LocalDate until) {
+  /** The property of a finding that {@code value} is compared with. */
+  public enum Key {
+    ID,
+    SIGNATURE
+  }
+
+  public boolean isActive(LocalDate today) {
+    return !today.isAfter(until);
+  }
+
+  public boolean matchesFinding(String id, String signature) {
+    return key == Key.ID ? value.equals(id) : matchesSignature(signature);
+  }
+
+  private boolean matchesSignature(String signature) {
+    String[] parts = value.split("\\*", -1);
+    if (parts.length == 1 || !signature.startsWith(parts[0])) {
+      return value.equals(signature);
+    }
+    int offset = 0;
+    for (int index = 0; index < parts.length - 1; index++) {
+      offset = signature.indexOf(parts[index], offset);
+      if (offset < 0) {
+        return false;
+      }
+      offset += parts[index].length();
+    }
+    return signature.substring(offset).endsWith(parts[parts.length - 1]);
+  }
+}

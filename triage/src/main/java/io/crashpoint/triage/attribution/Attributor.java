@@ -1,0 +1,337 @@
+package io.crashpoint.triage.attribution;
+
+import io.crashpoint.disk.CallKind;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.LostEffect;
+import io.crashpoint.disk.StorageCall;
+import io.crashpoint.model.Violation;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Mask;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.triage.finding.Cause;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the causes of one violation. It replays the run, and then changes the node's last crash: it
+ * keeps one lost effect at a time, and moves the crash back until the recovery passes. The control
+ * is the same trial without a change, which must show a violation.
+ */
+public final class Attributor {
+  /** Further back, a window's start is found by bisection. */
+  private static final int LINEAR_STEP_COUNT = 32;
+
+  /** The events after a crash within which the uncrashed node must show the same defect. */
+  private static final int MAX_EVENT_DISTANCE = 500;
+
+  private final LoadedTarget target;
+  private final Scenario scenario;
+  private final NodeHistory history;
+  private final RunOutcome outcome;
+  private final Symptom symptom;
+  private final List<Checkpoint> checkpoints;
+  private final CrashTrials trials;
+  private final ErrorTrials errorTrials;
+
+  /** Replays {@code scenario}, and records the node of {@code violation} up to that event. */
+  private Attributor(LoadedTarget target, Scenario scenario, Violation violation) {
+    this.target = target;
+    this.scenario = scenario;
+    history = new NodeHistory(target, scenario, NodeHistory.End.createAt(violation));
+    outcome = Simulation.runScenario(target, scenario, history);
+    Violation actual = outcome.violation();
+    boolean endsRun =
+        actual != null
+            && actual.node() == violation.node()
+            && actual.incarnation() == violation.incarnation()
+            && actual.sequence() == violation.sequence();
+    symptom = new Symptom(violation, endsRun ? outcome.failureSite() : history.getFailureSite());
+    checkpoints = history.listCheckpoints();
+    trials = new CrashTrials(target, scenario, history, symptom);
+    errorTrials = new ErrorTrials(target, scenario, history, symptom);
+  }
+
+  /**
+   * Returns the distinct causes of the violation in {@code outcome}: at least one, and several if
+   * the run fails until all of them are repaired.
+   *
+   * @throws IllegalStateException if {@code scenario} does not replay to {@code outcome}
+   */
+  public static List<Cause> findCauses(LoadedTarget target, Scenario scenario, RunOutcome outcome) {
+    Violation violation = Objects.requireNonNull(outcome.violation());
+    Attributor attributor = new Attributor(target, scenario, violation);
+    long digest = attributor.outcome.traceDigest();
+    if (digest != outcome.traceDigest()) {
+      throw new IllegalStateException(
+          "a run that broke %s had trace digest %s, and its replay %s; the target is not deterministic"
+              .formatted(
+                  violation.rule().getId(),
+                  HexFormat.of().toHexDigits(outcome.traceDigest()),
+                  HexFormat.of().toHexDigits(digest)));
+    }
+    Optional<Violation> restartFailure = attributor.history.getRestartFailures().findFailure();
+    if (violation.cause().equals("stalled") && restartFailure.isPresent()) {
+      attributor = new Attributor(target, scenario, restartFailure.get());
+    }
+    Set<String> ids = new HashSet<>();
+    return attributor.explainViolation().stream().filter(cause -> ids.add(cause.id())).toList();
+  }
+
+  /** Returns the cause of {@code outcome} that has the id {@code findingId}. */
+  public static Optional<Cause> findCause(
+      LoadedTarget target, Scenario scenario, RunOutcome outcome, String findingId) {
+    return outcome.violation() == null
+        ? Optional.empty()
+        : findCauses(target, scenario, outcome).stream()
+            .filter(cause -> cause.id().equals(findingId))
+            .findFirst();
+  }
+
+  /** Runs {@code scenario}, and returns whether {@link #findCause} finds a cause. */
+  public static boolean showsCause(LoadedTarget target, Scenario scenario, String findingId) {
+    return findCause(
+            target, scenario, Simulation.runScenario(target, scenario, RunListener.NONE), findingId)
+        .isPresent();
+  }
+
+  private List<Cause> explainViolation() {
+    int crashIndex = findCrashBefore(checkpoints.size());
+    if (history.isViolatedInRecovery() && crashIndex >= 0) {
+      if (trials.isViolated(checkpoints.get(crashIndex), getCrash(crashIndex))) {
+        return explainCrash(crashIndex, getCrash(crashIndex));
+      }
+      int lastIndex = checkpoints.size() - 1;
+      if (lastIndex > crashIndex
+          && trials.isViolated(checkpoints.get(lastIndex), CrashTrials.KILL)) {
+        // The recovery has itself damaged the disk.
+        return explainWindow(lastIndex);
+      }
+      NodeAction ioError = history.getIoError();
+      if (ioError != null) {
+        return List.of(
+            createBuilder().createRecoveryError(errorTrials.findRecoveryError(ioError), symptom));
+      }
+    }
+    return List.of(createBuilder().createProtocolCause(symptom));
+  }
+
+  private List<Cause> explainCrash(int crashIndex, FaultEffect crash) {
+    Checkpoint checkpoint = checkpoints.get(crashIndex);
+    List<LostEffect> kept = new ArrayList<>(trials.listLostEffects(checkpoint, crash));
+    if (kept.isEmpty()) {
+      return explainWindow(crashIndex);
+    }
+    Symptom losslessSymptom = trials.findSymptom(checkpoint, crash, kept);
+    if (losslessSymptom != null) {
+      return explainLossInWindow(crashIndex, crash, losslessSymptom);
+    }
+    // Keeping an effect also keeps earlier ones, so the newest is dropped first.
+    for (int index = kept.size() - 1; index >= 0; index--) {
+      LostEffect effect = kept.remove(index);
+      if (trials.findSymptom(checkpoint, crash, kept) != null) {
+        kept.add(index, effect);
+      }
+    }
+    Set<String> sites = new HashSet<>();
+    List<Cause> causes = new ArrayList<>();
+    for (LostEffect effect : kept) {
+      NodeAction origin = history.getOrigins().findOrigin(checkpoint, effect);
+      if (sites.add(origin == null ? "" : origin.getName() + origin.formatSite())) {
+        causes.addAll(explainLoss(crashIndex, crash, effect, origin));
+      }
+    }
+    return causes;
+  }
+
+  /**
+   * Explains a crash that also fails without its loss. If the loss gives another symptom, which a
+   * power loss before the window gives too, the window is another bug.
+   */
+  private List<Cause> explainLossInWindow(
+      int crashIndex, FaultEffect crash, Symptom losslessSymptom) {
+    Symptom actual = trials.findSymptom(checkpoints.get(crashIndex), crash, List.of());
+    if (actual != null && !actual.formatKey().equals(losslessSymptom.formatKey())) {
+      int first = findCrashBefore(crashIndex) + 1;
+      int start =
+          findWindowStart(
+              first, crashIndex, checkpoint -> trials.isViolated(checkpoint, CrashTrials.KILL));
+      Optional<FaultEffect> powerLoss =
+          start > first
+              ? trials.findPowerLoss(checkpoints.get(start - 1), crash, actual)
+              : Optional.empty();
+      if (powerLoss.isPresent()) {
+        return explainCrash(start - 1, powerLoss.get());
+      }
+    }
+    return explainWindow(crashIndex);
+  }
+
+  /** Tells a missing sync from a loss that no sync can prevent. */
+  private List<Cause> explainLoss(
+      int crashIndex, FaultEffect crash, LostEffect effect, @Nullable NodeAction origin) {
+    int originIndex = findAction(origin);
+    int start =
+        findWindowStart(
+            Math.max(0, originIndex),
+            crashIndex,
+            checkpoint -> trials.findPowerLossSymptom(checkpoint, crash) != null);
+    Checkpoint first = checkpoints.get(start);
+    if (origin != null && start == originIndex && start > 0) {
+      Checkpoint previous = checkpoints.get(start - 1);
+      if (trials.isViolated(previous, CrashTrials.KILL)) {
+        // The call closes a window, which its loss reopens.
+        return explainWindow(start - 1);
+      }
+      Symptom firstSymptom = trials.findPowerLossSymptom(first, crash);
+      if (firstSymptom != null && trials.findPowerLossSymptom(previous, crash) == null) {
+        return explainWindowStart(first, origin, firstSymptom);
+      }
+    }
+    return List.of(
+        createBuilder()
+            .createMissingSync(
+                effect,
+                origin == null ? trials.getRole(effect) : origin.getRole(),
+                origin,
+                start > originIndex ? first.action() : null,
+                originIndex >= 0
+                    && first.incarnation() != checkpoints.get(originIndex).incarnation()));
+  }
+
+  /** Explains a violation at {@code endIndex} that needs no loss of unsynced data. */
+  private List<Cause> explainWindow(int endIndex) {
+    int start;
+    int crashIndex = endIndex;
+    // A node that cannot restart passes the window on through thousands of incarnations.
+    do {
+      int last = crashIndex;
+      crashIndex = findCrashBefore(last);
+      start = findKillWindowStart(crashIndex + 1, last);
+    } while (start == crashIndex + 1
+        && crashIndex >= 0
+        && trials.isViolated(checkpoints.get(crashIndex), CrashTrials.KILL));
+    if (start == crashIndex + 1
+        && crashIndex >= 0
+        && trials.isViolated(checkpoints.get(crashIndex), getCrash(crashIndex))) {
+      return explainCrash(crashIndex, getCrash(crashIndex));
+    }
+    Checkpoint first = checkpoints.get(start);
+    NodeAction action = first.action();
+    Symptom firstSymptom = trials.findSymptom(first, CrashTrials.KILL, List.of());
+    if (start == 0 || action == null || firstSymptom == null) {
+      return List.of(createBuilder().createProtocolCause(symptom));
+    }
+    StorageCall call = action.getCall();
+    if (call != null
+        && action.equals(first.ioError())
+        && action.isCall(CallKind.SYNC, CallKind.DATA_SYNC)) {
+      // A failed sync discards writes as a power loss does.
+      return explainLoss(
+          start - 1,
+          FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL),
+          new LostEffect(null, call.path(), 0),
+          first.firstWrites().get(call.path()));
+    }
+    return explainWindowStart(first, action, firstSymptom);
+  }
+
+  /** Tests whether the window that {@code action} opens needs its crash, and an earlier error. */
+  private List<Cause> explainWindowStart(
+      Checkpoint first, NodeAction action, Symptom firstSymptom) {
+    int node = symptom.violation().node();
+    Mask noCrash = Mask.createSkippedRestarts(node, first.incarnation());
+    if (!scenario.masks().contains(noCrash) && firstSymptom.isWrongContent()) {
+      // The node may have been about to report the wrong snapshot that its recovery found.
+      Scenario uncrashed = scenario.withAddedMasks(List.of(noCrash));
+      RunOutcome result = Simulation.runScenario(target, uncrashed, RunListener.NONE);
+      Violation violation = result.violation();
+      if (violation != null
+          && new Symptom(violation, "").isWrongSnapshot()
+          && violation.node() == node
+          && violation.incarnation() == first.incarnation()
+          && result.statistics().getEventCount() <= action.getEventIndex() + MAX_EVENT_DISTANCE
+          && result.traceDigest() != outcome.traceDigest()) {
+        return findCauses(target, uncrashed, result);
+      }
+    }
+    Optional<NodeAction> failedSync = trials.findDiscardingSync(first);
+    if (failedSync.isPresent()) {
+      return List.of(
+          createBuilder().createFailedSync(failedSync.get(), first, action, firstSymptom));
+    }
+    NodeAction error =
+        errorTrials.findWindowError(
+            first, action, firstSymptom, !trials.isViolated(first, CrashTrials.KILL));
+    return List.of(createBuilder().createWindow(first, action, firstSymptom, error));
+  }
+
+  /**
+   * Returns the index, at least {@code first}, from which all through {@code last} are violated.
+   */
+  private int findWindowStart(int first, int last, Predicate<Checkpoint> isViolated) {
+    int violated = last;
+    int passed = first - 1;
+    for (int step = 0; violated - passed > 1; step++) {
+      int index =
+          step < LINEAR_STEP_COUNT
+              ? violated - 1
+              : Math.max((violated + passed) / 2, violated - Math.max(1, last - violated));
+      if (isViolated.test(checkpoints.get(index))) {
+        violated = index;
+      } else {
+        passed = index;
+      }
+    }
+    return violated;
+  }
+
+  /** A window continues through the checkpoints at which another bug hides its symptom. */
+  private int findKillWindowStart(int first, int last) {
+    int start =
+        findWindowStart(
+            first,
+            last,
+            checkpoint ->
+                trials.isViolated(checkpoint, CrashTrials.KILL) || trials.isUndecided(checkpoint));
+    while (start < last && trials.isUndecided(checkpoints.get(start))) {
+      start++;
+    }
+    return start;
+  }
+
+  private int findAction(@Nullable NodeAction action) {
+    return IntStream.range(0, checkpoints.size())
+        .filter(index -> action != null && action.equals(checkpoints.get(index).action()))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  private int findCrashBefore(int endIndex) {
+    int index = endIndex - 1;
+    while (index >= 0 && checkpoints.get(index).crash() == null) {
+      index--;
+    }
+    return index;
+  }
+
+  private FaultEffect getCrash(int index) {
+    return Objects.requireNonNull(checkpoints.get(index).crash());
+  }
+
+  private CauseBuilder createBuilder() {
+    return new CauseBuilder(history);
+  }
+}

@@ -1,0 +1,212 @@
+package io.crashpoint.triage.attribution;
+
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.StorageCall;
+import io.crashpoint.model.Violation;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Mask;
+import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the I/O error that a violation needs, by replays that omit errors. */
+final class ErrorTrials {
+  private static final int MAX_KEPT_ERROR_COUNT = 3;
+  private static final int MAX_TESTED_WINDOW_COUNT = 16;
+  private static final int RESEEDED_RUN_COUNT = 24;
+
+  /** A reseeded run may be full-size, or repeat a fault cycle 128 times. */
+  private static final long MAX_REPLAY_WORK = 8_000_000;
+
+  private static final int SECTOR_BYTES = 512;
+  private static final FaultEffect POWER_LOSS = FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL);
+
+  /** A crash after the site of {@code action} shows {@code symptom}, and one before it passes. */
+  private record Window(NodeAction action, Symptom symptom, boolean needsPowerLoss) {}
+
+  private final LoadedTarget target;
+  private final Scenario scenario;
+  private final NodeHistory history;
+  private final Symptom symptom;
+  private long replayWork;
+
+  ErrorTrials(LoadedTarget target, Scenario scenario, NodeHistory history, Symptom symptom) {
+    this.target = target;
+    this.scenario = scenario;
+    this.history = history;
+    this.symptom = symptom;
+  }
+
+  /** Returns the first error of the violating recovery after which it needs no further one. */
+  NodeAction findRecoveryError(NodeAction lastError) {
+    Violation expected = symptom.violation();
+    List<NodeAction> errors = listErrors(expected.incarnation());
+    for (int keptCount = 1;
+        keptCount < errors.size() && keptCount <= MAX_KEPT_ERROR_COUNT;
+        keptCount++) {
+      Violation actual =
+          Simulation.runScenario(target, skipErrors(errors, keptCount), RunListener.NONE)
+              .violation();
+      if (actual != null
+          && actual.node() == expected.node()
+          && actual.incarnation() == expected.incarnation()
+          && actual.rule() == expected.rule()) {
+        return errors.get(keptCount - 1);
+      }
+    }
+    return lastError;
+  }
+
+  /**
+   * Returns the last error that the window at {@code first} needs, or null. A replay omits the
+   * errors from some index on; a shifted schedule can only fail to show the window, which keeps the
+   * causes apart.
+   */
+  @Nullable NodeAction findWindowError(
+      Checkpoint first, NodeAction action, Symptom firstSymptom, boolean needsPowerLoss) {
+    NodeAction lastError = first.ioError();
+    if (lastError == null || lastError.equals(action)) {
+      return null;
+    }
+    Window window = new Window(action, firstSymptom, needsPowerLoss);
+    if (needsPowerLoss
+        && hasWindow(scenario, history, window, checkpoint -> checkpoint.ioError() == null)) {
+      return null;
+    }
+    List<NodeAction> errors = listErrors(first.incarnation());
+    for (int keptCount = 0;
+        keptCount <= Math.min(errors.indexOf(lastError), MAX_KEPT_ERROR_COUNT);
+        keptCount++) {
+      NodeAction kept = keptCount == 0 ? null : errors.get(keptCount - 1);
+      if (hasWindow(
+          skipErrors(errors, keptCount),
+          NodeHistory.End.createAt(symptom.violation()),
+          window,
+          checkpoint ->
+              checkpoint.incarnation() >= first.incarnation() && hasLastError(checkpoint, kept))) {
+        return kept;
+      }
+    }
+    return mayBeIncidental(lastError, action) && hasWindowWithoutErrors(window) ? null : lastError;
+  }
+
+  /**
+   * An error on another file, after which the node has served its peers, may only have led the run
+   * into the window, as when it makes the node need an install.
+   */
+  private boolean mayBeIncidental(NodeAction error, NodeAction action) {
+    return action.getCall() != null
+        && !action.getRole().equals(error.getRole())
+        && history
+            .streamActions()
+            .anyMatch(
+                other ->
+                    other.isSending()
+                        && other.getEventIndex() > error.getEventIndex()
+                        && other.getEventIndex() < action.getEventIndex());
+  }
+
+  private boolean hasWindowWithoutErrors(Window window) {
+    int nodeCount = scenario.settings().getNodeCount();
+    Scenario errorFree =
+        scenario.withAddedMasks(
+            IntStream.range(0, nodeCount)
+                .boxed()
+                .flatMap(
+                    node ->
+                        Stream.of(Phase.values())
+                            .map(phase -> Mask.createSkippedErrors(node, phase)))
+                .toList());
+    return IntStream.range(0, RESEEDED_RUN_COUNT)
+        .takeWhile(index -> replayWork < MAX_REPLAY_WORK)
+        .anyMatch(
+            index ->
+                hasWindow(
+                    errorFree.withSeedAndFaults(scenario.seed() + index / 2, scenario.faults()),
+                    NodeHistory.End.createUnreachable(
+                        index % 2 == 0 ? symptom.violation().node() : index / 2 % nodeCount),
+                    window,
+                    checkpoint -> checkpoint.ioError() == null));
+  }
+
+  private static boolean hasLastError(Checkpoint checkpoint, @Nullable NodeAction expected) {
+    NodeAction actual = checkpoint.ioError();
+    return expected == null
+        ? actual == null
+        : actual != null && actual.getAddress().equals(expected.getAddress());
+  }
+
+  private boolean hasWindow(
+      Scenario replayed, NodeHistory.End end, Window window, Predicate<Checkpoint> isEligible) {
+    NodeHistory control = new NodeHistory(target, replayed, end);
+    replayWork += Simulation.runScenario(target, replayed, control).statistics().getWork();
+    return hasWindow(replayed, control, window, isEligible);
+  }
+
+  private boolean hasWindow(
+      Scenario replayed, NodeHistory control, Window window, Predicate<Checkpoint> isEligible) {
+    CrashTrials trials = new CrashTrials(target, replayed, control, symptom);
+    List<Checkpoint> checkpoints = control.listCheckpoints();
+    return IntStream.range(1, checkpoints.size())
+        .filter(
+            index -> {
+              NodeAction action = checkpoints.get(index).action();
+              return action != null
+                  && action.hasSiteOf(window.action())
+                  && isEligible.test(checkpoints.get(index));
+            })
+        .boxed()
+        // Only a write that spans sectors can be torn.
+        .sorted(
+            Comparator.comparingLong(
+                index ->
+                    window.needsPowerLoss() ? -countSectorBoundaries(checkpoints.get(index)) : 0))
+        .limit(MAX_TESTED_WINDOW_COUNT)
+        .anyMatch(
+            index ->
+                opensWindow(trials, checkpoints.get(index - 1), checkpoints.get(index), window));
+  }
+
+  private static long countSectorBoundaries(Checkpoint checkpoint) {
+    StorageCall call = Objects.requireNonNull(checkpoint.action()).getCall();
+    return call == null
+        ? 0
+        : (call.offset() + call.length() - 1) / SECTOR_BYTES - call.offset() / SECTOR_BYTES;
+  }
+
+  private static boolean opensWindow(
+      CrashTrials trials, Checkpoint previous, Checkpoint checkpoint, Window window) {
+    if (window.needsPowerLoss()) {
+      return trials.findPowerLoss(checkpoint, POWER_LOSS, window.symptom()).isPresent()
+          && trials.findPowerLossSymptom(previous, POWER_LOSS) == null;
+    }
+    Symptom actual = trials.findSymptom(checkpoint, CrashTrials.KILL, List.of());
+    return actual != null
+        && actual.formatKey().equals(window.symptom().formatKey())
+        && !trials.isViolated(previous, CrashTrials.KILL);
+  }
+
+  private List<NodeAction> listErrors(int incarnation) {
+    return history.getFailedCalls().stream()
+        .filter(call -> call.getAddress().incarnation() == incarnation)
+        .toList();
+  }
+
+  private Scenario skipErrors(List<NodeAction> errors, int keptCount) {
+    return scenario.withAddedMasks(
+        errors.stream()
+            .skip(keptCount)
+            .map(error -> Mask.createSkippedFault(error.getAddress()))
+            .toList());
+  }
+}

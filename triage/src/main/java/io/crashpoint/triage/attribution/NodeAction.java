@@ -1,0 +1,175 @@
+package io.crashpoint.triage.attribution;
+
+import io.crashpoint.disk.CallKind;
+import io.crashpoint.disk.StorageCall;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.trace.Event;
+import io.crashpoint.triage.finding.Cause;
+import io.crashpoint.triage.finding.CodeLocation;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A storage call or an event of one node, with the stack that made it. */
+final class NodeAction {
+  private static final int CALL_SITE_CLASS_COUNT = 3;
+  private static final Set<Class<?>> TRANSITIONS =
+      Set.of(
+          Event.Recovered.class,
+          Event.LogTruncated.class,
+          Event.InstallStarted.class,
+          Event.InstallFinished.class,
+          Event.SnapshotSaved.class,
+          Event.ConfigurationChanged.class,
+          Event.BecameLeader.class,
+          Event.SteppedDown.class,
+          Event.VoteDurable.class);
+
+  private final LoadedTarget target;
+  private final String name;
+  private final Class<?> eventType;
+  private final @Nullable StorageCall call;
+  private final @Nullable CallAddress address;
+  private final long eventIndex;
+  private final Throwable stack = new Throwable();
+
+  private NodeAction(
+      LoadedTarget target,
+      String name,
+      Class<?> eventType,
+      @Nullable StorageCall call,
+      @Nullable CallAddress address,
+      long eventIndex) {
+    this.address = address;
+    this.eventIndex = eventIndex;
+    this.target = target;
+    this.name = name;
+    this.eventType = eventType;
+    this.call = call;
+  }
+
+  /** Captures the current stack, which is about to make the call of {@code point}. */
+  static NodeAction captureCall(LoadedTarget target, CrashPoint point, long eventIndex) {
+    return new NodeAction(
+        target,
+        ValueType.formatName(point.call().kind()) + " of " + point.address().role(),
+        Event.StorageCalled.class,
+        point.call(),
+        point.address(),
+        eventIndex);
+  }
+
+  /** Captures the current stack, which reports {@code event}. */
+  static NodeAction captureEvent(LoadedTarget target, Event event, long eventIndex) {
+    return new NodeAction(target, nameEvent(event), event.getClass(), null, null, eventIndex);
+  }
+
+  private static String nameEvent(Event event) {
+    if (event instanceof Event.MessageSent sent) {
+      return "sending of " + ValueType.formatName(sent.message().kind());
+    }
+
+    return event
+            .getClass()
+            .getSimpleName()
+            .replaceAll("(?<=.)([A-Z])", "-$1")
+            .toLowerCase(Locale.ROOT)
+        + (event instanceof Event.Claim ? " claim" : " event");
+  }
+
+  /** Returns a phrase such as "rename of hard-state.tmp" or "log-durable claim". */
+  String getName() {
+    return name;
+  }
+
+  /** Returns the name without its file role: one change at a known site repairs all its files. */
+  String formatKey() {
+    return call == null || listSite().isEmpty() ? name : ValueType.formatName(call.kind());
+  }
+
+  /** Returns whether this is an event that changes the node's role, vote, voters or history. */
+  boolean isTransition() {
+    return TRANSITIONS.contains(eventType);
+  }
+
+  @Nullable StorageCall getCall() {
+    return call;
+  }
+
+  /** Returns whether this is a call of a recovery. */
+  boolean isInRecovery() {
+    return address != null && address.phase() == Phase.RECOVERY;
+  }
+
+  /** This must be a call. */
+  CallAddress getAddress() {
+    return Objects.requireNonNull(address);
+  }
+
+  long getEventIndex() {
+    return eventIndex;
+  }
+
+  /** Returns whether the stack ends within the site, as that of a queued helper does. */
+  boolean hasShortStack() {
+    return listSite().size() < CALL_SITE_CLASS_COUNT;
+  }
+
+  boolean hasSiteOf(NodeAction other) {
+    return name.equals(other.name) && formatSite().equals(other.formatSite());
+  }
+
+  boolean isSending() {
+    return eventType == Event.MessageSent.class;
+  }
+
+  boolean isCall(CallKind... kinds) {
+    return call != null && List.of(kinds).contains(call.kind());
+  }
+
+  /** Returns the role of the call's file; empty for an event. */
+  String getRole() {
+    return address == null ? "" : address.role();
+  }
+
+  List<CodeLocation> listFrames() {
+    return listLibraryFrames(target, List.of(stack.getStackTrace()));
+  }
+
+  static List<CodeLocation> listLibraryFrames(LoadedTarget target, List<StackTraceElement> stack) {
+    return stack.stream()
+        .filter(frame -> target.isLibraryClass(frame.getClassName()))
+        .map(CodeLocation::convertFrame)
+        .toList();
+  }
+
+  /**
+   * Returns the innermost frame of each of the innermost classes. A call often passes through
+   * helpers, whereas the callers of an event vary from run to run.
+   */
+  List<CodeLocation> listSite() {
+    Set<String> classNames = new HashSet<>();
+    return listFrames().stream()
+        .filter(frame -> classNames.add(frame.getTopLevelName()))
+        .limit(call == null ? 1 : CALL_SITE_CLASS_COUNT)
+        .toList();
+  }
+
+  String formatSite() {
+    return listSite().stream()
+        .map(CodeLocation::formatMethod)
+        .collect(Collectors.joining(" < ", "[", "]"));
+  }
+
+  Cause.Stack createStack(String label, Cause.StackKind kind) {
+    return new Cause.Stack(label + ": " + name, kind, eventIndex, listFrames());
+  }
+}

@@ -1,0 +1,74 @@
+package io.crashpoint.triage.finding;
+
+import io.crashpoint.model.Violation;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * The runs that share one {@link Cause}.
+ *
+ * @param examples the runs with the fewest events, the shortest first; at least 1 and at most 8
+ * @param firstRunId the first run that showed it
+ * @param profiles the names of the profiles that it affects
+ * @param symptomIds the ways in which its runs broke a rule
+ */
+public record FindingGroup(
+    List<RunFinding> examples,
+    long firstRunId,
+    long runCount,
+    SortedSet<String> profiles,
+    SortedSet<String> symptomIds) {
+
+  private static final int MAX_EXAMPLE_COUNT = 8;
+
+  /** Returns the group of one run. */
+  public static FindingGroup create(RunFinding finding, long runId, String profile) {
+    return new FindingGroup(
+        List.of(finding),
+        runId,
+        1,
+        new TreeSet<>(List.of(profile)),
+        new TreeSet<>(List.of(finding.symptomId())));
+  }
+
+  public RunFinding example() {
+    return examples.get(0);
+  }
+
+  public String id() {
+    return example().id();
+  }
+
+  public String signature() {
+    return example().signature();
+  }
+
+  public Violation violation() {
+    return example().violation();
+  }
+
+  /** Returns the runs of both groups. The order of merges does not change the result. */
+  public FindingGroup mergeGroup(FindingGroup other) {
+    return new FindingGroup(
+        Stream.concat(examples.stream(), other.examples.stream())
+            .distinct()
+            .sorted(
+                Comparator.comparingLong(RunFinding::eventCount).thenComparing(RunFinding::seed))
+            .limit(MAX_EXAMPLE_COUNT)
+            .toList(),
+        Math.min(firstRunId, other.firstRunId),
+        runCount + other.runCount,
+        createUnion(profiles, other.profiles),
+        createUnion(symptomIds, other.symptomIds));
+  }
+
+  private static SortedSet<String> createUnion(Set<String> first, Set<String> second) {
+    SortedSet<String> union = new TreeSet<>(first);
+    union.addAll(second);
+    return union;
+  }
+}

@@ -1,0 +1,161 @@
+package io.crashpoint.triage.location;
+
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.step.Preemption;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.SwitchFilter;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.node.ThreadSwitch;
+import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.simulator.recording.RunStatistics;
+import io.crashpoint.triage.attribution.Attributor;
+import io.crashpoint.triage.finding.Cause;
+import io.crashpoint.triage.finding.CodeLocation;
+import io.crashpoint.triage.finding.Finding;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Tests whether a shrunk finding is a race. Its run must pass without its preemptions. That also
+ * shifts the schedule, so as the control, no other schedule without a preemption may show the
+ * cause.
+ */
+public final class PreemptionTrial {
+  private static final int MAX_SITE_COUNT = 4;
+  private static final int MAX_METHOD_COUNT = 16;
+  private static final int MIN_REPRODUCTION_COUNT = 2;
+
+  /** Bounds the number of tested methods times the work of the shrunk run. */
+  private static final long WORK_BUDGET = 600_000;
+
+  /** The control of a costlier run, such as a livelock, would take minutes. */
+  private static final long MAX_RUN_WORK = 2_000_000;
+
+  private static final Pattern SITE = Pattern.compile("(.+)\\.([^.]+)\\((.*):([0-9]+)\\)");
+
+  private PreemptionTrial() {}
+
+  /** Returns {@code finding} with the preemptions that it needs as part of its cause. */
+  public static Finding addPreemptions(LoadedTarget target, Finding finding) {
+    Scenario scenario = finding.scenario();
+    if (scenario.settings().getValue(Setting.PREEMPTION) == Preemption.NONE) {
+      return finding;
+    }
+    RunStatistics statistics =
+        Simulation.runScenario(target, scenario, RunListener.NONE).statistics();
+    List<String> allSites = listSites(statistics.getThreadSwitches());
+    Scenario unpreempted =
+        scenario.withSettings(scenario.settings().withValue(Setting.PREEMPTION, Preemption.NONE));
+    Cause cause = finding.cause();
+    if (allSites.isEmpty()
+        || statistics.getWork() > MAX_RUN_WORK
+        || streamSchedules(unpreempted)
+            .anyMatch(control -> Attributor.showsCause(target, control, cause.id()))) {
+      return finding;
+    }
+    List<String> sites = listSites(findCausalSwitches(target, scenario, cause.id(), statistics));
+    if (sites.isEmpty() && allSites.size() <= MAX_SITE_COUNT) {
+      sites = allSites;
+    }
+    List<Cause.Stack> stacks = new ArrayList<>(cause.stacks());
+    for (String site : sites) {
+      stacks.add(
+          new Cause.Stack(
+              "preempted",
+              Cause.StackKind.PREEMPTION,
+              statistics.getEventCount() - 1,
+              parseSite(site)));
+    }
+    String repair =
+        "no preemption at "
+            + (sites.isEmpty()
+                ? "any of " + allSites.size() + " sites"
+                : String.join(" and ", sites))
+            + (cause.repair().isEmpty() ? "" : ", or " + cause.repair());
+    return finding.withCause(
+        new Cause(cause.signature(), cause.summary(), repair, cause.unsyncedRole(), stacks));
+  }
+
+  /**
+   * Returns the switches of the one method that explains the cause, or an empty list. With only its
+   * switches, more schedules must show the cause than with those of each other method in total, and
+   * without them {@code scenario} must not show it.
+   */
+  private static List<ThreadSwitch> findCausalSwitches(
+      LoadedTarget target, Scenario scenario, String causeId, RunStatistics statistics) {
+    Map<Integer, List<ThreadSwitch>> switchesByMethod =
+        statistics.getThreadSwitches().stream()
+            .collect(
+                Collectors.groupingBy(
+                    ThreadSwitch::methodId, LinkedHashMap::new, Collectors.toList()));
+    if (switchesByMethod.size() == 1) {
+      return statistics.getThreadSwitches();
+    }
+    List<List<ThreadSwitch>> candidates =
+        switchesByMethod.values().stream()
+            .sorted(Comparator.comparingInt(switches -> -switches.size()))
+            .limit(Math.min(MAX_METHOD_COUNT, WORK_BUDGET / (1 + statistics.getWork())))
+            .toList();
+    List<ThreadSwitch> bestSwitches = List.of();
+    long bestCount = 0;
+    long totalCount = 0;
+    for (List<ThreadSwitch> switches : candidates) {
+      long reproductionCount =
+          streamSchedules(keepSwitches(scenario, Set.of(switches.get(0).methodId())))
+              .filter(trial -> Attributor.showsCause(target, trial, causeId))
+              .count();
+      totalCount += reproductionCount;
+      if (reproductionCount > bestCount) {
+        bestCount = reproductionCount;
+        bestSwitches = switches;
+      }
+    }
+    if (bestCount < MIN_REPRODUCTION_COUNT || bestCount <= totalCount - bestCount) {
+      return List.of();
+    }
+    int methodId = bestSwitches.get(0).methodId();
+    Set<Integer> otherIds =
+        statistics.getThreadSwitches().stream()
+            .filter(threadSwitch -> threadSwitch.methodId() != methodId)
+            .map(ThreadSwitch::id)
+            .collect(Collectors.toSet());
+    return Attributor.showsCause(target, keepSwitches(scenario, otherIds), causeId)
+        ? List.of()
+        : bestSwitches;
+  }
+
+  private static Scenario keepSwitches(Scenario scenario, Set<Integer> ids) {
+    return scenario.withSettings(
+        scenario.settings().withValue(Setting.KEPT_SWITCHES, new SwitchFilter(ids)));
+  }
+
+  private static Stream<Scenario> streamSchedules(Scenario scenario) {
+    return Stream.concat(Stream.of(scenario), NeighbourScenarios.listReseeded(scenario).stream());
+  }
+
+  private static List<String> listSites(List<ThreadSwitch> switches) {
+    return switches.stream().map(ThreadSwitch::site).distinct().toList();
+  }
+
+  private static List<CodeLocation> parseSite(String site) {
+    return SITE.matcher(site)
+        .results()
+        .map(
+            match ->
+                CodeLocation.convertFrame(
+                    new StackTraceElement(
+                        match.group(1),
+                        match.group(2),
+                        match.group(3),
+                        Integer.parseInt(match.group(4)))))
+        .toList();
+  }
+}

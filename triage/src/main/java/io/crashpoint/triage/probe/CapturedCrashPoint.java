@@ -1,0 +1,44 @@
+package io.crashpoint.triage.probe;
+
+import io.crashpoint.disk.device.DiskState;
+import io.crashpoint.model.state.RecoveryObligation;
+import io.crashpoint.model.validation.TraceValidator;
+import io.crashpoint.sandbox.runtime.CoverageRecorder;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.fault.FileRoles;
+import io.crashpoint.simulator.run.NodeSetup;
+
+/**
+ * A crash point, captured so that it can be probed after the run.
+ *
+ * @param chosenFaultCount the faults that the run's fault policy injected before it
+ * @param peers see {@link CrashContext#describePeers}
+ * @param storageSiteIndex see {@link CoverageRecorder#getStorageSiteIndex}
+ */
+public record CapturedCrashPoint(
+    CallAddress address,
+    int stepIndex,
+    int chosenFaultCount,
+    DiskState disk,
+    FileRoles roles,
+    TraceValidator validator,
+    RecoveryObligation obligation,
+    long peers,
+    int storageSiteIndex,
+    NodeSetup nextSetup) {
+  public static CapturedCrashPoint capturePoint(CrashPoint point, RunPosition position) {
+    int node = point.address().node();
+    return new CapturedCrashPoint(
+        point.address(),
+        position.stepIndex(),
+        position.chosenFaultCount(),
+        point.disk().captureState(),
+        point.roles(),
+        point.validator(),
+        point.validator().captureObligation(node),
+        CrashContext.describePeers(point.validator(), node),
+        CoverageRecorder.getCurrent().getStorageSiteIndex(),
+        point.nextSetup());
+  }
+}

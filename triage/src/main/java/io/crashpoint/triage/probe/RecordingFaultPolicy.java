@@ -1,0 +1,38 @@
+package io.crashpoint.triage.probe;
+
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.fault.FaultPolicy;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Records the faults that another policy chooses, so that a schedule can replay them. */
+public final class RecordingFaultPolicy implements FaultPolicy {
+  private final FaultPolicy delegate;
+  private final List<Fault> faults = new ArrayList<>();
+
+  public RecordingFaultPolicy(FaultPolicy delegate) {
+    this.delegate = delegate;
+  }
+
+  @Override
+  public @Nullable FaultEffect chooseFault(CrashPoint point) {
+    FaultEffect effect = delegate.chooseFault(point);
+    if (effect != null) {
+      faults.add(new Fault(point.address(), effect));
+    }
+    return effect;
+  }
+
+  /** Returns a view of the faults chosen so far, in order. */
+  public List<Fault> getFaults() {
+    return Collections.unmodifiableList(faults);
+  }
+
+  public RunPosition getPosition(int stepIndex) {
+    return new RunPosition(stepIndex, faults.size());
+  }
+}

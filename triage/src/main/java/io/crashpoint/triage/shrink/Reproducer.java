@@ -1,0 +1,274 @@
+package io.crashpoint.triage.shrink;
+
+import io.crashpoint.model.Violation;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.runtime.ThreadMode;
+import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.seed.Reduction;
+import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunStatistics;
+import io.crashpoint.triage.attribution.Attributor;
+import io.crashpoint.triage.finding.Cause;
+import io.crashpoint.triage.finding.FindingId;
+import io.crashpoint.triage.finding.RunFinding;
+import io.crashpoint.triage.probe.CapturedCrashPoint;
+import io.crashpoint.triage.probe.Prober;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs edited schedules for the shrinker, within a counted budget, and says whether they still show
+ * one finding.
+ */
+final class Reproducer {
+  /** Events, plus one for every 500 snapshot bytes, that shrinking one finding may execute. */
+  private static final long WORK_BUDGET = 4_000_000;
+
+  /** A library with its own threads takes about this many times as long for an event. */
+  private static final long THREADED_EVENT_COST = 25;
+
+  /** That of 20 MB, so that a run with larger snapshots leaves budget to try smaller ones. */
+  private static final long MAX_SNAPSHOT_WORK = 40_000;
+
+  private static final long RUN_WORK_PER_EVENT = 16;
+  private static final long MAX_LIVELOCK_WORK = WORK_BUDGET / 8;
+
+  private static final int MAX_PROBED_POINT_COUNT = 16;
+  private static final int MAX_RERUN_POINT_COUNT = 2;
+
+  /**
+   * A run of {@code schedule}.
+   *
+   * @param faults those at storage calls, whether the schedule or a step asked for them, but not
+   *     the script's addressed ones
+   * @param effects one for each crash of a node and each I/O error
+   * @param lastStepIndex the step in which it ended
+   */
+  record Trial(
+      Schedule schedule,
+      Scenario scenario,
+      RunOutcome outcome,
+      List<StepRelativeFault> faults,
+      List<FaultEffect> effects,
+      int lastStepIndex) {}
+
+  private record AttributedRun(Schedule schedule, Cause cause) {}
+
+  private final LoadedTarget target;
+  private final ScenarioFactory factory;
+  private final boolean keepsNode;
+  private final String findingId;
+  private final String symptomId;
+  private final Violation original;
+
+  private @Nullable AttributedRun lastAttributedRun;
+  private long work;
+
+  /** Whether a probe has shown the finding; points that no probe confirms then get no run. */
+  private boolean shownByProbe;
+
+  Reproducer(LoadedTarget target, ScenarioFactory factory, boolean keepsNode, RunFinding example) {
+    this.target = target;
+    this.factory = factory;
+    this.keepsNode = keepsNode;
+    findingId = example.id();
+    symptomId = example.symptomId();
+    original = example.violation();
+  }
+
+  /** Runs the reduced {@code schedule} with its own faults and {@code faults}. */
+  Trial runSchedule(Schedule schedule, List<StepRelativeFault> faults) {
+    return runSchedule(schedule, new StepRelativeRun(getReduction(schedule), faults, null));
+  }
+
+  /**
+   * Returns whether {@code trial} shows the finding with the same answers, and in a sweep on the
+   * same node.
+   */
+  boolean isReproduced(Trial trial) {
+    Violation violation = trial.outcome().violation();
+    return violation != null
+        && FindingId.compute(trial.outcome()).equals(symptomId)
+        && violation.data() == original.data()
+        && violation.voters() == original.voters()
+        && (violation.node() == original.node() || !keepsNode)
+        && findCause(trial).isPresent();
+  }
+
+  /** Returns the finding's cause, if the violating {@code trial} has it. */
+  Optional<Cause> findCause(Trial trial) {
+    if (lastAttributedRun != null && lastAttributedRun.schedule().equals(trial.schedule())) {
+      return Optional.of(lastAttributedRun.cause());
+    }
+    Optional<Cause> cause =
+        Attributor.findCause(target, trial.scenario(), trial.outcome(), findingId);
+    cause.ifPresent(found -> lastAttributedRun = new AttributedRun(trial.schedule(), found));
+    return cause;
+  }
+
+  /**
+   * Returns a run of the reduced {@code schedule} with {@code faults} that shows the finding, or
+   * null. An edit shifts storage calls, so the last fault is also tried at other calls of the same
+   * kind.
+   */
+  @Nullable Trial reproduceFinding(Schedule schedule, List<StepRelativeFault> faults) {
+    if (!hasBudget()) {
+      return null;
+    }
+    StepRelativeFault lastFault = faults.isEmpty() ? null : faults.get(faults.size() - 1);
+    StepRelativeRun run = new StepRelativeRun(getReduction(schedule), faults, lastFault);
+    Trial trial = runSchedule(schedule, run);
+    if (isReproduced(trial)) {
+      return trial;
+    }
+    if (lastFault == null) {
+      return null;
+    }
+    if (run.isPending(lastFault)) {
+      // That was already the run without the last fault.
+      return rerunAtPoints(schedule, trial.scenario(), run, lastFault, MAX_RERUN_POINT_COUNT);
+    }
+    run.releasePoints();
+    return moveFault(
+        schedule, faults.subList(0, faults.size() - 1), lastFault, MAX_RERUN_POINT_COUNT);
+  }
+
+  /**
+   * Returns a run with {@code earlierFaults} that shows the finding, or null. It tries no further
+   * fault; then {@code fault} at a call of its kind whose probe shows the finding; or else at the
+   * {@code rerunCount} calls whose occurrence is nearest to its own.
+   */
+  @Nullable Trial moveFault(
+      Schedule schedule,
+      List<StepRelativeFault> earlierFaults,
+      StepRelativeFault fault,
+      int rerunCount) {
+    if (!hasBudget()) {
+      return null;
+    }
+    StepRelativeRun run = new StepRelativeRun(getReduction(schedule), earlierFaults, fault);
+    Trial trial = runSchedule(schedule, run);
+    return isReproduced(trial)
+        ? trial
+        : rerunAtPoints(schedule, trial.scenario(), run, fault, rerunCount);
+  }
+
+  private @Nullable Trial rerunAtPoints(
+      Schedule schedule,
+      Scenario scenario,
+      StepRelativeRun run,
+      StepRelativeFault fault,
+      int rerunCount) {
+    List<Schedule> movedSchedules =
+        choosePoints(scenario, run, fault, rerunCount).stream()
+            .map(
+                point ->
+                    schedule
+                        .withFaults(
+                            run.getFaultPolicy().getFaults().subList(0, point.chosenFaultCount()))
+                        .withFault(new Fault(point.address(), fault.effect()), null))
+            .toList();
+    run.releasePoints();
+    for (Schedule moved : movedSchedules) {
+      Trial trial = runSchedule(moved, List.of());
+      if (isReproduced(trial)) {
+        return trial;
+      }
+    }
+    return null;
+  }
+
+  private List<CapturedCrashPoint> choosePoints(
+      Scenario scenario, StepRelativeRun run, StepRelativeFault fault, int rerunCount) {
+    List<CapturedCrashPoint> points = run.getSitePoints();
+    if (fault.isCrash()) {
+      Prober prober = new Prober(scenario, /* reuseRecoveries= */ true, /* capturePoints= */ false);
+      for (List<CapturedCrashPoint> group : List.of(run.getPointsAfterFaults(), points)) {
+        int stride = group.size() / MAX_PROBED_POINT_COUNT + 1;
+        for (int index = 0; index < group.size(); index += stride) {
+          work += 100 * getEventCost() + getSnapshotWork(scenario);
+          if (prober.probeCrash(group.get(index), fault.effect()).findingId().equals(symptomId)) {
+            shownByProbe = true;
+            return List.of(group.get(index));
+          }
+        }
+      }
+    }
+    return points.stream()
+        .filter(
+            point ->
+                point.address().node() == fault.node() && !point.address().equals(fault.address()))
+        .sorted(
+            Comparator.comparingInt((CapturedCrashPoint point) -> -point.chosenFaultCount())
+                .thenComparingInt(
+                    point -> Math.abs(point.address().occurrence() - fault.address().occurrence())))
+        .limit(shownByProbe ? 0 : rerunCount)
+        .toList();
+  }
+
+  private Trial runSchedule(Schedule schedule, StepRelativeRun run) {
+
+    Scenario scenario = factory.createScenario(schedule);
+    RunOutcome outcome = Simulation.runScenario(target, scenario, run, run.getFaultPolicy());
+    RunStatistics statistics = outcome.statistics();
+    // A livelock of failed transfers or starts has few events, and restores no snapshot.
+    work +=
+        Math.max(
+            statistics.getEventCount() * getEventCost()
+                + (statistics.getSavedSnapshotCount() + statistics.getRestoreCount())
+                    * getSnapshotWork(scenario),
+            Math.min(MAX_LIVELOCK_WORK, statistics.getWork() / RUN_WORK_PER_EVENT));
+    List<Fault> scripted =
+        scenario.faults().subList(0, scenario.faults().size() - schedule.faults().size());
+    List<StepRelativeFault> faults =
+        run.getInjectedFaults().stream()
+            .filter(
+                injected ->
+                    scripted.stream()
+                        .noneMatch(fault -> fault.address().equals(injected.address())))
+            .toList();
+    List<Fault> chosenFaults = run.getFaultPolicy().getFaults();
+    Scenario addressed =
+        new Scenario(
+            scenario.seed(),
+            scenario.settings(),
+            scenario.library(),
+            scenario.steps(),
+            scenario.script(),
+            Stream.concat(scenario.faults().stream(), chosenFaults.stream()).toList(),
+            scenario.masks());
+    return new Trial(
+        schedule.withAddedFaults(chosenFaults),
+        addressed,
+        outcome,
+        faults,
+        run.getInjectedEffects(),
+        run.getStepIndex());
+  }
+
+  boolean hasBudget() {
+    return work <= WORK_BUDGET;
+  }
+
+  private long getEventCost() {
+    return target.getThreadMode() == ThreadMode.SIMULATED ? THREADED_EVENT_COST : 1;
+  }
+
+  static Reduction getReduction(Schedule schedule) {
+    return Objects.requireNonNull(schedule.reduction());
+  }
+
+  private static long getSnapshotWork(Scenario scenario) {
+    return Math.min(MAX_SNAPSHOT_WORK, scenario.settings().getLong(Setting.SNAPSHOT_BYTES) / 500);
+  }
+}
