@@ -35,7 +35,7 @@
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>
-          <!-- The fixed copy of java.util.concurrent that threaded targets run on: OpenJDK 17's
+          <!-- The fixed copy of the collections and java.util.concurrent that targets run on: OpenJDK 17's
                classes (GPL-2.0 with the Classpath Exception). Another version changes schedules. -->
           <execution>
             <id>unpack-concurrency-classes</id>
@@ -49,7 +49,7 @@
                   <groupId>org.qbicc.rt</groupId>
                   <artifactId>qbicc-rt-java.base</artifactId>
                   <version>17.alpha.0.57</version>
-                  <includes>java/util/concurrent/*.class,java/util/concurrent/locks/*.class,java/util/Timer*.class,java/util/TaskQueue.class,java/util/Collections.class,java/util/Collections$Synchronized*.class</includes>
+                  <includes>java/util/concurrent/*.class,java/util/concurrent/locks/*.class,java/util/Timer*.class,java/util/TaskQueue.class,java/util/Collections.class,java/util/Collections$Synchronized*.class,java/util/Hash*.class,java/util/LinkedHashMap*.class,java/util/Vector*.class,java/util/Stack.class,java/util/Observable.class,java/util/Properties.class,java/util/stream/Collectors*.class,java/io/Buffered*Stream.class,java/io/ByteArray*Stream.class,java/io/DataOutputStream.class</includes>
                   <excludes>**/*$_*</excludes>
                   <outputDirectory>${project.build.outputDirectory}/META-INF/crashpoint/jdk</outputDirectory>
                   <fileMappers>
@@ -59,7 +59,8 @@
                   </fileMappers>
                 </artifactItem>
               </artifactItems>
-              <markersDirectory>${project.build.outputDirectory}/META-INF/crashpoint/jdk</markersDirectory>
+              <markersDirectory>${project.build.directory}/unpacked</markersDirectory>
+              <overWriteReleases>true</overWriteReleases>
             </configuration>
           </execution>
         </executions>

@@ -2,6 +2,7 @@ package io.crashpoint.sandbox;
 
 import io.crashpoint.sandbox.fixture.FixtureTarget;
 import io.crashpoint.sandbox.rewriting.InterceptionPolicy;
+import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.NodeObserver;
 import io.crashpoint.target.Target;
@@ -27,6 +28,10 @@ final class FixtureBundle {
   private FixtureBundle() {}
 
   static TargetBundle createBundle(Path home) throws Exception {
+    return createBundle(home, ThreadMode.NONE);
+  }
+
+  static TargetBundle createBundle(Path home, ThreadMode mode) throws Exception {
     Map<String, byte[]> adapter = new TreeMap<>();
     Map<String, byte[]> library = new TreeMap<>();
     Path classDirectory =
@@ -42,7 +47,9 @@ final class FixtureBundle {
         FixtureTarget.class.getName().getBytes(StandardCharsets.UTF_8));
     adapter.put(
         InterceptionPolicy.RESOURCE_NAME,
-        ("harmlessThreadClasses = "
+        ("threads = "
+                + mode
+                + "\r\nharmlessThreadClasses = "
                 + PACKAGE
                 + ".EscapingLibrary$Ticker\r\n"
                 + "unmodifiedClasses = "

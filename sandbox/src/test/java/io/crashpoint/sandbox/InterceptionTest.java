@@ -13,11 +13,8 @@ import io.crashpoint.sandbox.runtime.Sandbox;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -122,31 +119,12 @@ class InterceptionTest {
     assertThat(callMethod("NondeterministicLibrary.computeHashCodes")).isEqualTo(expected);
   }
 
-  @Test
-  void iteratesInInsertionOrder() throws Throwable {
-    List<TimeUnit> units =
-        List.of(
-            TimeUnit.HOURS,
-            TimeUnit.NANOSECONDS,
-            TimeUnit.DAYS,
-            TimeUnit.SECONDS,
-            TimeUnit.MINUTES);
-    assertThat(callForList("NondeterministicLibrary.createCollections", units))
-        .hasSize(12)
-        .allSatisfy(
-            collection ->
-                assertThat(new ArrayList<Object>((Collection<?>) collection)).isEqualTo(units));
-    assertThatThrownBy(() -> callMethod("NondeterministicLibrary.createDuplicateSet"))
-        .isInstanceOf(IllegalArgumentException.class);
-  }
-
   @ParameterizedTest
   @CsvSource({
     "startThread, java.lang.Thread.start",
     "runAsync, CompletableFuture.runAsync",
     "readLocalTime, LocalDateTime.now",
-    "createLink, does not support Files.createLink",
-    "iterateOverEnumKeys, ConcurrentHashMap"
+    "createLink, does not support Files.createLink"
   })
   void namesTheCallSiteOfAnEscape(String method, String action) {
     assertThatThrownBy(() -> callMethod("EscapingLibrary." + method))

@@ -3,8 +3,8 @@ package io.crashpoint.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.sandbox.coverage.CoverageLevel;
+import io.crashpoint.sandbox.relocation.Relocation;
 import io.crashpoint.sandbox.rewriting.InterceptionPolicy;
-import io.crashpoint.sandbox.rewriting.Relocation;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import java.io.File;
 import java.lang.reflect.Constructor;
@@ -30,11 +30,6 @@ import org.objectweb.asm.tree.MethodNode;
 
 /** A missing replacement would otherwise fail only in the rare schedule that calls it. */
 class RelocationTest {
-  /** Only serialization and a security manager reach these. */
-  private static final Set<String> UNREACHED_OWNERS =
-      Set.of(
-          "jdk/internal/access/SharedSecrets", "jdk/internal/access/JavaObjectInputStreamAccess");
-
   @Test
   void everyCallOfTheRelocatedClassesLinks(@TempDir Path home) throws Exception {
     Path adapter =
@@ -83,7 +78,7 @@ class RelocationTest {
 
   private static boolean isLinked(MethodInsnNode call, ClassLoader loader) throws Exception {
     if (!call.owner.startsWith("io/crashpoint/")) {
-      return !call.owner.matches("(jdk|sun|org)/.*") || UNREACHED_OWNERS.contains(call.owner);
+      return !call.owner.matches("(jdk|sun|org)/.*");
     }
     Class<?> owner = Class.forName(call.owner.replace('/', '.'), false, loader);
     return Stream.<Executable[]>of(

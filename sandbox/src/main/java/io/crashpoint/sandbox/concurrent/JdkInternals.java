@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.concurrent;
 
+import java.io.ObjectInputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -103,5 +104,19 @@ public final class JdkInternals {
 
   public void storeStoreFence() {
     VarHandle.storeStoreFence();
+  }
+
+  public void putFloat(Object object, long offset, float value) {
+    fields[(int) offset].set(object, value);
+  }
+
+  /** Replaces {@code JavaObjectInputStreamAccess}. */
+  public interface StreamAccess {
+    void checkArray(ObjectInputStream input, Class<?> arrayType, int length);
+  }
+
+  /** A deserialization filter does not see the internal arrays of a relocated collection. */
+  public static StreamAccess getJavaObjectInputStreamAccess() {
+    return (input, arrayType, length) -> {};
   }
 }

@@ -1,12 +1,13 @@
 package io.crashpoint.sandbox.concurrent;
 
-import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.runtime.SandboxGaps;
 import io.crashpoint.sandbox.threads.SharedLocks;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Replaces the monitor instructions, {@code wait} and {@code notify}, and guards handlers. */
 public final class MonitorCalls {
@@ -24,6 +25,14 @@ public final class MonitorCalls {
     ThreadScheduler scheduler = ThreadScheduler.findCurrent();
     if (scheduler != null) {
       scheduler.getMonitors().exitMonitor(object);
+    }
+  }
+
+  /** Waits until no other thread holds {@code receiver}, if that is a {@link StringBuffer}. */
+  public static void awaitStringBuffer(@Nullable Object receiver) {
+    if (receiver instanceof StringBuffer) {
+      enterMonitor(receiver);
+      exitMonitor(receiver);
     }
   }
 
@@ -87,18 +96,8 @@ public final class MonitorCalls {
    */
   public static boolean shouldSkipHandler(Throwable exception) {
     ThreadScheduler scheduler = ThreadScheduler.findCurrent();
-    if (exception instanceof IncompatibleClassChangeError
-        || exception instanceof NoClassDefFoundError) {
-      String message = String.valueOf(exception.getMessage()).replace('/', '.');
-      if (message.contains(Sandbox.RELOCATION_PREFIX.replace('/', '.') + "java.")
-          || message.contains(MonitorCalls.class.getPackageName())) {
-        throw Escapes.blockEscape(
-            "use of an API that is not simulated ("
-                + exception
-                + "); only the thread APIs of Java 17 are, and no class of the JDK or in"
-                + " unmodifiedClasses accepts their objects");
-      }
-    } else if (scheduler != null && exception instanceof OutOfMemoryError) {
+    SandboxGaps.checkCaught(exception);
+    if (scheduler != null && exception instanceof OutOfMemoryError) {
       scheduler.getHost().reportUncaughtException("", exception);
     }
     if (scheduler != null) {

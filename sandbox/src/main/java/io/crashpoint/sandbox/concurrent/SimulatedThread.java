@@ -293,7 +293,7 @@ public class SimulatedThread implements Runnable {
   }
 
   public ClassLoader getContextClassLoader() {
-    return contextClassLoader == null ? ThreadCalls.findTargetLoader() : contextClassLoader;
+    return contextClassLoader == null ? Sandbox.findTargetLoader() : contextClassLoader;
   }
 
   public void setContextClassLoader(@Nullable ClassLoader loader) {

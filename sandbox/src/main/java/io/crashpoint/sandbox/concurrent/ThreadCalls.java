@@ -18,8 +18,6 @@ import java.util.concurrent.TimeUnit;
 /** Replaces the JDK methods outside {@link Thread} that block or depend on the running thread. */
 public final class ThreadCalls {
   private static final long NANOS_PER_MILLI = 1_000_000;
-  private static final StackWalker STACK_WALKER =
-      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
   private static final ClassValue<MethodHandle> STAGE_CONVERTERS =
       new ClassValue<>() {
@@ -98,31 +96,16 @@ public final class ThreadCalls {
     return ServiceLoader.load(service, SimulatedThread.currentThread().getContextClassLoader());
   }
 
-  static ClassLoader findTargetLoader() {
-    return STACK_WALKER
-        .walk(frames -> frames.filter(Sandbox::isTargetFrame).findFirst())
-        .map(frame -> frame.getDeclaringClass().getClassLoader())
-        .orElseGet(ClassLoader::getPlatformClassLoader);
-  }
-
-  /** Selects a thread's queue in a fork-join pool, and its counter cell in a map. */
+  /** Selects a thread's queue in a fork-join pool. */
   @Replaces(ThreadLocalRandom.class)
   public static int getProbe() {
-    return advanceProbe(SimulatedThread.currentThread().hashCode());
-  }
-
-  @Replaces(ThreadLocalRandom.class)
-  public static int advanceProbe(int probe) {
-    return probe * 0x9e3779b9 + 1;
+    return SimulatedRandom.advanceProbe(SimulatedThread.currentThread().hashCode());
   }
 
   @SuppressWarnings("removal") // The descriptor must equal the JDK's.
   @Replaces(ThreadLocalRandom.class)
   public static void setInheritedAccessControlContext(
       SimulatedThread thread, java.security.AccessControlContext context) {}
-
-  @Replaces(ThreadLocalRandom.class)
-  public static void localInit() {}
 
   @Replaces(ThreadLocalRandom.class)
   public static int nextSecondarySeed() {

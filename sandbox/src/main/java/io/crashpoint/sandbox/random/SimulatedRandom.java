@@ -32,6 +32,17 @@ public class SimulatedRandom extends Random {
     return new SimulatedRandom();
   }
 
+  /** Selects the counter cell of a {@code ConcurrentHashMap} for which parallel runs contend. */
+  public static int getProbe() {
+    return System.identityHashCode(Thread.currentThread()) | 1;
+  }
+
+  public static int advanceProbe(int probe) {
+    return probe * 0x9e3779b9 + 1;
+  }
+
+  public static void localInit() {}
+
   @Replaces({Math.class, StrictMath.class})
   public static double random() {
     return getSource().nextDouble();

@@ -1,8 +1,11 @@
 package io.crashpoint.sandbox.rewriting;
 
-import io.crashpoint.sandbox.ordering.HashCodes;
-import io.crashpoint.sandbox.ordering.OrderedCollections;
+import io.crashpoint.sandbox.ordering.KeyHasher;
+import io.crashpoint.sandbox.relocation.CollectionCopies;
+import io.crashpoint.sandbox.relocation.SynchronizedSubclasses;
 import io.crashpoint.sandbox.runtime.Escapes;
+import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.target.NodeEnvironment;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -15,9 +18,6 @@ import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Applies {@link Replacements} to every call in a class. */
 final class CallRewriter extends ClassVisitor {
-  private static final String OBJECT = "java/lang/Object";
-  private static final String PACKED_ARGUMENTS = "([Ljava/lang/Object;)";
-
   private static final Set<String> INPUT_STREAM_CLASSES =
       Set.of(
           "java/io/BufferedInputStream",
@@ -27,11 +27,23 @@ final class CallRewriter extends ClassVisitor {
 
   private final ClassHierarchy hierarchy;
   private final boolean allowsThreads;
+  private final boolean hasThreads;
+  private final boolean isSeeded;
+  private final String className;
 
-  CallRewriter(ClassVisitor next, ClassHierarchy hierarchy, boolean allowsThreads) {
+  /** Rewrites the class with the binary name {@code name}. */
+  CallRewriter(
+      ClassVisitor next,
+      ClassHierarchy hierarchy,
+      InterceptionPolicy policy,
+      String name,
+      ClassOrigin origin) {
     super(Opcodes.ASM9, next);
     this.hierarchy = hierarchy;
-    this.allowsThreads = allowsThreads;
+    allowsThreads = policy.allowsThreads(name);
+    hasThreads = policy.threads() != ThreadMode.NONE;
+    isSeeded = origin != ClassOrigin.DEPENDENCY;
+    className = name.replace('.', '/');
   }
 
   @Override
@@ -62,10 +74,16 @@ final class CallRewriter extends ClassVisitor {
   }
 
   boolean rewritesCall(MethodInsnNode call) {
-    return planCall(call.getOpcode(), call.owner, call.name, call.desc, call.itf) != null;
+    return planCall(call.getOpcode(), call.owner, call.name, call.desc, call.itf) != null
+        || HashingCalls.createsTable(call.owner, call.name);
   }
 
-  private static String getSubclass(String type) {
+  private String getSubclass(String type) {
+    if (CollectionCopies.CLASSES.contains(type)
+        || (hasThreads && SynchronizedSubclasses.CLASSES.contains(type))) {
+      String subclass = Sandbox.RELOCATION_PREFIX + type;
+      return subclass.equals(className) ? type : subclass;
+    }
     return Replacements.SUBCLASSES.getOrDefault(type, type);
   }
 
@@ -77,15 +95,24 @@ final class CallRewriter extends ClassVisitor {
   private @Nullable Consumer<MethodVisitor> planCall(
       int opcode, String owner, String name, String descriptor, boolean ownerIsInterface) {
     boolean isConstructor = name.equals("<init>");
-    if (isConstructor && Replacements.SUBCLASSES.containsKey(owner)) {
+    if (isConstructor && !getSubclass(owner).equals(owner)) {
       return next -> next.visitMethodInsn(opcode, getSubclass(owner), name, descriptor, false);
     }
-    if (name.equals("of") && (owner.equals("java/util/Set") || owner.equals("java/util/Map"))) {
-      return planImmutableCollection(owner, descriptor);
+    Consumer<MethodVisitor> factory =
+        opcode == Opcodes.INVOKESTATIC
+            ? HashingCalls.planFactory(owner, name, descriptor, isSeeded)
+            : null;
+    if (factory != null) {
+      return factory;
     }
     String jdkOwner = hierarchy.findDeclaringClass(owner, name, descriptor);
     if (name.equals("hashCode") && descriptor.equals("()I")) {
-      return planHashCode(opcode, owner, jdkOwner);
+      // A superclass in the target inherits the method that HashCodeRewriter adds.
+      return opcode == Opcodes.INVOKESPECIAL
+              && jdkOwner.equals("java/lang/Object")
+              && hierarchy.isTargetClass(owner)
+          ? null
+          : HashingCalls.planHashCode(opcode, jdkOwner);
     }
     if (!jdkOwner.startsWith("java/") && hierarchy.isTargetClass(jdkOwner)) {
       return null; // Replacements and escapes are methods of the JDK.
@@ -114,48 +141,6 @@ final class CallRewriter extends ClassVisitor {
       };
     }
     return null;
-  }
-
-  /** Replaces a call that may return the JVM's identity hash code. */
-  private static @Nullable Consumer<MethodVisitor> planHashCode(
-      int opcode, String owner, String jdkOwner) {
-    if (!owner.equals(OBJECT)
-        && !jdkOwner.equals("java/lang/Enum")
-        && opcode != Opcodes.INVOKEINTERFACE) {
-      return null;
-    }
-    String replacement = opcode == Opcodes.INVOKESPECIAL ? "identityHashCode" : "hashCode";
-    return next -> emitRuntimeCall(next, HashCodes.class, replacement, "(Ljava/lang/Object;)I");
-  }
-
-  /** Packs the arguments of {@code Set.of} or {@code Map.of} into an array. */
-  private static @Nullable Consumer<MethodVisitor> planImmutableCollection(
-      String owner, String descriptor) {
-    boolean isSet = owner.equals("java/util/Set");
-    boolean isPacked = descriptor.startsWith(PACKED_ARGUMENTS);
-    int argumentCount = Type.getArgumentCount(descriptor);
-    if (!isPacked && argumentCount <= (isSet ? 1 : 2)) {
-      return null;
-    }
-    return next -> {
-      if (!isPacked) {
-        next.visitLdcInsn(argumentCount);
-        next.visitTypeInsn(Opcodes.ANEWARRAY, OBJECT);
-        for (int index = argumentCount - 1; index >= 0; index--) {
-          // value, array -> array, array, index, value -> array
-          next.visitInsn(Opcodes.DUP_X1);
-          next.visitInsn(Opcodes.SWAP);
-          next.visitLdcInsn(index);
-          next.visitInsn(Opcodes.SWAP);
-          next.visitInsn(Opcodes.AASTORE);
-        }
-      }
-      emitRuntimeCall(
-          next,
-          OrderedCollections.class,
-          isSet ? "createSet" : "createMap",
-          PACKED_ARGUMENTS + Type.getObjectType(owner));
-    };
   }
 
   static void emitRuntimeCall(MethodVisitor next, Class<?> owner, String name, String descriptor) {
@@ -188,6 +173,9 @@ final class CallRewriter extends ClassVisitor {
     @Override
     public void visitMethodInsn(
         int opcode, String owner, String name, String descriptor, boolean ownerIsInterface) {
+      if (isSeeded && HashingCalls.createsTable(owner, name)) {
+        emitRuntimeCall(mv, KeyHasher.class, "seedNextHasher", "()V");
+      }
       Consumer<MethodVisitor> plan = planCall(opcode, owner, name, descriptor, ownerIsInterface);
       if (plan == null) {
         super.visitMethodInsn(opcode, owner, name, descriptor, ownerIsInterface);

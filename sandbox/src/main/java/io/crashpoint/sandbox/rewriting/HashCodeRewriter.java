@@ -4,32 +4,31 @@ import io.crashpoint.sandbox.ordering.HashCodes;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.Handle;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 
 /**
- * Gives a class that extends {@link Object} and does not override {@code hashCode} a deterministic
- * one; see {@link HashCodes}.
+ * Gives a deterministic {@code hashCode} to a record, and to a class that extends {@link Object}
+ * and does not override it; see {@link HashCodes}.
  */
 final class HashCodeRewriter extends ClassVisitor {
   private static final String FIELD_NAME = "crashpoint$hashCode";
 
   private final String className;
+  private final boolean needsField;
+  private final boolean isSeeded;
 
-  private HashCodeRewriter(ClassVisitor next, String className) {
+  /** {@code isSeeded} says whether the hash codes depend on the run's seed. */
+  HashCodeRewriter(
+      ClassVisitor next, ClassReader reader, ClassHierarchy hierarchy, boolean isSeeded) {
     super(Opcodes.ASM9, next);
-    this.className = className;
-  }
-
-  /** Returns {@code next} if the class in {@code reader} needs no hash code. */
-  static ClassVisitor wrapIfNeeded(
-      ClassVisitor next, ClassReader reader, ClassHierarchy hierarchy) {
-    String className = reader.getClassName();
-    boolean needsHashCode =
+    this.isSeeded = isSeeded;
+    className = reader.getClassName();
+    needsField =
         (reader.getAccess() & Opcodes.ACC_INTERFACE) == 0
             && reader.getSuperName().equals("java/lang/Object")
             && !hierarchy.findDeclaringClass(className, "hashCode", "()I").equals(className);
-    return needsHashCode ? new HashCodeRewriter(next, className) : next;
   }
 
   @Override
@@ -40,7 +39,9 @@ final class HashCodeRewriter extends ClassVisitor {
       @Nullable String signature,
       String @Nullable [] exceptions) {
     MethodVisitor next = super.visitMethod(access, name, descriptor, signature, exceptions);
-    if (!name.equals("<init>")) {
+    if (name.equals("hashCode")) {
+      return new RecordHashVisitor(next);
+    } else if (!needsField || !name.equals("<init>")) {
       return next;
     }
     return new MethodVisitor(Opcodes.ASM9, next) {
@@ -57,22 +58,70 @@ final class HashCodeRewriter extends ClassVisitor {
 
   @Override
   public void visitEnd() {
+    if (needsField) {
+      addHashCode();
+    }
+    super.visitEnd();
+  }
+
+  private void addHashCode() {
     int fieldAccess = Opcodes.ACC_PRIVATE | Opcodes.ACC_TRANSIENT | Opcodes.ACC_SYNTHETIC;
     super.visitField(fieldAccess, FIELD_NAME, "I", null, null).visitEnd();
     MethodVisitor method = super.visitMethod(Opcodes.ACC_PUBLIC, "hashCode", "()I", null, null);
     method.visitCode();
-    // return this.field = HashCodes.ensureHashCode(this, this.field);
+    // return this.field = HashCodes.ensureHashCode(this, this.field, isSeeded);
     method.visitVarInsn(Opcodes.ALOAD, 0);
     method.visitInsn(Opcodes.DUP);
     method.visitInsn(Opcodes.DUP);
     method.visitFieldInsn(Opcodes.GETFIELD, className, FIELD_NAME, "I");
+    method.visitInsn(isSeeded ? Opcodes.ICONST_1 : Opcodes.ICONST_0);
     CallRewriter.emitRuntimeCall(
-        method, HashCodes.class, "ensureHashCode", "(Ljava/lang/Object;I)I");
+        method, HashCodes.class, "ensureHashCode", "(Ljava/lang/Object;IZ)I");
     method.visitInsn(Opcodes.DUP_X1);
     method.visitFieldInsn(Opcodes.PUTFIELD, className, FIELD_NAME, "I");
     method.visitInsn(Opcodes.IRETURN);
     method.visitMaxs(0, 0);
     method.visitEnd();
-    super.visitEnd();
+  }
+
+  /** Expands the generated hash code of a record, with the formula of the JDK. */
+  private static final class RecordHashVisitor extends MethodVisitor {
+    RecordHashVisitor(MethodVisitor next) {
+      super(Opcodes.ASM9, next);
+    }
+
+    @Override
+    public void visitInvokeDynamicInsn(
+        String name, String descriptor, Handle bootstrap, Object... arguments) {
+      if (!bootstrap.getOwner().equals("java/lang/runtime/ObjectMethods")) {
+        super.visitInvokeDynamicInsn(name, descriptor, bootstrap, arguments);
+        return;
+      }
+      super.visitInsn(Opcodes.POP);
+      super.visitInsn(Opcodes.ICONST_0);
+      for (Object argument : arguments) {
+        if (argument instanceof Handle field) {
+          super.visitIntInsn(Opcodes.BIPUSH, 31);
+          super.visitInsn(Opcodes.IMUL);
+          super.visitVarInsn(Opcodes.ALOAD, 0);
+          super.visitFieldInsn(
+              Opcodes.GETFIELD, field.getOwner(), field.getName(), field.getDesc());
+          emitHashCode(field.getDesc());
+          super.visitInsn(Opcodes.IADD);
+        }
+      }
+    }
+
+    private void emitHashCode(String type) {
+      switch (type) {
+        case "B", "C", "S", "I" -> {}
+        case "Z" -> CallRewriter.emitRuntimeCall(mv, Boolean.class, "hashCode", "(Z)I");
+        case "J" -> CallRewriter.emitRuntimeCall(mv, Long.class, "hashCode", "(J)I");
+        case "F" -> CallRewriter.emitRuntimeCall(mv, Float.class, "hashCode", "(F)I");
+        case "D" -> CallRewriter.emitRuntimeCall(mv, Double.class, "hashCode", "(D)I");
+        default ->
+            CallRewriter.emitRuntimeCall(mv, HashCodes.class, "hashCode", "(Ljava/lang/Object;)I");
+      }
+    }
   }
 }

@@ -11,10 +11,9 @@ import io.crashpoint.sandbox.files.SimulatedFileReader;
 import io.crashpoint.sandbox.files.SimulatedFileWriter;
 import io.crashpoint.sandbox.files.SimulatedRandomAccessFile;
 import io.crashpoint.sandbox.files.StreamCalls;
-import io.crashpoint.sandbox.ordering.CheckedConcurrentMap;
 import io.crashpoint.sandbox.ordering.HashCodes;
-import io.crashpoint.sandbox.ordering.OrderedCollections;
-import io.crashpoint.sandbox.ordering.OrderedIdentityMap;
+import io.crashpoint.sandbox.ordering.SeededCollections;
+import io.crashpoint.sandbox.ordering.SeededIdentityMap;
 import io.crashpoint.sandbox.random.SimulatedRandom;
 import io.crashpoint.sandbox.random.SimulatedSecureRandom;
 import io.crashpoint.sandbox.runtime.Escapes;
@@ -30,13 +29,9 @@ import java.io.RandomAccessFile;
 import java.lang.reflect.Method;
 import java.security.SecureRandom;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -49,9 +44,6 @@ final class Replacements {
   static final Map<String, String> SUBCLASSES =
       toInternalNames(
           Map.of(
-              HashMap.class, LinkedHashMap.class,
-              HashSet.class, LinkedHashSet.class,
-              ConcurrentHashMap.class, CheckedConcurrentMap.class,
               Random.class, SimulatedRandom.class,
               SecureRandom.class, SimulatedSecureRandom.class));
 
@@ -66,7 +58,7 @@ final class Replacements {
               FileDescriptor.class, SimulatedFileDescriptor.class,
               RandomAccessFile.class, SimulatedRandomAccessFile.class,
               ThreadLocalRandom.class, SimulatedRandom.class,
-              IdentityHashMap.class, OrderedIdentityMap.class));
+              IdentityHashMap.class, SeededIdentityMap.class));
 
   /** Matches {@code owner.name(descriptor)} of the calls that run or wait for another thread. */
   private static final Pattern THREAD_CALLS =
@@ -102,7 +94,7 @@ final class Replacements {
           ClockCalls.class,
           FileCalls.class,
           HashCodes.class,
-          OrderedCollections.class,
+          SeededCollections.class,
           PathCalls.class,
           PermissionCalls.class,
           ProcessCalls.class,

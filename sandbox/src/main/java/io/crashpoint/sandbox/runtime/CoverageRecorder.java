@@ -60,7 +60,7 @@ public final class CoverageRecorder {
 
   public static void recordLine(long hash) {
     LongConsumer listener = getCurrent().lineListener;
-    if (listener != null) {
+    if (listener != null && !StaticInitializers.isRunning()) {
       listener.accept(hash);
     }
   }
@@ -97,7 +97,8 @@ public final class CoverageRecorder {
 
   private void recordOutcome(int siteIndex, int outcome) {
     int bit = siteIndex * OUTCOME_COUNT + outcome;
-    if (listener != null && !seenOutcomes.get(bit)) {
+    // A shared static initializer belongs to no run: it executes in whichever comes first.
+    if (listener != null && !seenOutcomes.get(bit) && !StaticInitializers.isRunning()) {
       if (!reportsEveryHit) {
         seenOutcomes.set(bit);
       }

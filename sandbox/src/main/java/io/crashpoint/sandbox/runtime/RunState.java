@@ -18,6 +18,7 @@ public final class RunState {
 
   private final Map<Class<?>, Object> singletons = new HashMap<>();
   private long temporaryNameCount;
+  private long offeredHashSeed;
 
   /** In a static initializer, the sandbox state to restore at its end; otherwise null. */
   @Nullable Object suspendedState;
@@ -42,9 +43,22 @@ public final class RunState {
   }
 
   /** Returns a non-zero hash code for the next instance of {@code className} that needs one. */
-  public int createHashCode(String className) {
+  public int createHashCode(String className, boolean isSeeded) {
     int count = hashedObjectCounts.merge(className, 1, Integer::sum);
-    return (int) Digests.combine(Digests.combine(seed, className.hashCode()), count) | 1 << 30;
+    return (int) Digests.combine(Digests.combine(isSeeded ? seed : 0, className.hashCode()), count)
+        | 1 << 30;
+  }
+
+  /** Makes the next {@link #takeHashSeed} return the seed of this run. */
+  public void offerHashSeed() {
+    offeredHashSeed = seed;
+  }
+
+  /** Returns the offered seed once, and otherwise 0. */
+  public long takeHashSeed() {
+    long hashSeed = offeredHashSeed;
+    offeredHashSeed = 0;
+    return hashSeed;
   }
 
   boolean isStaticInitializer() {

@@ -2,6 +2,7 @@ package io.crashpoint.sandbox.rewriting;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.sandbox.relocation.Relocation;
 import java.io.IOException;
 import java.lang.reflect.Modifier;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,7 @@
 package io.crashpoint.simulator.node;
 
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.runtime.SandboxGaps;
 import io.crashpoint.sandbox.threads.BlockedThread;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.InvalidSettingException;
@@ -68,6 +69,18 @@ final class FailureClassifier {
           .toList();
     } catch (RuntimeException causeFailure) {
       return List.of(exception); // getCause is library code.
+    }
+  }
+
+  /**
+   * Records an escape if {@code exception} or one of its causes comes from a gap in the sandbox.
+   */
+  static void recordSandboxGap(Throwable exception, RunContext context) {
+    for (Throwable cause : listCauses(exception)) {
+      String escape = SandboxGaps.findEscape(cause, context.target().getClassLoader());
+      if (escape != null) {
+        context.sandbox().recordEscape(escape);
+      }
     }
   }
 

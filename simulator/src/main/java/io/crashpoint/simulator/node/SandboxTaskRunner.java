@@ -67,6 +67,7 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
     }
     if (runError != null) {
       discardThreads();
+      context.checkEscape();
       FailureClassifier.throwRunError(runError);
     }
     if (!alive && incarnation.hasTargetNode()) {
@@ -97,6 +98,7 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
     if (FailureClassifier.isRunError(exception)) {
       handleTaskException(exception);
     } else {
+      FailureClassifier.recordSandboxGap(exception, context);
       exceptions.setUncaught(exception);
       incarnation.writeLog("Exception in thread \"" + threadName + "\" ");
       exception.printStackTrace(ConsoleStream.getStream());
@@ -134,6 +136,7 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
   }
 
   void reportException(Event.FailureKind kind, Throwable exception) {
+    FailureClassifier.recordSandboxGap(exception, context);
     if (FailureClassifier.isRunError(exception)) {
       // It is thrown after the task, so that the library can neither catch nor wrap it.
       runError = Objects.requireNonNullElse(runError, exception);

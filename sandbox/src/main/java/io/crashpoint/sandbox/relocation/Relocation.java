@@ -1,4 +1,4 @@
-package io.crashpoint.sandbox.rewriting;
+package io.crashpoint.sandbox.relocation;
 
 import io.crashpoint.sandbox.concurrent.JdkInternals;
 import io.crashpoint.sandbox.concurrent.SimulatedInheritableThreadLocal;
@@ -9,14 +9,13 @@ import io.crashpoint.sandbox.concurrent.SimulatedThreadGroup;
 import io.crashpoint.sandbox.concurrent.SimulatedThreadLocal;
 import io.crashpoint.sandbox.concurrent.StrongReferences;
 import io.crashpoint.sandbox.runtime.Sandbox;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -56,12 +55,15 @@ public final class Relocation extends Remapper {
           Map.entry("java/lang/ref/PhantomReference", StrongReferences.Phantom.class),
           Map.entry("java/lang/ref/Cleaner", StrongReferences.IdleCleaner.class),
           Map.entry("jdk/internal/ref/CleanerFactory", StrongReferences.IdleCleaner.class),
-          Map.entry("java/util/WeakHashMap", LinkedHashMap.class),
+          Map.entry("java/util/WeakHashMap", HashMap.class),
           Map.entry("java/util/concurrent/locks/LockSupport", SimulatedLockSupport.class),
           Map.entry(
               "java/util/concurrent/locks/AbstractOwnableSynchronizer",
               SimulatedOwnableSynchronizer.class),
           Map.entry("jdk/internal/misc/Unsafe", JdkInternals.class),
+          Map.entry("jdk/internal/access/SharedSecrets", JdkInternals.class),
+          Map.entry(
+              "jdk/internal/access/JavaObjectInputStreamAccess", JdkInternals.StreamAccess.class),
           Map.entry("jdk/internal/util/ArraysSupport", JdkInternals.class));
 
   private Relocation() {
@@ -69,24 +71,31 @@ public final class Relocation extends Remapper {
   }
 
   /** Returns the class file of the JDK class that is relocated to {@code name}, or null. */
-  public static byte @Nullable [] readJdkClass(String name) throws IOException {
-    if (!isRelocated(name)) {
+  public static byte @Nullable [] readJdkClass(String name) {
+    ClassNode original =
+        isRelocated(name) ? JdkClassFiles.findClass(name.substring(PREFIX.length())) : null;
+    if (original == null) {
       return null;
     }
-    String resource = "/META-INF/crashpoint/jdk/" + name.substring(PREFIX.length()) + ".bin";
-    try (InputStream classFile = Relocation.class.getResourceAsStream(resource)) {
-      return classFile == null ? null : classFile.readAllBytes();
-    }
+    ClassNode node =
+        SynchronizedSubclasses.CLASSES.contains(original.name)
+            ? SynchronizedSubclasses.createSubclass(original)
+            : CollectionCopies.adaptClass(original);
+    return relocateNames(node::accept);
   }
 
-  static boolean isRelocated(String internalName) {
+  public static boolean isRelocated(String internalName) {
     return internalName.startsWith(PREFIX);
   }
 
   /** Returns {@code classFile} with every name of a renamed or relocated class replaced. */
   public static byte[] relocateNames(byte[] classFile) {
+    return relocateNames(visitor -> new ClassReader(classFile).accept(visitor, 0));
+  }
+
+  private static byte[] relocateNames(Consumer<ClassVisitor> source) {
     ClassNode node = new ClassNode();
-    new ClassReader(classFile).accept(new ClassRemapper(node, new Relocation()), 0);
+    source.accept(new ClassRemapper(node, new Relocation()));
     if (node.name.equals(COLLECTIONS)) {
       // Only the wrappers are relocated: their monitors must be the ones that the library enters.
       node.name = PREFIX + COLLECTIONS;
@@ -102,7 +111,9 @@ public final class Relocation extends Remapper {
       removePoolNumbers(node);
     }
     if (node.name.equals(PREFIX + "java/util/concurrent/locks/StampedLock")) {
-      extendSynchronizer(node);
+      // The scheduler learns of every other lock through this superclass.
+      JdkClassFiles.replaceSuperclass(
+          node, Type.getInternalName(SimulatedOwnableSynchronizer.class));
     }
     hideParallelRuns(node);
     for (MethodNode method : node.methods) {
@@ -126,30 +137,14 @@ public final class Relocation extends Remapper {
         // No node switches threads here, so the yield waits for another run. It must take no
         // virtual time.
         case PREFIX + "java/util/concurrent/ConcurrentHashMap.initTable" ->
-            Stream.of(method.instructions.toArray())
-                .filter(
-                    instruction ->
-                        instruction instanceof MethodInsnNode call && call.name.equals("yield"))
+            JdkClassFiles.listCalls(method).stream()
+                .filter(call -> call.name.equals("yield"))
                 .forEach(method.instructions::remove);
+
         // Until its provider is bound, it returns loggers that share one blocking queue.
         case "org/slf4j/LoggerFactory.getILoggerFactory" ->
             method.access |= Opcodes.ACC_SYNCHRONIZED;
         default -> {}
-      }
-    }
-  }
-
-  /** Gives {@code lock} the superclass through which the scheduler learns of every other lock. */
-  private static void extendSynchronizer(ClassNode lock) {
-    String previous = lock.superName;
-    lock.superName = Type.getInternalName(SimulatedOwnableSynchronizer.class);
-    for (MethodNode method : lock.methods) {
-      for (AbstractInsnNode instruction : method.instructions) {
-        if (instruction instanceof MethodInsnNode call
-            && call.name.equals("<init>")
-            && call.owner.equals(previous)) {
-          call.owner = lock.superName;
-        }
       }
     }
   }

@@ -1,0 +1,61 @@
+package io.crashpoint.sandbox.ordering;
+
+import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.trace.Digests;
+import java.util.Map;
+import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Draws the hash codes of one table's keys whose real ones the JVM chooses, such as enum constants.
+ * Parallel runs share those objects, so the seed must belong to the table and not to the key.
+ */
+public final class KeyHasher {
+  private final long seed;
+
+  /** The keys that have no name to hash, each with its number. Their equality is identity. */
+  private @Nullable Map<Object, Integer> keyNumbers;
+
+  private int keyCount;
+
+  private KeyHasher(long seed) {
+    this.seed = seed;
+  }
+
+  /**
+   * Gives the next hasher the run's seed. The library and the adapter call this before they create
+   * a collection. A dependency does not, because it may cache the collection for later runs.
+   */
+  public static void seedNextHasher() {
+    Sandbox.getCurrent().getRunState().offerHashSeed();
+  }
+
+  public static KeyHasher createHasher() {
+    return new KeyHasher(Sandbox.getCurrent().getRunState().takeHashSeed());
+  }
+
+  /**
+   * Returns an object whose {@link HashCodes#hashCode(Object)} is the one to use for {@code key}.
+   *
+   * @param hasher null in a deserialized table
+   */
+  public static @Nullable Object substituteKey(@Nullable Object key, @Nullable KeyHasher hasher) {
+    if (key == null || hasher == null || !HashCodes.hasIdentityHashCode(key)) {
+      return key;
+    }
+    boolean isNamed = key instanceof Enum || key instanceof Class;
+    return (int)
+        hasher.drawNumber(isNamed ? HashCodes.identityHashCode(key) : hasher.numberKey(key));
+  }
+
+  long drawNumber(long index) {
+    return Digests.combine(seed, index);
+  }
+
+  private synchronized int numberKey(Object key) {
+    if (keyNumbers == null) {
+      keyNumbers = new WeakHashMap<>();
+    }
+    return keyNumbers.computeIfAbsent(key, absent -> ++keyCount);
+  }
+}

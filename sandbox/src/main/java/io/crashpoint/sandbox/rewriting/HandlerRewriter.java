@@ -1,0 +1,59 @@
+package io.crashpoint.sandbox.rewriting;
+
+import io.crashpoint.sandbox.runtime.SandboxGaps;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
+
+/** Shows {@link SandboxGaps} each exception that a target without threads catches. */
+final class HandlerRewriter extends ClassVisitor {
+  HandlerRewriter(ClassVisitor next) {
+    super(Opcodes.ASM9, next);
+  }
+
+  @Override
+  public MethodVisitor visitMethod(
+      int access,
+      String name,
+      String descriptor,
+      @Nullable String signature,
+      String @Nullable [] exceptions) {
+    MethodVisitor next = super.visitMethod(access, name, descriptor, signature, exceptions);
+    return new MethodNode(Opcodes.ASM9, access, name, descriptor, signature, exceptions) {
+      @Override
+      public void visitEnd() {
+        // A call in the handler of a synchronized block would keep the JIT from compiling it.
+        for (AbstractInsnNode start :
+            listHandlerStarts(
+                tryCatchBlocks.stream().filter(block -> block.type != null).toList())) {
+          MethodNode code = new MethodNode(Opcodes.ASM9);
+          code.visitInsn(Opcodes.DUP);
+          CallRewriter.emitRuntimeCall(
+              code, SandboxGaps.class, "checkCaught", "(Ljava/lang/Throwable;)V");
+          instructions.insertBefore(start, code.instructions);
+        }
+        accept(next);
+      }
+    };
+  }
+
+  /** Returns the first instruction of each handler of {@code blocks}. */
+  static Set<AbstractInsnNode> listHandlerStarts(List<TryCatchBlockNode> blocks) {
+    Set<AbstractInsnNode> starts = new LinkedHashSet<>();
+    for (TryCatchBlockNode block : blocks) {
+      AbstractInsnNode start = block.handler;
+      while (start.getOpcode() < 0) {
+        start = start.getNext();
+      }
+      starts.add(start);
+    }
+    return starts;
+  }
+}

@@ -1,0 +1,94 @@
+package io.crashpoint.sandbox.runtime;
+
+import java.lang.reflect.InaccessibleObjectException;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recognizes the exceptions that a real JVM would not throw, because they come from what the
+ * sandbox lacks. Each is an escape, so that it cannot become a violation.
+ */
+public final class SandboxGaps {
+  private static final String COPY_PREFIX = Sandbox.RELOCATION_PREFIX.replace('/', '.');
+  private static final Pattern SUBSTITUTE_NAMES =
+      Pattern.compile(
+          "simulated[./]java[./]|io[./]crashpoint[./](sandbox[./](concurrent|files|ordering|random)|disk)[./]");
+  private static final Pattern FAILED_CAST =
+      Pattern.compile("(?:class|Cannot cast) (\\S+) (?:cannot be cast to class|to) (\\S+)");
+
+  /** The JDK's base classes of the simulated disk, whose optional methods throw. */
+  private static final Pattern BASE_CLASSES =
+      Pattern.compile(
+          "java\\.nio\\.(channels\\.\\w*FileChannel|file\\.(spi\\.FileSystemProvider|FileStore))");
+
+  private SandboxGaps() {}
+
+  /**
+   * Checks an {@code exception} that the target has caught.
+   *
+   * @throws EscapeError if it comes from a gap
+   */
+  public static void checkCaught(Throwable exception) {
+    if (isGap(exception, Sandbox::findTargetLoader)) {
+      throw Escapes.blockEscape(describeGap(exception));
+    }
+  }
+
+  /**
+   * Returns the escape that {@code exception} stands for, or null. The target of {@code loader} has
+   * failed with it, so a failed reflective lookup was no test for an optional feature.
+   */
+  public static @Nullable String findEscape(Throwable exception, ClassLoader loader) {
+    boolean isFailedLookup =
+        exception instanceof NoSuchFieldException
+            || exception instanceof NoSuchMethodException
+            || exception instanceof InaccessibleObjectException;
+    return isFailedLookup || isGap(exception, () -> loader) ? describeGap(exception) : null;
+  }
+
+  private static boolean isGap(Throwable exception, Supplier<ClassLoader> loader) {
+    if (exception instanceof IncompatibleClassChangeError
+        || exception instanceof NoClassDefFoundError
+        || exception instanceof VerifyError) {
+      return SUBSTITUTE_NAMES.matcher(String.valueOf(exception.getMessage())).find();
+    } else if (exception instanceof ClassCastException) {
+      Matcher cast = FAILED_CAST.matcher(String.valueOf(exception.getMessage()));
+      return cast.lookingAt()
+          && SUBSTITUTE_NAMES.matcher(cast.group()).find()
+          && canCastOriginals(cast.group(1), cast.group(2), loader.get());
+    } else if (exception instanceof UnsupportedOperationException) {
+      StackTraceElement[] frames = exception.getStackTrace();
+      return frames.length > 0 && BASE_CLASSES.matcher(frames[0].getClassName()).matches();
+    }
+    return false;
+  }
+
+  /** Returns whether a cast from {@code source} to {@code target} may succeed in a real JVM. */
+  private static boolean canCastOriginals(String source, String target, ClassLoader loader) {
+    try {
+      Class<?> sourceClass = Class.forName(source.replace(COPY_PREFIX, ""), false, loader);
+      Class<?> targetClass = Class.forName(target.replace(COPY_PREFIX, ""), false, loader);
+      ClassLoader checkerLoader = SandboxGaps.class.getClassLoader();
+      return targetClass.isAssignableFrom(sourceClass)
+          || Objects.equals(sourceClass.getClassLoader(), checkerLoader)
+          || Objects.equals(targetClass.getClassLoader(), checkerLoader);
+    } catch (ClassNotFoundException hiddenFromTarget) {
+      return true;
+    }
+  }
+
+  private static String describeGap(Throwable exception) {
+    return "use of an API that is not simulated: "
+        + exception.toString().replace(COPY_PREFIX, "").replace(Sandbox.RELOCATION_PREFIX, "")
+        + Stream.of(exception.getStackTrace())
+            .limit(2)
+            .map(frame -> " at " + frame)
+            .collect(Collectors.joining())
+        + "; also, no class of the JDK or in unmodifiedClasses accepts a simulated thread, lock or pool";
+  }
+}
