@@ -83,6 +83,17 @@ class InterceptionTest {
   }
 
   @Test
+  void datesFollowTheNodesClock() throws Throwable {
+    assertThat(callForList("NondeterministicLibrary.readDates")).containsOnly(1_600_000_001_234L);
+  }
+
+  @Test
+  void storedPropertiesDependOnNeitherTheRealClockNorTheJdk() throws Throwable {
+    assertThat(callForList("NondeterministicLibrary.storeProperties"))
+        .containsOnly("#comment\n#Sun Sep 13 12:26:41 UTC 2020\nterm=2\nvotedFor=A\n");
+  }
+
+  @Test
   void drawsFromTheNodesRandomSource() throws Throwable {
     List<Object> first = callForList("NondeterministicLibrary.drawRandomValues");
     startRun(1);
@@ -123,8 +134,8 @@ class InterceptionTest {
   @CsvSource({
     "startThread, java.lang.Thread.start",
     "runAsync, CompletableFuture.runAsync",
-    "readLocalTime, LocalDateTime.now",
-    "createLink, does not support Files.createLink"
+    "openSelector, SelectorProvider.openSelector",
+    "watchFiles, newWatchService"
   })
   void namesTheCallSiteOfAnEscape(String method, String action) {
     assertThatThrownBy(() -> callMethod("EscapingLibrary." + method))

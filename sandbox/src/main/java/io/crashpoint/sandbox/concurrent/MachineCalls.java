@@ -1,9 +1,7 @@
 package io.crashpoint.sandbox.concurrent;
 
-import io.crashpoint.sandbox.random.SimulatedRandom;
 import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.Replaces;
-import io.crashpoint.sandbox.time.ClockCalls;
 import java.io.File;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
@@ -12,13 +10,9 @@ import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.net.UnknownHostException;
-import java.time.LocalDateTime;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -64,11 +58,6 @@ public final class MachineCalls {
     return DISK_BYTES;
   }
 
-  /** Returns the seed of a {@link java.util.SplittableRandom} that was given none. */
-  public static long drawSeed() {
-    return SimulatedRandom.current().nextLong();
-  }
-
   @Replaces(InetAddress.class)
   public static InetAddress getLocalHost() {
     return InetAddress.getLoopbackAddress();
@@ -86,26 +75,6 @@ public final class MachineCalls {
   @Replaces(NetworkInterface.class)
   public static Enumeration<NetworkInterface> getNetworkInterfaces() {
     return Collections.emptyEnumeration();
-  }
-
-  @Replaces(LocalDateTime.class)
-  public static LocalDateTime now() {
-    return LocalDateTime.ofInstant(ClockCalls.now(), ZoneOffset.UTC);
-  }
-
-  @Replaces(LocalDateTime.class)
-  public static LocalDateTime now(ZoneId zone) {
-    return LocalDateTime.ofInstant(ClockCalls.now(), zone);
-  }
-
-  @Replaces(ZoneId.class)
-  public static ZoneId systemDefault() {
-    return ZoneOffset.UTC;
-  }
-
-  @Replaces(Locale.class)
-  public static Locale getDefault() {
-    return Locale.US;
   }
 
   @Replaces(ManagementFactory.class)

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
 
 /**
  * Replaces {@link Random} and {@link ThreadLocalRandom}. Without a seed it holds no state and draws
@@ -42,6 +43,16 @@ public class SimulatedRandom extends Random {
   }
 
   public static void localInit() {}
+
+  /** Returns the seed of a {@link java.util.SplittableRandom} that was given none. */
+  public static long drawSeed() {
+    return current().nextLong();
+  }
+
+  @Replaces(RandomGenerator.class)
+  public static RandomGenerator getDefault() {
+    return current();
+  }
 
   @Replaces({Math.class, StrictMath.class})
   public static double random() {

@@ -140,7 +140,8 @@ final class CallRewriter extends ClassVisitor {
         next.visitMethodInsn(opcode, owner, name, descriptor, ownerIsInterface);
       };
     }
-    return null;
+    return ImplicitArguments.planCall(
+        new MethodInsnNode(opcode, owner, name, descriptor, ownerIsInterface));
   }
 
   static void emitRuntimeCall(MethodVisitor next, Class<?> owner, String name, String descriptor) {

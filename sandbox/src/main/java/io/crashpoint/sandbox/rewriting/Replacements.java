@@ -20,6 +20,9 @@ import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.ProcessCalls;
 import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.time.ClockCalls;
+import io.crashpoint.sandbox.time.DateCalls;
+import io.crashpoint.sandbox.time.SimulatedCalendar;
+import io.crashpoint.sandbox.time.SimulatedDateFormat;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
@@ -28,6 +31,8 @@ import java.io.FileWriter;
 import java.io.RandomAccessFile;
 import java.lang.reflect.Method;
 import java.security.SecureRandom;
+import java.text.SimpleDateFormat;
+import java.util.GregorianCalendar;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -44,8 +49,14 @@ final class Replacements {
   static final Map<String, String> SUBCLASSES =
       toInternalNames(
           Map.of(
-              Random.class, SimulatedRandom.class,
-              SecureRandom.class, SimulatedSecureRandom.class));
+              GregorianCalendar.class,
+              SimulatedCalendar.class,
+              SimpleDateFormat.class,
+              SimulatedDateFormat.class,
+              Random.class,
+              SimulatedRandom.class,
+              SecureRandom.class,
+              SimulatedSecureRandom.class));
 
   /** Classes that cannot be subclassed usefully, and are renamed wherever they occur. */
   static final Map<String, String> RENAMED_CLASSES =
@@ -76,22 +87,22 @@ final class Replacements {
   /** Matches the calls that reach a real clock, random source, file, socket or process. */
   private static final Pattern EXTERNAL_CALLS =
       compileAlternatives(
-          "java/time/\\w+\\.now\\((Ljava/time/ZoneId;)?\\)",
-          "java/time/(Clock\\.tick[A-Z]|InstantSource\\.system)",
-          "java/util/(Date|GregorianCalendar|SplittableRandom)\\.<init>\\(\\)",
-          "java/util/(Calendar\\.getInstance|random/RandomGenerator\\.(of|getDefault))",
+          "java/util/random/RandomGenerator\\.of",
           "java/security/SecureRandom\\.get(Instance|Seed)",
-          "java/io/File\\.(listRoots|get\\w+Space)",
+          "java/io/File\\.listRoots",
           "java/nio/file/(FileSystems\\.getFileSystem|Paths\\.get|Path\\.of)",
           "java/util/(zip/Zip|jar/Jar)File\\.<init>",
           "java/net/((Server|Datagram)?Socket\\.<init>|InetAddress\\.get(All)?(ByName|LocalHost))",
-          "java/nio/channels/(\\w*SocketChannel|DatagramChannel|Selector|Asynchronous\\w+)\\.open",
+          "java/nio/channels/(\\w*SocketChannel|DatagramChannel|Selector)\\.open",
+          "java/nio/channels/(Pipe|spi/(Selector|AsynchronousChannel)Provider)\\.(open|inheritedChannel)",
+          "java/net/(MulticastSocket\\.<init>|http/HttpClient\\.new)|javax/net/.*\\.create\\w*Socket",
           "java/lang/(ProcessBuilder\\.start|Runtime\\.exec)");
 
   /** Maps {@code owner.name(descriptor)} of a replacement to the class that declares it. */
   private static final Map<String, String> METHODS =
       indexMethods(
           ClockCalls.class,
+          DateCalls.class,
           FileCalls.class,
           HashCodes.class,
           SeededCollections.class,

@@ -5,6 +5,7 @@ import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.runtime.StaticInitializers;
 import io.crashpoint.target.NodeEnvironment;
 import java.time.Clock;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneId;
@@ -60,5 +61,25 @@ public final class ClockCalls {
   public static Clock system(ZoneId zone) {
     InstantSource source = ClockCalls::now;
     return source.withZone(zone);
+  }
+
+  @Replaces(InstantSource.class)
+  public static InstantSource system() {
+    return systemUTC();
+  }
+
+  @Replaces(Clock.class)
+  public static Clock tickMillis(ZoneId zone) {
+    return Clock.tick(system(zone), Duration.ofMillis(1));
+  }
+
+  @Replaces(Clock.class)
+  public static Clock tickSeconds(ZoneId zone) {
+    return Clock.tick(system(zone), Duration.ofSeconds(1));
+  }
+
+  @Replaces(Clock.class)
+  public static Clock tickMinutes(ZoneId zone) {
+    return Clock.tick(system(zone), Duration.ofMinutes(1));
   }
 }

@@ -1,0 +1,46 @@
+package io.crashpoint.sandbox.rewriting;
+
+import io.crashpoint.sandbox.random.SimulatedRandom;
+import io.crashpoint.sandbox.time.ClockCalls;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.MethodInsnNode;
+
+/** Passes a clock, time or seed to the calls in which the JDK would otherwise use a real one. */
+final class ImplicitArguments {
+  private static final String CLOCK = "Ljava/time/Clock;";
+
+  private ImplicitArguments() {}
+
+  /** Returns a call of the overload that takes the argument, or null if the call needs none. */
+  static @Nullable Consumer<MethodVisitor> planCall(MethodInsnNode call) {
+    String parameters = call.desc.substring(0, call.desc.indexOf(')') + 1);
+    if (call.owner.startsWith("java/time/")
+        && (call.name.equals("now") || call.name.equals("dateNow"))
+        && !parameters.contains(CLOCK)) {
+      return passResult(
+          call,
+          ClockCalls.class,
+          parameters.equals("()") ? "systemUTC" : "system",
+          parameters + CLOCK);
+    }
+    return switch (call.name.equals("<init>") ? call.owner + parameters : "") {
+      case "java/util/Date()" -> passResult(call, ClockCalls.class, "currentTimeMillis", "()J");
+      case "java/util/SplittableRandom()" ->
+          passResult(call, SimulatedRandom.class, "drawSeed", "()J");
+      default -> null;
+    };
+  }
+
+  private static Consumer<MethodVisitor> passResult(
+      MethodInsnNode call, Class<?> owner, String name, String descriptor) {
+    String overload =
+        Type.getMethodDescriptor(Type.getReturnType(call.desc), Type.getReturnType(descriptor));
+    return next -> {
+      CallRewriter.emitRuntimeCall(next, owner, name, descriptor);
+      next.visitMethodInsn(call.getOpcode(), call.owner, call.name, overload, call.itf);
+    };
+  }
+}

@@ -1,0 +1,41 @@
+package io.crashpoint.sandbox.time;
+
+import java.util.GregorianCalendar;
+import java.util.Locale;
+import java.util.TimeZone;
+
+/** Replaces {@link GregorianCalendar}, with the node's clock and UTC as its defaults. */
+public class SimulatedCalendar extends GregorianCalendar {
+  private static final long serialVersionUID = 1;
+
+  public SimulatedCalendar() {
+    this(Locale.US);
+  }
+
+  public SimulatedCalendar(Locale locale) {
+    this(DateCalls.getDefault(), locale);
+  }
+
+  public SimulatedCalendar(TimeZone zone) {
+    this(zone, Locale.US);
+  }
+
+  public SimulatedCalendar(TimeZone zone, Locale locale) {
+    super(zone, locale);
+    setTimeInMillis(ClockCalls.currentTimeMillis());
+  }
+
+  public SimulatedCalendar(int year, int month, int day) {
+    this(year, month, day, 0, 0);
+  }
+
+  public SimulatedCalendar(int year, int month, int day, int hour, int minute) {
+    this(year, month, day, hour, minute, 0);
+  }
+
+  public SimulatedCalendar(int year, int month, int day, int hour, int minute, int second) {
+    this();
+    clear();
+    set(year, month, day, hour, minute, second);
+  }
+}
