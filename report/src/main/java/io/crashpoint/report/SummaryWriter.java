@@ -141,6 +141,7 @@ public final class SummaryWriter {
     Violation violation = finding.violation();
     object
         .put("id", finding.group().id())
+        .put("signature", reported.getSignature())
         .put("rule", violation.rule().getId())
         .put("severity", ValueType.formatName(violation.rule().getSeverity()))
         .put("status", ValueType.formatName(report.getStatus(reported)))
