@@ -212,6 +212,6 @@ class InterceptionTest {
         };
     assertThatThrownBy(() -> callMethod("LoopLibrary.recurse", body))
         .isInstanceOf(LoopBudgetError.class);
-    assertThat(depth).hasValue(512);
+    assertThat(depth).hasValue(4_096);
   }
 }

@@ -1,18 +1,35 @@
 package io.crashpoint.model.rules;
 
 import io.crashpoint.model.Rule;
+import io.crashpoint.model.Violation;
+import io.crashpoint.model.state.Comparison;
+import io.crashpoint.model.state.Defect;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
 import io.crashpoint.trace.Event;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
-/** Invariant: no state machine applies a command whose client was told that it has no effect. */
+/**
+ * Invariant: no state machine applies a command whose client was told that it has no effect.
+ *
+ * <p>Different commands may have one hash, so an apply is wrong only if every call with its hash
+ * was refused.
+ */
 public final class RefusalRules {
-  private final Set<Long> refusedCommands = new HashSet<>();
+  /** The calls that share one command hash. */
+  private static final class Calls {
+    int callCount;
+    int refusalCount;
+    long appliedIndex;
+  }
 
-  /** The commands that were applied, and whose client has no acknowledgement. */
-  private final Set<Long> unacknowledgedCommands = new HashSet<>();
+  private final Map<Long, Calls> callsByHash = new HashMap<>();
+
+  /** By hash, the violations that a call later in an unordered trace would disprove. */
+  private final Map<Long, Violation> suspectedViolations = new TreeMap<>();
 
   private long appliedIndex;
 
@@ -20,26 +37,44 @@ public final class RefusalRules {
   public void checkEvent(Model model, NodeState node, Event event) {
     if (event instanceof Event.Applied applied && applied.index() > appliedIndex) {
       appliedIndex = applied.index();
-      unacknowledgedCommands.add(applied.commandHash());
-      if (refusedCommands.remove(applied.commandHash())) {
-        rejectEvent(
-            model,
-            node,
-            "applied a command at index "
-                + applied.index()
-                + " whose client was told that it has no effect");
-      }
-    } else if (event instanceof Event.WriteAcknowledged write) {
-      unacknowledgedCommands.remove(write.commandHash());
+      getCalls(applied.commandHash()).appliedIndex = appliedIndex;
+      checkCommand(model, node, event, applied.commandHash());
+    } else if (event instanceof Event.ClientCalled call && call.commandHash() != 0) {
+      getCalls(call.commandHash()).callCount++;
+      suspectedViolations.remove(call.commandHash());
     } else if (event instanceof Event.WriteRefused refused) {
-      refusedCommands.add(refused.commandHash());
-      if (unacknowledgedCommands.remove(refused.commandHash())) {
-        rejectEvent(model, node, "told a client that an applied command has no effect");
-      }
+      getCalls(refused.commandHash()).refusalCount++;
+      checkCommand(model, node, event, refused.commandHash());
     }
   }
 
-  private static void rejectEvent(Model model, NodeState node, String message) {
-    model.rejectEvent(node, Rule.WRONG_APPLY, "refused-command-applied", message);
+  /** Returns the violations that only the end of an unordered trace proves. */
+  public List<Violation> listFinalViolations() {
+    return List.copyOf(suspectedViolations.values());
+  }
+
+  private Calls getCalls(long commandHash) {
+    return callsByHash.computeIfAbsent(commandHash, hash -> new Calls());
+  }
+
+  private void checkCommand(Model model, NodeState node, Event event, long commandHash) {
+    Calls calls = getCalls(commandHash);
+    if (calls.appliedIndex == 0 || calls.refusalCount < Math.max(1, calls.callCount)) {
+      return;
+    }
+    String message =
+        event instanceof Event.Applied
+            ? "applied a command at index "
+                + calls.appliedIndex
+                + " whose client was told that it has no effect"
+            : "told a client that an applied command has no effect";
+    Violation violation =
+        new Defect(Rule.WRONG_APPLY, "refused-command-applied", message)
+            .createViolation(node, Comparison.UNKNOWN, Comparison.UNKNOWN);
+    if (model.complete) {
+      model.rejectEvent(violation);
+    } else {
+      suspectedViolations.putIfAbsent(commandHash, violation);
+    }
   }
 }

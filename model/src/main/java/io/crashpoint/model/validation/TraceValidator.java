@@ -185,6 +185,7 @@ public final class TraceValidator implements EventSink {
     if (violation != null) {
       addViolation(violation);
     }
+    refusals.listFinalViolations().forEach(this::addViolation);
     var coverage = new TraceCoverage(model.history, recordedPass.model);
     for (int id = 0; id < nodes.length; id++) {
       coverage.addNode(recordedPass.getNode(id));

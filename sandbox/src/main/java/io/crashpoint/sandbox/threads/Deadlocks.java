@@ -3,6 +3,7 @@ package io.crashpoint.sandbox.threads;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -98,9 +99,31 @@ final class Deadlocks {
             .distinct()
             .limit(MAX_WAITER_COUNT)
             .toList();
-    return involved.isEmpty() || !scheduler.captureStacks(involved)
+    return captureThreads(involved);
+  }
+
+  /** See {@link ThreadScheduler#listFutureWaiters}. */
+  List<BlockedThread> listFutureWaiters(long earliestMicros, long latestMicros) {
+    return captureThreads(
+        liveThreads.stream()
+            .filter(
+                thread ->
+                    thread.waitKind != null
+                        && thread.blocker != null
+                        && thread.blocker.getClass().getName().contains("Future"))
+            .filter(
+                thread ->
+                    thread.waitStartMicros >= earliestMicros
+                        && thread.waitStartMicros <= latestMicros)
+            .sorted(Comparator.comparingLong(thread -> thread.waitStartMicros))
+            .limit(MAX_WAITER_COUNT)
+            .toList());
+  }
+
+  private List<BlockedThread> captureThreads(List<ScheduledThread> threads) {
+    return threads.isEmpty() || !scheduler.captureStacks(threads)
         ? List.of()
-        : describeThreads(involved);
+        : describeThreads(threads);
   }
 
   /** A latch or a semaphore is an {@link OwnedLock} too, and an idle thread may wait for one. */

@@ -35,16 +35,17 @@ final class DiskEdits {
   }
 
   static DiskImage deleteRandomFile(DiskImage image, RandomStream random) {
+    if (image.listFiles().isEmpty()) {
+      return image;
+    }
     return editImage(
-        image,
-        paths -> {
-          List<Path> files = paths.stream().filter(Files::isRegularFile).toList();
-          if (!files.isEmpty()) {
-            Path file = random.drawElement(files);
-            Files.delete(file);
-            syncDirectory(Objects.requireNonNull(file.getParent()));
-          }
-        });
+            image,
+            paths -> {
+              Path file = random.drawElement(paths.stream().filter(Files::isRegularFile).toList());
+              Files.delete(file);
+              syncDirectory(Objects.requireNonNull(file.getParent()));
+            })
+        .markDamaged();
   }
 
   private static DiskImage editImage(DiskImage image, Edit edit) {

@@ -99,10 +99,6 @@ public final class FaultInjector {
     return pendingFaults.size();
   }
 
-  public @Nullable Injection findInjection(CallAddress address) {
-    return findInjection(address, /* needsSpace= */ true);
-  }
-
   /** Counts the call at {@code address}; returns the fault to inject at it, or null. */
   public @Nullable Injection findInjection(CallAddress address, boolean needsSpace) {
     ArmedCrash due = advanceCountdowns(address, needsSpace);

@@ -1,17 +1,24 @@
 package io.crashpoint.simulator.liveness;
 
+import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.model.validation.TraceValidator;
+import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
 import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Event;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
 /**
  * What a cluster that serves clients again must also finish. A leftover harms only much later: a
- * joint configuration when the outgoing voters are shut down.
+ * joint configuration when the outgoing voters are shut down, and a deleted file that stays open
+ * when the disk fills up.
  */
 final class CleanupCheck {
   private final Cluster cluster;
@@ -32,12 +39,34 @@ final class CleanupCheck {
     if (saved.outgoingVoters() != 0 && cluster.hasCapability(Capability.AUTOMATIC_JOINT_EXIT)) {
       requireJointExit(saved);
     }
+    for (ClusterNode node :
+        cluster.selectNodes(Nodes.createNamed(LivenessCheck.getMembers(validator)))) {
+      node.withIncarnation(incarnation -> requireClosedFiles(node, incarnation.getDisk()));
+    }
+  }
+
+  /** The writes of the wait may delete further files, so only the present ones count. */
+  private void requireClosedFiles(ClusterNode node, SimulatedDisk disk) {
+    List<String> paths = new ArrayList<>(disk.listUnlinkedOpenPaths());
+    if (paths.isEmpty() || !cluster.hasCapability(Capability.CLOSES_DELETED_FILES)) {
+      return;
+    }
+    long timeoutMicros = liveness.getBoundMicros();
+    Runnable poll = () -> paths.retainAll(disk.listUnlinkedOpenPaths());
+    if (isOverdue(node, paths::isEmpty, poll, timeoutMicros)) {
+      String problem = "the node kept a deleted file open: ";
+      node.handleFailure(
+          Event.FailureKind.LEAKED,
+          new FailureCause(
+              problem + paths.get(0), problem + node.getRunningTarget().getFileRole(paths.get(0))));
+    }
   }
 
   private void requireJointExit(Configuration joint) {
     long timeoutMicros = liveness.getBoundMicros();
     ClusterNode voter = cluster.getNode(Long.numberOfTrailingZeros(joint.voters()));
-    if (isOverdue(voter, () -> !validator.getSavedConfiguration().equals(joint), timeoutMicros)) {
+    if (isOverdue(
+        voter, () -> !validator.getSavedConfiguration().equals(joint), () -> {}, timeoutMicros)) {
       liveness.failNode(
           Objects.requireNonNullElse(cluster.getLeader(), voter),
           "the joint configuration was not left",
@@ -46,9 +75,10 @@ final class CleanupCheck {
   }
 
   /** Waits for {@code condition}; returns whether it timed out although no fault occurred. */
-  private boolean isOverdue(ClusterNode node, BooleanSupplier condition, long timeoutMicros) {
+  private boolean isOverdue(
+      ClusterNode node, BooleanSupplier condition, Runnable poll, long timeoutMicros) {
     return faults.isFaultFree()
-        && !liveness.waitForDeferredWork(node, condition, timeoutMicros)
+        && !liveness.waitForDeferredWork(node, condition, poll, timeoutMicros)
         && faults.isFaultFree();
   }
 }

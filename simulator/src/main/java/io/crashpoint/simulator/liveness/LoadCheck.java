@@ -85,7 +85,8 @@ public final class LoadCheck {
     long budgetStartMicros = queue.getNowMicros();
     while (!queue.isHalted()
         && validator.getFirstViolation() == null
-        && !cluster.isAnyNodeCorrupted()
+        && !cluster.excuseStallByDamage()
+        && !liveness.hasLastingStall()
         && !isComplete(voters)) {
       if (cluster.getSlowCallEndMicros() > queue.getNowMicros()) {
         restartBounds();
@@ -105,8 +106,8 @@ public final class LoadCheck {
       queue.advanceTime(context.getMicros(Setting.HEARTBEAT_INTERVAL));
       updateProgress();
       if (queue.isWorkLimitExceeded()) {
-        liveness.refillBudget();
-        if (!blocked && lastFaultMicros <= budgetStartMicros && !isComplete(voters)) {
+        if (!liveness.resumeAfterExhaustion(blocked || lastFaultMicros > budgetStartMicros)
+            && !isComplete(voters)) {
           reportStall(liveness, LivenessCheck.LIVELOCK_DETAIL);
           restartBounds();
         }
@@ -199,9 +200,9 @@ public final class LoadCheck {
   private void reportStall(LivenessCheck liveness, String detail) {
     long lagging = getLaggingMembers();
     if (requiredIndex <= startIndex) {
-      liveness.failNode(liveness.findBlockingNode(), "the cluster saved no write", detail);
+      liveness.failReplication(liveness.findBlockingNode(), "the cluster saved no write", detail);
     } else if (lagging != 0) {
-      liveness.failNode(
+      liveness.failReplication(
           cluster.getNode(Long.numberOfTrailingZeros(lagging)),
           "the node did not catch up while writes continued",
           detail);

@@ -90,7 +90,7 @@ public final class MajorityCheck {
         && isProgressRequired()) {
       long voters = connectedNodes & validator.getSavedConfiguration().voters();
       long leader = voters & cluster.resolveNodes(Nodes.LEADER);
-      liveness.failNode(
+      liveness.failReplication(
           cluster.getNode(Long.numberOfTrailingZeros(leader == 0 ? voters : leader)),
           "a connected majority " + problem,
           liveness.describeWaitEnd(timeoutMicros));

@@ -11,6 +11,10 @@ import java.util.function.IntConsumer;
  */
 public final class StormDetector {
   private static final long MIN_GROWTH_LIMIT = 20_000;
+
+  /** The first growth is only a suspicion. */
+  private static final long CONFIRMING_GROWTH_LIMIT = 10 * MIN_GROWTH_LIMIT;
+
   private static final long MESSAGES_PER_ITEM = 50;
 
   private final RunContext context;
@@ -19,6 +23,7 @@ public final class StormDetector {
   private long windowStartCount;
   private long windowEndMicros;
   private boolean congested;
+  private boolean overflowing;
 
   StormDetector(RunContext context) {
     this.context = context;
@@ -34,6 +39,11 @@ public final class StormDetector {
     return congested;
   }
 
+  /** Returns whether a storm is about to be reported. Further packets would only fill the heap. */
+  boolean isOverflowing() {
+    return overflowing;
+  }
+
   void recordDeparture(int sender) {
     if (++inFlightCount % MIN_GROWTH_LIMIT != 0) {
       return;
@@ -42,7 +52,15 @@ public final class StormDetector {
       startWindow();
     } else if (inFlightCount - windowStartCount > computeGrowthLimit()) {
       if (congested) {
-        context.queue().scheduleAfter(0, () -> listener.accept(sender));
+        overflowing = true;
+        context
+            .queue()
+            .scheduleAfter(
+                0,
+                () -> {
+                  overflowing = false;
+                  listener.accept(sender);
+                });
       }
       congested = true;
       startWindow();
@@ -62,7 +80,7 @@ public final class StormDetector {
     long chunkCount =
         (context.getSetting(Setting.SNAPSHOT_BYTES) + context.getValueBytes())
             / context.startedSteps().getSmallestChunkBytes();
-    return MIN_GROWTH_LIMIT
+    return (congested ? CONFIRMING_GROWTH_LIMIT : MIN_GROWTH_LIMIT)
         + MESSAGES_PER_ITEM * (context.startedSteps().countOperations() + chunkCount);
   }
 }

@@ -36,6 +36,15 @@ public record FailureCause(
         namesInjectedError || cause.namesInjectedError);
   }
 
+  /** Returns this stall with the site "PROBLEM: MECHANISM", and the stack of {@code mechanism}. */
+  FailureCause addMechanism(String prefix, FailureCause mechanism) {
+    return new FailureCause(
+        reason + "; " + prefix + mechanism.reason,
+        site + ": " + prefix + mechanism.site,
+        mechanism.stack,
+        false);
+  }
+
   /** Returns a frame such as "Log.append(Log.java:12)". */
   public static String formatFrame(StackTraceElement frame) {
     return formatMethod(frame) + "(" + frame.getFileName() + ":" + frame.getLineNumber() + ")";

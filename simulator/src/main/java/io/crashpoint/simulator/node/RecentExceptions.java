@@ -6,9 +6,16 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.FileSystemException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +39,10 @@ final class RecentExceptions {
   private final ArrayDeque<CaughtException> caught = new ArrayDeque<>();
 
   private @Nullable Throwable uncaught;
+  private long progressMicros;
+
+  /** The first unchecked exceptions since the node last applied a command. */
+  private final List<Throwable> fatalCandidates = new ArrayList<>();
 
   RecentExceptions(RunContext context) {
     this.context = context;
@@ -46,38 +57,72 @@ final class RecentExceptions {
     if (caught.size() > MAX_EXCEPTION_COUNT) {
       caught.removeLast();
     }
+    if (fatalCandidates.size() < MAX_EXCEPTION_COUNT
+        && isUnchecked(FailureClassifier.findRootCause(exception))) {
+      fatalCandidates.add(exception);
+    }
   }
 
   /** A start that succeeds has dealt with its exceptions. */
   void clearCaught() {
     caught.clear();
+    recordProgress();
   }
 
-  void setUncaught(Throwable exception) {
-    uncaught = exception;
+  /** Records an apply or the end of a recovery. No exception before it was fatal. */
+  void recordProgress() {
+    fatalCandidates.clear();
+    progressMicros = context.queue().getNowMicros();
+  }
+
+  long getProgressMicros() {
+    return progressMicros;
+  }
+
+  /** Retains the first such exception; later ones are usually its consequences. */
+  void addUncaught(Throwable exception) {
+    uncaught = Objects.requireNonNullElse(uncaught, exception);
   }
 
   /** Adds the library's last exception to a {@code failure} that the adapter created. */
   FailureCause explainFailure(FailureCause failure) {
     return failure.stack().isEmpty() || isThrownBelowLibrary(failure)
         ? failure
-        : findCaught(
-                STOP_WINDOW,
+        : streamCaught(
+                context.queue().getNowMicros() - context.getElectionTimeouts(STOP_WINDOW),
                 exception -> isUnchecked(exception) || exception instanceof FileSystemException)
+            .findFirst()
             .map(cause -> failure.addExplanation("its last exception was", cause))
             .orElse(failure);
   }
 
-  Optional<FailureCause> findCaught(int electionTimeoutCount, Predicate<Throwable> filter) {
-    long startMicros =
-        context.queue().getNowMicros() - context.getElectionTimeouts(electionTimeoutCount);
+  /** Returns the library's first unchecked exception since the node last applied a command. */
+  Optional<FailureCause> findFatal() {
+    return fatalCandidates.stream()
+        .map(exception -> FailureClassifier.describeException(exception, context.target()))
+        .filter(this::isThrownByLibrary)
+        .findFirst();
+  }
+
+  /**
+   * Returns the newest exception of the site that has thrown most often since {@code startMicros}.
+   */
+  Optional<FailureCause> findMostFrequent(long startMicros, Predicate<Throwable> filter) {
+    return streamCaught(startMicros, filter)
+        .collect(Collectors.groupingBy(FailureCause::site, TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .max(Comparator.comparingInt(List::size))
+        .map(causes -> causes.get(0));
+  }
+
+  private Stream<FailureCause> streamCaught(long startMicros, Predicate<Throwable> filter) {
     return caught.stream()
         .takeWhile(entry -> entry.timeMicros() >= startMicros)
         .map(entry -> FailureClassifier.findRootCause(entry.exception()))
         .filter(filter)
         .map(exception -> FailureClassifier.describeException(exception, context.target()))
-        .filter(this::isThrownByLibrary)
-        .findFirst();
+        .filter(this::isThrownByLibrary);
   }
 
   static boolean isUnchecked(Throwable exception) {

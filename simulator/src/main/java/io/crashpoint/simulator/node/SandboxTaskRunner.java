@@ -5,7 +5,6 @@ import io.crashpoint.sandbox.runtime.RunState;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.threads.SharedLocks;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Event;
 import java.util.Objects;
@@ -21,14 +20,12 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
   /**
    * Tasks in a row without any event, after which a library that only reposts tasks counts as hung.
    */
-  private static final int MAX_SILENT_TASK_COUNT = 1_000_000;
-
-  private static final int ENTRY_OVERHEAD_BYTES = 100;
+  private static final int MAX_SILENT_TASK_COUNT = LoopBudget.MAX_GRANT_COUNT * 1_000_000;
 
   private final RunContext context;
   private final IncarnationHost host;
   private final Incarnation incarnation;
-  private final long extraIterations;
+  private final LoopBudget loopBudget;
   private final RecentExceptions exceptions;
   private @Nullable Throwable runError;
   private int silentTaskCount;
@@ -39,13 +36,7 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
     this.host = host;
     this.incarnation = incarnation;
     exceptions = new RecentExceptions(context);
-    // One task may pass twice over a snapshot and the whole log, byte by byte.
-    extraIterations =
-        2
-            * (context.getSetting(Setting.SNAPSHOT_BYTES)
-                + 2 * context.scenario().countSizedBytes()
-                + context.scenario().countOperations()
-                    * (ENTRY_OVERHEAD_BYTES + context.getSetting(Setting.VALUE_BYTES)));
+    loopBudget = new LoopBudget(context);
   }
 
   @Override
@@ -77,7 +68,7 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
 
   void enterSandbox() {
     context.sandbox().enterTask(incarnation, incarnation.getScheduler().getThreads());
-    context.sandbox().extendBudget(extraIterations);
+    loopBudget.startTask();
   }
 
   @Override
@@ -99,7 +90,7 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
       handleTaskException(exception);
     } else {
       FailureClassifier.recordSandboxGap(exception, context);
-      exceptions.setUncaught(exception);
+      exceptions.addUncaught(exception);
       incarnation.writeLog("Exception in thread \"" + threadName + "\" ");
       exception.printStackTrace(ConsoleStream.getStream());
     }
@@ -111,6 +102,10 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
       handleTaskException(exception);
     }
     exceptions.addCaught(exception);
+  }
+
+  LoopBudget getLoopBudget() {
+    return loopBudget;
   }
 
   RecentExceptions getExceptions() {
@@ -163,7 +158,7 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
    * Charges an event, a message or a storage call, each of which shows that the node is not hung.
    */
   void chargeEvent() {
-    context.sandbox().chargeEvent();
+    loopBudget.chargeEvent();
     silentTaskCount = 0;
   }
 

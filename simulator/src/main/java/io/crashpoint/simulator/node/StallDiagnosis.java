@@ -2,51 +2,79 @@ package io.crashpoint.simulator.node;
 
 import io.crashpoint.sandbox.threads.BlockedThread;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
-import io.crashpoint.simulator.run.RunContext;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
-/** Tells the causes of a stall apart by what the library's threads did during it. */
+/** Names the mechanism of a stall, which tells different bugs with one symptom apart. */
 public final class StallDiagnosis {
-  /** In election timeouts. A third of the liveness bound, so no fault lies within it. */
-  private static final int WINDOW = 100;
-
-  private final RunContext context;
   private final FailureCause stall;
+  private final long startMicros;
 
-  public StallDiagnosis(RunContext context, FailureCause stall) {
-    this.context = context;
+  /** What waits since {@code startMicros}, or happens after it, counts as lasting. */
+  public StallDiagnosis(FailureCause stall, long startMicros) {
     this.stall = stall;
+    this.startMicros = startMicros;
   }
 
-  /** Returns the stall of {@code node} with the most specific evidence that there is. */
-  public FailureCause explainStall(Incarnation node, List<Incarnation> peers) {
-    return findLockWait(node)
-        .or(() -> findException(List.of(node), RecentExceptions::isUnchecked, "it still throws"))
-        .or(() -> findException(List.of(node), RecentExceptions::isIoError, "it still throws"))
+  /**
+   * Returns the stall of {@code node} with the evidence that is closest to its origin.
+   *
+   * @param protocolMechanism what the messages show, or ""; it counts if the threads show nothing
+   */
+  public FailureCause explainStall(
+      Incarnation node, List<Incarnation> peers, String protocolMechanism) {
+    return findThreadProblem(node, "")
+        .or(() -> findRepeated(node, RecentExceptions::isIoError, ""))
+        .or(
+            () ->
+                node.getExceptions()
+                    .findFatal()
+                    .map(cause -> stall.addMechanism("it threw ", cause)))
+        .or(
+            () ->
+                findWait(
+                        node,
+                        threads ->
+                            threads.listFutureWaiters(
+                                node.getExceptions().getProgressMicros(), startMicros))
+                    .map(cause -> stall.addMechanism("a future never completes: ", cause)))
+        .or(
+            () ->
+                peers.stream()
+                    .flatMap(peer -> findThreadProblem(peer, "on a peer, ").stream())
+                    .findFirst())
+        .orElseGet(
+            () ->
+                protocolMechanism.isEmpty()
+                    ? stall
+                    : stall.addMechanism(
+                        "", new FailureCause(protocolMechanism, protocolMechanism)));
+  }
+
+  private Optional<FailureCause> findThreadProblem(Incarnation node, String prefix) {
+    return findWait(node, threads -> threads.listLockWaiters(startMicros))
+        .map(cause -> stall.addMechanism(prefix + "a lock is never released: ", cause))
         .or(
             () ->
                 node.getExceptions()
                     .findUncaught()
-                    .map(cause -> stall.addExplanation("a thread ended with", cause)))
-        .or(() -> findException(peers, RecentExceptions::isUnchecked, "a peer still throws"))
-        .orElse(stall);
+                    .map(cause -> stall.addMechanism(prefix + "a thread ended with ", cause)))
+        .or(() -> findRepeated(node, RecentExceptions::isUnchecked, prefix));
   }
 
-  private Optional<FailureCause> findException(
-      List<Incarnation> nodes, Predicate<Throwable> filter, String relation) {
-    return nodes.stream()
-        .flatMap(node -> node.getExceptions().findCaught(WINDOW, filter).stream())
-        .findFirst()
-        .map(cause -> stall.addExplanation(relation, cause));
+  private Optional<FailureCause> findRepeated(
+      Incarnation node, Predicate<Throwable> filter, String prefix) {
+    return node.getExceptions()
+        .findMostFrequent(startMicros, filter)
+        .map(cause -> stall.addMechanism(prefix + "it still throws ", cause));
   }
 
-  private Optional<FailureCause> findLockWait(Incarnation node) {
+  private static Optional<FailureCause> findWait(
+      Incarnation node, Function<ThreadScheduler, List<BlockedThread>> listWaiters) {
     ThreadScheduler threads = node.getScheduler().getThreads();
-    long sinceMicros = context.queue().getNowMicros() - context.getElectionTimeouts(WINDOW);
-    List<BlockedThread> waiters =
-        threads == null ? List.of() : threads.listLockWaiters(sinceMicros);
+    List<BlockedThread> waiters = threads == null ? List.of() : listWaiters.apply(threads);
     List<StackTraceElement> frames = waiters.isEmpty() ? List.of() : waiters.get(0).frames();
     return frames.stream()
         .findFirst()
@@ -56,7 +84,6 @@ public final class StallDiagnosis {
                     FailureClassifier.formatStacks(waiters),
                     "wait in " + FailureCause.formatMethod(frame),
                     frames,
-                    false))
-        .map(cause -> stall.addExplanation("a lock is never released:", cause));
+                    false));
   }
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class StartedSteps {
   private final Scenario scenario;
   private int stepCount;
+  private long callCount;
 
   /** Null until it is needed. */
   private @Nullable Scenario prefix;
@@ -38,8 +39,15 @@ public final class StartedSteps {
     return getPrefix().steps();
   }
 
+  void countCall() {
+    callCount++;
+  }
+
+  /**
+   * Returns the operations of the steps or, since retries and checks add to them, the calls so far.
+   */
   public long countOperations() {
-    return getPrefix().countOperations();
+    return Math.max(callCount, getPrefix().countOperations());
   }
 
   long countSizedBytes() {

@@ -76,9 +76,6 @@ final class LifecycleSteps {
     }
   }
 
-  /**
-   * Any node may stop afterwards, because a library may leave it to a peer to verify what it sends.
-   */
   private @Nullable String damageDisks(Nodes selector) {
     if (context.scenario().settings().getDiskModel() != DiskModel.CORRUPT) {
       return "disk.model is not corrupt";
@@ -90,13 +87,12 @@ final class LifecycleSteps {
     boolean damaged = false;
     for (ClusterNode node : cluster.selectNodes(selector)) {
       Incarnation incarnation = node.findIncarnation();
-      damaged |= incarnation != null && incarnation.getDisk().damageFile(random.nextLong());
+      if (incarnation != null && incarnation.getDisk().damageFile(random.nextLong())) {
+        node.getExits().markCorrupted();
+        damaged = true;
+      }
     }
-    if (!damaged) {
-      return "no running node had a synced file";
-    }
-    cluster.getNodes().forEach(node -> node.getExits().markCorrupted());
-    return null;
+    return damaged ? null : "no running node had a synced file";
   }
 
   /** Includes the spares that have not started. */

@@ -104,6 +104,15 @@ public final class ThreadedLibrary {
     log.accept(System.getProperty("fake.size", "cleared"));
   }
 
+  public static void joinForever(Path directory, Consumer<Object> log) {
+    startThread(
+        "joiner",
+        () -> {
+          Thread.sleep(1000);
+          new CompletableFuture<Void>().join();
+        });
+  }
+
   public static void retryTwice(Path directory, Consumer<Object> log) {
     startThread("retry", () -> retryAppend(2));
   }

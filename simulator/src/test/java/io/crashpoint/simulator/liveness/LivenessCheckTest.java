@@ -35,7 +35,7 @@ class LivenessCheckTest {
             environment -> environment.getObserver().reportClaim(new Event.SteppedDown()));
 
     assertThat(outcome.verdict()).isEqualTo(Verdict.VIOLATION);
-    assertThat(outcome.failureSite()).isEqualTo("the cluster saved no write");
+    assertThat(outcome.failureSite()).isEqualTo("the cluster saved no write: no node campaigns");
   }
 
   @Test
@@ -48,9 +48,10 @@ class LivenessCheckTest {
               rewriteFileForever(environment);
             });
 
-    assertThat(outcome.failureSite()).isEqualTo("the cluster saved no write");
-    assertThat(outcome.violation().message()).endsWith(LivenessCheck.LIVELOCK_DETAIL);
-    assertThat(outcome.statistics().getWork()).isLessThan(10_000_000);
+    assertThat(outcome.failureSite()).startsWith("the cluster saved no write");
+    assertThat(outcome.violation().message()).contains(LivenessCheck.LIVELOCK_DETAIL);
+    // One budget ends the first step, and 11 confirm the livelock.
+    assertThat(outcome.statistics().getWork()).isBetween(48_000_000L, 52_000_000L);
   }
 
   @Test

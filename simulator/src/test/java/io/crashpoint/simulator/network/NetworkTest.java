@@ -123,7 +123,7 @@ class NetworkTest {
     List<Integer> senders = new ArrayList<>();
     createNetwork(yaml);
     network.getStormDetector().setListener(senders::add);
-    sendPackets(120_000, Message.Kind.APPEND_REQUEST, 0);
+    sendPackets(300_000, Message.Kind.APPEND_REQUEST, 0);
     takeDeliveredIds();
     return !senders.isEmpty();
   }
@@ -150,5 +150,19 @@ class NetworkTest {
 
   private static List<Long> listIds(long first, long last) {
     return LongStream.rangeClosed(first, last).boxed().toList();
+  }
+
+  @Test
+  void frequentKindsDisplaceNoStalePacketOfARareKind() {
+    createNetwork("network: {replay_percent: 100}\nsteps: [settle]");
+    sendPackets(1, Message.Kind.VOTE_REQUEST, 0);
+    sendPackets(1_000, Message.Kind.APPEND_REQUEST, 0);
+    takeDeliveredIds();
+
+    network.replayStalePackets(0);
+    network.replayStalePackets(1);
+    network.replayStalePackets(1);
+
+    assertThat(takeDeliveredIds()).contains(1L).hasSizeLessThanOrEqualTo(12);
   }
 }

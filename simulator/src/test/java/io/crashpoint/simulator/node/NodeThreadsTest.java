@@ -231,7 +231,8 @@ class NodeThreadsTest {
     "retryForever, it still throws java.lang.IllegalStateException: gap in the log, retryAppend",
     "endThread, a thread ended with java.lang.IllegalStateException: missing entry, endThread",
     "upgradeReadLock, a lock is never released: thread, upgradeReadLock",
-    "retryTwice, without faults, answered no read"
+    "retryTwice, it threw java.lang.IllegalStateException: gap in the log, retryAppend",
+    "joinForever, a future never completes: thread, joinForever"
   })
   void stallNamesALockOrAnExceptionThatStillHasAnEffect(
       String program, String message, String site) {
@@ -240,6 +241,13 @@ class NodeThreadsTest {
         runProgram(SIMULATED, program, "steps: [settle]", Capability.LINEARIZABLE_READS);
     assertThat(outcome.violation().message()).contains(message);
     assertThat(outcome.failureSite()).endsWith(site);
+  }
+
+  @Test
+  void stallNamesNoExceptionThatAnApplyFollowed() {
+    RunOutcome outcome =
+        runProgram(SIMULATED, "retryTwice", "steps: [{wait: 5s}]", Capability.LINEARIZABLE_READS);
+    assertThat(outcome.failureSite()).isEqualTo("the cluster answered no read");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.simulator.fake.FakeRuns;
 import io.crashpoint.trace.Event;
+import io.crashpoint.trace.LogEntry;
 import io.crashpoint.trace.StateDigest;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,36 @@ class WorkBudgetTest {
                 : new Event.TimerFired();
 
     assertThat(chargeEvents(2_000_000, 0, traffic)).isEqualTo(2_000_000);
+  }
+
+  @Test
+  void livelockIsConfirmedOnlyByExtensionsWithoutProgress() {
+    for (long snapshotIndex : new long[] {7, 8}) {
+      for (int count = 0; count < WorkBudget.MAX_EXTENSION_COUNT; count++) {
+        chargeEvents(1_000, 1, index -> createRestore(snapshotIndex, 20_000_000));
+        assertThat(budget.extendBudget()).isTrue();
+      }
+    }
+    chargeEvents(1_000, 1, index -> createRestore(8, 20_000_000));
+
+    assertThat(budget.extendBudget()).isFalse();
+    assertThat(context.queue().isWorkLimitExceeded()).isTrue();
+  }
+
+  @Test
+  void appliedCommandsMayCostAnyWorkBelowTheCapacity() {
+    LongFunction<Event> traffic =
+        index -> index % 50 == 0 ? new Event.Applied(index, 1, 1) : createRestore(7, 20_000_000);
+
+    assertThat(chargeEvents(100_000, 0, traffic)).isEqualTo(100_000);
+  }
+
+  @Test
+  void entriesOfEndlessElectionsAreNoProgress() {
+    LongFunction<Event> traffic =
+        index -> new Event.EntryAppended(new LogEntry(index, index, 0, null), index - 1);
+
+    assertThat(chargeEvents(2_000_000, 0, traffic)).isLessThan(2_000_000);
   }
 
   @Test

@@ -1,0 +1,104 @@
+package io.crashpoint.simulator.network;
+
+import io.crashpoint.trace.Message;
+import io.crashpoint.trace.NodeSet;
+import java.util.Arrays;
+
+/**
+ * When each link last carried each kind of message. It names the exchange that repeats in a stall.
+ */
+public final class TrafficLog {
+  private static final int KIND_COUNT = Message.Kind.values().length;
+
+  private final int nodeCount;
+
+  /** By sender, receiver, kind and success: the virtual time of the last message, or 0. */
+  private final long[] sentMicros;
+
+  TrafficLog(int nodeCount) {
+    this.nodeCount = nodeCount;
+    sentMicros = new long[nodeCount * nodeCount * KIND_COUNT * 2];
+  }
+
+  void recordPacket(Packet packet, long timeMicros) {
+    Message message = packet.message();
+    sentMicros[getIndex(packet.sender(), packet.receiver(), message.kind(), message.success())] =
+        timeMicros;
+  }
+
+  /** Describes the elections among the {@link NodeSet} {@code nodes} after {@code startMicros}. */
+  public String describeElections(long nodes, long startMicros) {
+    Links links = new Links(nodes, nodes, startMicros);
+    if (links.hasCarried(Message.Kind.VOTE_REQUEST)) {
+      return "vote requests are " + links.describeReplies(Message.Kind.VOTE_RESPONSE);
+    }
+    return links.hasCarried(Message.Kind.PRE_VOTE_REQUEST)
+        ? "pre-vote requests are " + links.describeReplies(Message.Kind.PRE_VOTE_RESPONSE)
+        : "no node campaigns";
+  }
+
+  /** Describes what {@code leader} and {@code followers} exchanged after {@code startMicros}. */
+  public String describeReplication(int leader, long followers, long startMicros) {
+    Links requests = new Links(NodeSet.createSingleton(leader), followers, startMicros);
+    Links replies = new Links(followers, NodeSet.createSingleton(leader), startMicros);
+    if (requests.hasCarried(Message.Kind.SNAPSHOT_CHUNK)) {
+      if (replies.hasCarried(Message.Kind.SNAPSHOT_RESPONSE, true)
+          || replies.hasCarried(Message.Kind.APPEND_RESPONSE, true)) {
+        return "an accepted snapshot is sent again";
+      }
+      return replies.hasCarried(Message.Kind.SNAPSHOT_RESPONSE)
+          ? "a snapshot transfer never succeeds"
+          : "snapshot chunks are unanswered";
+    }
+    if (requests.hasCarried(Message.Kind.APPEND_REQUEST)
+        || replies.hasCarried(Message.Kind.APPEND_RESPONSE, false)) {
+      return replies.hasCarried(Message.Kind.FETCH_REQUEST)
+          ? "entries are fetched"
+          : "appends are " + replies.describeReplies(Message.Kind.APPEND_RESPONSE);
+    }
+    if (!requests.hasCarried(Message.Kind.HEARTBEAT)) {
+      return "the leader sends nothing";
+    }
+    return Arrays.stream(Message.Kind.values()).anyMatch(replies::hasCarried)
+        ? "the leader sends only heartbeats"
+        : "heartbeats are unanswered";
+  }
+
+  private int getIndex(int sender, int receiver, Message.Kind kind, boolean success) {
+    return ((sender * nodeCount + receiver) * KIND_COUNT + kind.ordinal()) * 2 + (success ? 1 : 0);
+  }
+
+  /** The links from one {@link NodeSet} to another, after a virtual time. */
+  private final class Links {
+    private final int[] senders;
+    private final int[] receivers;
+    private final long startMicros;
+
+    Links(long senders, long receivers, long startMicros) {
+      this.senders = NodeSet.toArray(senders);
+      this.receivers = NodeSet.toArray(receivers);
+      this.startMicros = startMicros;
+    }
+
+    String describeReplies(Message.Kind kind) {
+      if (hasCarried(kind, false)) {
+        return "rejected";
+      }
+      return hasCarried(kind, true) ? "accepted" : "unanswered";
+    }
+
+    boolean hasCarried(Message.Kind kind) {
+      return hasCarried(kind, false) || hasCarried(kind, true);
+    }
+
+    boolean hasCarried(Message.Kind kind, boolean success) {
+      return Arrays.stream(senders)
+          .anyMatch(
+              sender ->
+                  Arrays.stream(receivers)
+                      .anyMatch(
+                          receiver ->
+                              sentMicros[getIndex(sender, receiver, kind, success)] > startMicros));
+    }
+  }
+}

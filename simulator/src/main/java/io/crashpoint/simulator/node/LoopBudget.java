@@ -1,0 +1,62 @@
+package io.crashpoint.simulator.node;
+
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.simulator.run.RunContext;
+
+/**
+ * Decides when a task is hung. Its first budget allows for the sizes of the scenario. Exhausting
+ * that is only a suspicion: the task gets many more, and then some passes over all of its files,
+ * whose sizes the library chooses.
+ */
+final class LoopBudget {
+  static final int MAX_GRANT_COUNT = 16;
+
+  private static final int ENTRY_OVERHEAD_BYTES = 100;
+  private static final int PASSES_PER_FILE = 4;
+
+  /** An endless loop of writes must end before it fills the heap. */
+  private static final long MAX_GROWTH_BYTES = 256 << 20;
+
+  /** A task with more events spends its budgets on them, and not on the bytes of its files. */
+  private static final int MAX_SCAN_EVENT_COUNT = 100_000;
+
+  private final RunContext context;
+  private final long extraIterations;
+  private int grantCount;
+  private long eventCount;
+  private long initialDiskBytes;
+
+  LoopBudget(RunContext context) {
+    this.context = context;
+    // One task may pass twice over a snapshot and the whole log, byte by byte.
+    extraIterations =
+        2
+            * (context.getSetting(Setting.SNAPSHOT_BYTES)
+                + 2 * context.scenario().countSizedBytes()
+                + context.scenario().countOperations()
+                    * (ENTRY_OVERHEAD_BYTES + context.getSetting(Setting.VALUE_BYTES)));
+  }
+
+  /** Must follow the start of the task in the sandbox. */
+  void startTask() {
+    context.sandbox().extendBudget(extraIterations);
+    grantCount = 0;
+    eventCount = 0;
+  }
+
+  void chargeEvent() {
+    eventCount++;
+    context.sandbox().chargeEvent();
+  }
+
+  /** Returns whether the task, whose node's files take {@code diskBytes}, gets another budget. */
+  boolean grantBudget(long diskBytes) {
+    if (++grantCount == 1) {
+      initialDiskBytes = diskBytes;
+    } else if (grantCount == MAX_GRANT_COUNT && eventCount <= MAX_SCAN_EVENT_COUNT) {
+      context.sandbox().extendBudget(PASSES_PER_FILE * diskBytes);
+    }
+    return grantCount <= MAX_GRANT_COUNT
+        && diskBytes - initialDiskBytes <= MAX_GROWTH_BYTES + extraIterations;
+  }
+}

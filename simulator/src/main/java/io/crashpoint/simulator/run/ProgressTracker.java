@@ -1,0 +1,63 @@
+package io.crashpoint.simulator.run;
+
+import io.crashpoint.trace.Event;
+import java.util.Arrays;
+
+/**
+ * Recognizes the events with which a node gets further than ever before in its incarnation. Only
+ * commands count, because endless elections append other entries.
+ */
+public final class ProgressTracker {
+  private static final int APPENDED = 0;
+  private static final int DURABLE = 1;
+  private static final int APPLIED = 2;
+  private static final int IN_SNAPSHOT = 3;
+  private static final int STAGE_COUNT = 4;
+
+  /** For each node and stage, the highest index of a command that has reached it. */
+  private final long[] indexes;
+
+  ProgressTracker(int nodeCount) {
+    indexes = new long[nodeCount * STAGE_COUNT];
+  }
+
+  /** Returns whether {@code event} is progress. An injected crash makes its node start anew. */
+  boolean recordEvent(int node, Event event) {
+    if (event instanceof Event.EntryAppended appended) {
+      return appended.entry().commandHash() != 0
+          && raiseIndex(node, APPENDED, appended.entry().index());
+    } else if (event instanceof Event.LogDurable durable) {
+      return raiseIndex(
+          node, DURABLE, Math.min(durable.index(), indexes[node * STAGE_COUNT + APPENDED]));
+    } else if (event instanceof Event.Applied applied) {
+      return raiseIndex(node, APPLIED, applied.index());
+    } else if (event instanceof Event.SnapshotCaptured captured) {
+      return raiseIndex(node, IN_SNAPSHOT, captured.state().lastCommandIndex());
+    } else if (event instanceof Event.SnapshotRestored restored) {
+      return raiseIndex(node, IN_SNAPSHOT, restored.state().lastCommandIndex());
+    } else if (event instanceof Event.Crashed) {
+      Arrays.fill(indexes, node * STAGE_COUNT, (node + 1) * STAGE_COUNT, 0);
+      return true;
+    }
+    return event instanceof Event.WriteAcknowledged || event instanceof Event.ReadAnswered;
+  }
+
+  /**
+   * Returns a value that changes when a node progresses with the commands through {@code maxIndex}.
+   */
+  public long sumIndexes(long maxIndex) {
+    long sum = 0;
+    for (long index : indexes) {
+      sum += Math.min(index, maxIndex);
+    }
+    return sum;
+  }
+
+  private boolean raiseIndex(int node, int stage, long index) {
+    boolean raised = index > indexes[node * STAGE_COUNT + stage];
+    if (raised) {
+      indexes[node * STAGE_COUNT + stage] = index;
+    }
+    return raised;
+  }
+}

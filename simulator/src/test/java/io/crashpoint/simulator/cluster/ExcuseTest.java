@@ -1,0 +1,108 @@
+package io.crashpoint.simulator.cluster;
+
+import static io.crashpoint.simulator.fake.FakeRuns.runScript;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.model.Rule;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.target.NodeEnvironment;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+class ExcuseTest {
+  /** The node handles an error after 0.5 s, and throws after 60 s. */
+  private static final String SCRIPT =
+      "steps: [{wait: 100ms}, {crash: {nodes: A, kind: eio, at_call: 1}}, {wait: 30s}, %s, {wait: 31s}]";
+
+  @Test
+  void outlivedErrorExcusesNoOtherException() {
+    RunOutcome outcome = runLateFailure("{write: 1}", error -> new IllegalStateException("bug"));
+
+    assertThat(outcome.violation().rule()).isEqualTo(Rule.NODE_FAILED);
+    assertThat(listExcuses(outcome)).isEmpty();
+  }
+
+  @Test
+  void errorExcusesALateExceptionThatNamesIt() {
+    assertExcused(runLateFailure("{write: 1}", UncheckedIOException::new));
+    assertExcused(
+        runLateFailure("{write: 1}", error -> new IllegalStateException("export: " + error)));
+  }
+
+  @Test
+  void errorExcusesAnyExceptionUntilTheNodeWorksAgain() {
+    assertExcused(
+        runLateFailure("{wait: 1ms}", error -> new IllegalStateException("the log is closed")));
+  }
+
+  @Test
+  void powerLossThatDamagesNothingExcusesNothing() {
+    Set<Integer> startedNodes = new HashSet<>();
+    RunOutcome outcome =
+        runScript(
+            "disk: {model: corrupt}\nsteps: [{write: 1}, {crash: {nodes: A, loss: all}}]",
+            environment -> {
+              if (!startedNodes.add(environment.getNodeId())) {
+                throw new IllegalStateException("bug");
+              }
+            });
+
+    assertThat(outcome.verdict()).isEqualTo(Verdict.VIOLATION);
+  }
+
+  @Test
+  void damageExcusesAFailedRestart() {
+    RunOutcome outcome =
+        runScript(
+            "disk: {model: corrupt}\nsteps: [{write: 1}, {crash: {nodes: A, loss: zero-sector}}]");
+
+    assertThat(outcome.verdict()).isEqualTo(Verdict.PASS);
+    assertThat(listExcuses(outcome)).containsExactly(Situation.EXCUSED_BY_DAMAGE);
+  }
+
+  private static void assertExcused(RunOutcome outcome) {
+    assertThat(outcome.verdict()).isEqualTo(Verdict.PASS);
+    assertThat(listExcuses(outcome)).containsExactly(Situation.EXCUSED_BY_INJECTED_ERROR);
+  }
+
+  private static List<Situation> listExcuses(RunOutcome outcome) {
+    return Arrays.stream(Situation.values())
+        .filter(Situation::isExcuse)
+        .filter(excuse -> (outcome.statistics().getSituations() & excuse.getBit()) != 0)
+        .toList();
+  }
+
+  private static RunOutcome runLateFailure(
+      String middleStep, Function<IOException, RuntimeException> createFailure) {
+    return runScript(
+        SCRIPT.formatted(middleStep),
+        environment ->
+            environment
+                .getProtocolExecutor()
+                .schedule(() -> exportFile(environment, createFailure), 500));
+  }
+
+  private static void exportFile(
+      NodeEnvironment environment, Function<IOException, RuntimeException> createFailure) {
+    try {
+      Files.writeString(environment.getDataDirectory().resolve("export"), "content");
+    } catch (IOException error) {
+      environment
+          .getProtocolExecutor()
+          .schedule(
+              () -> {
+                throw createFailure.apply(error);
+              },
+              59_500);
+    }
+  }
+}
