@@ -21,7 +21,7 @@ public final class MessageCodec {
   private static final int MAX_FIXED_BYTES = 128;
 
   private static final int RECEIVER_CATCHING_UP_FLAG = 1;
-  private static final int VOTER_PAIR_FLAG = 1 << 1;
+  private static final int BODY_FLAG = 1 << 1;
   private static final int SENDER_LOST_FLAG = 1 << 2;
   private static final int SENDER_UNCONFIRMED_FLAG = 1 << 3;
   private static final int MINOR_VERSION_SHIFT = 4;
@@ -35,7 +35,6 @@ public final class MessageCodec {
   private static final byte CHUNK_REQUEST = 6;
   private static final byte TIMEOUT_NOW = 7;
   private static final byte STAMP_NOTICE = 8;
-  private static final byte ONLY_VOTER_REQUEST = 9;
 
   private MessageCodec() {}
 
@@ -76,11 +75,13 @@ public final class MessageCodec {
   }
 
   private static byte encodeFlags(Message message) {
-    boolean voterPair =
-        message.body() instanceof Message.VoteRequest request && request.voterPair();
+    boolean bodyFlag =
+        message.body() instanceof Message.VoteRequest request
+            ? request.voterPair()
+            : message.body() instanceof Message.OnlyVoterRequest;
     return (byte)
         ((message.receiverStamp().catchingUp() ? RECEIVER_CATCHING_UP_FLAG : 0)
-            | (voterPair ? VOTER_PAIR_FLAG : 0)
+            | (bodyFlag ? BODY_FLAG : 0)
             | (message.senderStatus() == StorageStatus.LOST ? SENDER_LOST_FLAG : 0)
             | (message.senderStatus() == StorageStatus.UNCONFIRMED ? SENDER_UNCONFIRMED_FLAG : 0)
             | (message.minorVersion() << MINOR_VERSION_SHIFT));
@@ -117,7 +118,7 @@ public final class MessageCodec {
             (flags & RECEIVER_CATCHING_UP_FLAG) != 0),
         status,
         flags >> MINOR_VERSION_SHIFT,
-        getBody(buffer, (flags & VOTER_PAIR_FLAG) != 0));
+        getBody(buffer, (flags & BODY_FLAG) != 0));
   }
 
   private static int getNodeId(ByteBuffer buffer) {
@@ -169,21 +170,19 @@ public final class MessageCodec {
       Encoding.putBoolean(buffer.putInt(chunk.checksum()), chunk.last());
     } else if (body instanceof Message.ChunkRequest request) {
       buffer.put(CHUNK_REQUEST).putLong(request.snapshotIndex()).putLong(request.nextOffset());
-    } else if (body instanceof Message.OnlyVoterRequest) {
-      buffer.put(ONLY_VOTER_REQUEST);
     } else {
       buffer.put(body instanceof Message.TimeoutNow ? TIMEOUT_NOW : STAMP_NOTICE);
     }
   }
 
-  private static Message.Body getBody(ByteBuffer buffer, boolean voterPair) {
+  private static Message.Body getBody(ByteBuffer buffer, boolean bodyFlag) {
     byte type = buffer.get();
     return switch (type) {
       case VOTE_REQUEST ->
           new Message.VoteRequest(
               Encoding.getBoolean(buffer),
               Encoding.getBoolean(buffer),
-              voterPair,
+              bodyFlag,
               Encoding.getCounter(buffer),
               Encoding.getCounter(buffer));
       case VOTE_RESPONSE ->
@@ -206,8 +205,8 @@ public final class MessageCodec {
       case CHUNK_REQUEST ->
           new Message.ChunkRequest(Encoding.getCounter(buffer), Encoding.getCounter(buffer));
       case TIMEOUT_NOW -> new Message.TimeoutNow();
-      case STAMP_NOTICE -> new Message.StampNotice();
-      case ONLY_VOTER_REQUEST -> new Message.OnlyVoterRequest();
+      // Release 0.2.0 ignores this flag, whereas it would close the connection on a new type.
+      case STAMP_NOTICE -> bodyFlag ? new Message.OnlyVoterRequest() : new Message.StampNotice();
       default -> throw new IllegalArgumentException("unknown message type " + type);
     };
   }

@@ -67,6 +67,10 @@ public interface RaftNode {
   /**
    * Adds the new voters as learners, waits until they have caught up, then commits the joint and
    * the final configuration. Leader only, one membership change at a time.
+   *
+   * <p>If {@code voters} is a single other node, that node first becomes a voter and the leader,
+   * and then makes the change. After {@link RaftException.Reason#OUTCOME_UNKNOWN}, repeat the
+   * request.
    */
   CompletableFuture<Configuration> changeVoters(NodeSet voters);
 
