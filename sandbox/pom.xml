@@ -28,6 +28,31 @@
       <groupId>com.dynatrace.hash4j</groupId>
       <artifactId>hash4j</artifactId>
     </dependency>
+    <!-- Widely used dependencies, which must run in the sandbox with no configuration. -->
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+      <version>1.5.38</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.logging.log4j</groupId>
+      <artifactId>log4j-core</artifactId>
+      <version>2.26.1</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport</artifactId>
+      <version>4.2.21.Final</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.jetbrains.kotlinx</groupId>
+      <artifactId>kotlinx-coroutines-core-jvm</artifactId>
+      <version>1.11.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -36,7 +61,8 @@
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>
           <!-- The fixed copy of the collections and java.util.concurrent that targets run on: OpenJDK 17's
-               classes (GPL-2.0 with the Classpath Exception). Another version changes schedules. -->
+               classes (GPL-2.0 with the Classpath Exception). Another version changes schedules,
+               and must be named in META-INF/licenses/openjdk/NOTICE. -->
           <execution>
             <id>unpack-concurrency-classes</id>
             <phase>generate-resources</phase>

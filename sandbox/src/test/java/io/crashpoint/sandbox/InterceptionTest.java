@@ -151,6 +151,19 @@ class InterceptionTest {
   }
 
   @Test
+  void gapThatTheLibraryCatchesIsAnEscape() {
+    Runnable task =
+        () -> {
+          throw new ClassCastException(
+              "class io.crashpoint.disk.Channel cannot be cast to class sun.nio.ch.FileChannelImpl");
+        };
+
+    assertThatThrownBy(() -> callMethod("EscapingLibrary.runAndCatch", task))
+        .isInstanceOf(EscapeError.class)
+        .hasMessageContaining("FileChannelImpl");
+  }
+
+  @Test
   void failsLaterRunsAfterAnInitializerEscaped() throws Throwable {
     callMethod("EscapingLibrary.initializeClass");
     assertThat(sandbox.getEscape()).contains("<clinit>", "newCachedThreadPool");

@@ -5,13 +5,16 @@ import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.threads.ScheduledThread;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
 import io.crashpoint.sandbox.threads.WaitKind;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Replaces {@link Thread}, with the API of Java 17. */
+/**
+ * Replaces {@link Thread}, with the API of Java 25. A virtual thread is scheduled like any other.
+ */
 public class SimulatedThread implements Runnable {
   public static final int MIN_PRIORITY = Thread.MIN_PRIORITY;
   public static final int NORM_PRIORITY = Thread.NORM_PRIORITY;
@@ -28,6 +31,7 @@ public class SimulatedThread implements Runnable {
   private String name;
   private int priority = NORM_PRIORITY;
   private boolean daemon;
+  private boolean virtual;
   private boolean started;
   private boolean terminated;
   private @Nullable UncaughtExceptionHandler exceptionHandler;
@@ -48,7 +52,7 @@ public class SimulatedThread implements Runnable {
   }
 
   public SimulatedThread(@Nullable SimulatedThreadGroup group, @Nullable Runnable task) {
-    this(group, task, "Thread-" + ProcessState.getCurrent().unnamedThreadCount++);
+    this(group, task, generateName());
   }
 
   public SimulatedThread(String name) {
@@ -85,6 +89,7 @@ public class SimulatedThread implements Runnable {
     this.task = task;
     this.name = Objects.requireNonNull(name);
     daemon = parent.daemon;
+    priority = parent.priority;
     contextClassLoader = parent.contextClassLoader;
     scheduled = scheduler == null ? null : scheduler.createThread(name);
     if (inheritsLocals) {
@@ -98,6 +103,32 @@ public class SimulatedThread implements Runnable {
     this.name = name;
     this.started = started;
     task = null;
+  }
+
+  static String generateName() {
+    return "Thread-" + ProcessState.getCurrent().unnamedThreadCount++;
+  }
+
+  public static ThreadBuilder.OfPlatform ofPlatform() {
+    return new AbstractThreadBuilder.Platform();
+  }
+
+  public static ThreadBuilder.OfVirtual ofVirtual() {
+    return new AbstractThreadBuilder.Virtual();
+  }
+
+  public static SimulatedThread startVirtualThread(Runnable task) {
+    return ofVirtual().start(task);
+  }
+
+  final void markVirtual() {
+    virtual = true;
+    daemon = true;
+    priority = NORM_PRIORITY;
+  }
+
+  public final boolean isVirtual() {
+    return virtual;
   }
 
   public static SimulatedThread currentThread() {
@@ -187,6 +218,20 @@ public class SimulatedThread implements Runnable {
     }
   }
 
+  public final boolean join(Duration timeout) throws InterruptedException {
+    if (!started) {
+      throw new IllegalThreadStateException("Thread not started");
+    }
+    ThreadCalls.timedJoin(TimeUnit.NANOSECONDS, this, TimeUnit.NANOSECONDS.convert(timeout));
+    return terminated;
+  }
+
+  public static void sleep(Duration duration) throws InterruptedException {
+    if (!duration.isNegative()) {
+      sleep(TimeUnit.MILLISECONDS.convert(duration), duration.toNanosPart() % (MAX_NANOS + 1));
+    }
+  }
+
   public static void sleep(long millis) throws InterruptedException {
     sleep(millis, 0);
   }
@@ -258,6 +303,10 @@ public class SimulatedThread implements Runnable {
   }
 
   public long getId() {
+    return threadId();
+  }
+
+  public final long threadId() {
     return scheduled == null ? Integer.MAX_VALUE : scheduled.getId();
   }
 
@@ -277,7 +326,15 @@ public class SimulatedThread implements Runnable {
   }
 
   public final void setPriority(int priority) {
-    this.priority = priority;
+    checkPriority(priority);
+    this.priority = virtual ? NORM_PRIORITY : priority;
+  }
+
+  static int checkPriority(int priority) {
+    if (priority < MIN_PRIORITY || priority > MAX_PRIORITY) {
+      throw new IllegalArgumentException();
+    }
+    return priority;
   }
 
   public final boolean isDaemon() {
@@ -285,6 +342,11 @@ public class SimulatedThread implements Runnable {
   }
 
   public final void setDaemon(boolean daemon) {
+    if (virtual && !daemon) {
+      throw new IllegalArgumentException("'false' not legal for virtual threads");
+    } else if (isAlive()) {
+      throw new IllegalThreadStateException();
+    }
     this.daemon = daemon;
   }
 

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** Replaces {@link ThreadGroup}. A group has a name and a parent, and does not list its threads. */
 public class SimulatedThreadGroup implements SimulatedThread.UncaughtExceptionHandler {
   static final SimulatedThreadGroup MAIN = new SimulatedThreadGroup(null, "main");
+  static final SimulatedThreadGroup VIRTUAL = new SimulatedThreadGroup(MAIN, "VirtualThreads");
 
   private final @Nullable SimulatedThreadGroup parent;
   private final String name;

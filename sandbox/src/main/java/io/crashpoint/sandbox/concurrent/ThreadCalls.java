@@ -4,6 +4,7 @@ import io.crashpoint.sandbox.random.SimulatedRandom;
 import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.runtime.TargetLoader;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
 import io.crashpoint.sandbox.time.ClockCalls;
 import java.lang.invoke.MethodHandle;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Replaces the JDK methods outside {@link Thread} that block or depend on the running thread. */
 public final class ThreadCalls {
@@ -47,6 +49,14 @@ public final class ThreadCalls {
    */
   public static Object toCompletableFuture(CompletionStage<?> stage) throws Throwable {
     return (Object) STAGE_CONVERTERS.get(stage.getClass()).invokeExact((Object) stage);
+  }
+
+  /** Refuses a {@code stage} whose default executor is the JVM's real common pool. */
+  public static void checkDefaultExecutor(@Nullable Object stage) {
+    if (stage instanceof CompletableFuture) {
+      throw Escapes.blockEscape(
+          "an Async method of a future of the JDK or of unmodifiedClasses is called; pass an executor");
+    }
   }
 
   /** Has the resolution that timed waits need, and lets time pass for a thread that polls it. */
@@ -89,6 +99,14 @@ public final class ThreadCalls {
   @Replaces(Runtime.class)
   public static boolean removeShutdownHook(Runtime runtime, SimulatedThread hook) {
     return true;
+  }
+
+  /** Returns the binary name of the class that the calling target gets for {@code className}. */
+  public static String mapClassName(String className) {
+    return className.startsWith("java.")
+            && Sandbox.findTargetLoader() instanceof TargetLoader loader
+        ? loader.mapClassName(className)
+        : className;
   }
 
   @Replaces(ServiceLoader.class)

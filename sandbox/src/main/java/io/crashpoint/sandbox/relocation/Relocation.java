@@ -1,13 +1,17 @@
 package io.crashpoint.sandbox.relocation;
 
+import io.crashpoint.sandbox.concurrent.FutureState;
 import io.crashpoint.sandbox.concurrent.JdkInternals;
 import io.crashpoint.sandbox.concurrent.SimulatedInheritableThreadLocal;
 import io.crashpoint.sandbox.concurrent.SimulatedLockSupport;
 import io.crashpoint.sandbox.concurrent.SimulatedOwnableSynchronizer;
+import io.crashpoint.sandbox.concurrent.SimulatedScopedValue;
 import io.crashpoint.sandbox.concurrent.SimulatedThread;
+import io.crashpoint.sandbox.concurrent.SimulatedThreadFactory;
 import io.crashpoint.sandbox.concurrent.SimulatedThreadGroup;
 import io.crashpoint.sandbox.concurrent.SimulatedThreadLocal;
 import io.crashpoint.sandbox.concurrent.StrongReferences;
+import io.crashpoint.sandbox.concurrent.ThreadBuilder;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import java.util.HashMap;
 import java.util.Map;
@@ -47,6 +51,14 @@ public final class Relocation extends Remapper {
           Map.entry(
               "java/lang/Thread$UncaughtExceptionHandler",
               SimulatedThread.UncaughtExceptionHandler.class),
+          Map.entry("java/lang/Thread$Builder", ThreadBuilder.class),
+          Map.entry("java/lang/Thread$Builder$OfPlatform", ThreadBuilder.OfPlatform.class),
+          Map.entry("java/lang/Thread$Builder$OfVirtual", ThreadBuilder.OfVirtual.class),
+          Map.entry("java/lang/ScopedValue", SimulatedScopedValue.class),
+          Map.entry("java/lang/ScopedValue$Carrier", SimulatedScopedValue.Carrier.class),
+          Map.entry("java/lang/ScopedValue$CallableOp", SimulatedScopedValue.CallableOp.class),
+          Map.entry("java/util/concurrent/ThreadFactory", SimulatedThreadFactory.class),
+          Map.entry("java/util/concurrent/Future$State", FutureState.class),
           Map.entry("java/lang/ThreadGroup", SimulatedThreadGroup.class),
           Map.entry("java/lang/ThreadLocal", SimulatedThreadLocal.class),
           Map.entry("java/lang/InheritableThreadLocal", SimulatedInheritableThreadLocal.class),
@@ -73,7 +85,7 @@ public final class Relocation extends Remapper {
   /** Returns the class file of the JDK class that is relocated to {@code name}, or null. */
   public static byte @Nullable [] readJdkClass(String name) {
     ClassNode original =
-        isRelocated(name) ? JdkClassFiles.findClass(name.substring(PREFIX.length())) : null;
+        isRelocated(name) ? Backports.findClass(name.substring(PREFIX.length())) : null;
     if (original == null) {
       return null;
     }
@@ -82,6 +94,11 @@ public final class Relocation extends Remapper {
             ? SynchronizedSubclasses.createSubclass(original)
             : CollectionCopies.adaptClass(original);
     return relocateNames(node::accept);
+  }
+
+  /** Returns the binary name of the class that a threaded target gets for {@code className}. */
+  public static String mapClassName(String className) {
+    return new Relocation().map(className.replace('.', '/')).replace('/', '.');
   }
 
   public static boolean isRelocated(String internalName) {

@@ -127,7 +127,12 @@ final class CallRewriter extends ClassVisitor {
       return next ->
           next.visitMethodInsn(Opcodes.INVOKESTATIC, runtimeClass, name, staticDescriptor, false);
     }
-    if (Replacements.isEscape(jdkOwner, name, descriptor, allowsThreads)) {
+    if (Replacements.isEscape(
+        jdkOwner,
+        name,
+        descriptor,
+        allowsThreads
+            || (hasThreads && ReceiverRewriter.usesDefaultExecutor(owner, name, descriptor)))) {
       String action =
           "call of "
               + jdkOwner.replace('/', '.')

@@ -11,8 +11,11 @@ import org.objectweb.asm.Opcodes;
  * library's {@code toString} there, and a thread suspended with that real monitor blocks every run.
  */
 final class RealMonitorRewriter extends ClassVisitor {
-  RealMonitorRewriter(ClassVisitor next) {
+  private final String className;
+
+  RealMonitorRewriter(ClassVisitor next, String className) {
     super(Opcodes.ASM9, next);
+    this.className = className;
   }
 
   @Override
@@ -22,8 +25,12 @@ final class RealMonitorRewriter extends ClassVisitor {
       String descriptor,
       @Nullable String signature,
       String @Nullable [] exceptions) {
+    int newAccess =
+        name.equals(KnownDependencies.LAZY_INITIALIZERS.get(className))
+            ? access | Opcodes.ACC_SYNCHRONIZED
+            : access;
     return new MethodVisitor(
-        Opcodes.ASM9, super.visitMethod(access, name, descriptor, signature, exceptions)) {
+        Opcodes.ASM9, super.visitMethod(newAccess, name, descriptor, signature, exceptions)) {
       @Override
       public void visitInsn(int opcode) {
         if (opcode == Opcodes.MONITORENTER) {

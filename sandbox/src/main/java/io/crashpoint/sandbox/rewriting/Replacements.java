@@ -76,6 +76,7 @@ final class Replacements {
       compileAlternatives(
           "java/lang/Thread\\.(start(VirtualThread)?|sleep|join|ofVirtual|ofPlatform)\\(",
           "java/lang/Object\\.wait\\(",
+          "java/util/stream/Gatherers\\.mapConcurrent",
           "java/lang/ref/Cleaner\\.create",
           "java/util/Timer\\.<init>",
           "java/util/concurrent/(Executors\\.new|ForkJoinPool\\.commonPool|TimeUnit\\.sleep)",
@@ -129,7 +130,7 @@ final class Replacements {
 
   /** Says how to resolve the escape of a call for which {@link #isEscape} holds. */
   static String getAdvice(String owner, String name, String descriptor) {
-    if (name.startsWith("parallel")) {
+    if (name.startsWith("parallel") || name.equals("mapConcurrent")) {
       return "; use a sequential stream";
     }
     return THREAD_CALLS.matcher(owner + '.' + name + descriptor).lookingAt()

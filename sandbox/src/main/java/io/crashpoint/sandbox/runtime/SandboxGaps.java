@@ -84,7 +84,11 @@ public final class SandboxGaps {
 
   private static String describeGap(Throwable exception) {
     return "use of an API that is not simulated: "
-        + exception.toString().replace(COPY_PREFIX, "").replace(Sandbox.RELOCATION_PREFIX, "")
+        + exception
+            .toString()
+            .replace(COPY_PREFIX, "")
+            .replace(Sandbox.RELOCATION_PREFIX, "")
+            .replaceAll("io\\.crashpoint\\.sandbox\\.\\w+\\.Simulated", "")
         + Stream.of(exception.getStackTrace())
             .limit(2)
             .map(frame -> " at " + frame)

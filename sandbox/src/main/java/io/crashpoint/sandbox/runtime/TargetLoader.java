@@ -1,4 +1,9 @@
 package io.crashpoint.sandbox.runtime;
 
 /** Marks the class loader of a target, which tells its stack frames from those of the checker. */
-public interface TargetLoader {}
+public interface TargetLoader {
+  /**
+   * Returns the binary name of the class that stands for {@code className} in a threaded target.
+   */
+  String mapClassName(String className);
+}

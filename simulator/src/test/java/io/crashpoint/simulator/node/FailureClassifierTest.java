@@ -9,6 +9,7 @@ import io.crashpoint.simulator.RunOutcome;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class FailureClassifierTest {
@@ -30,6 +31,43 @@ class FailureClassifierTest {
   void missingClassIsAnErrorOfTheRun() {
     assertThatThrownBy(() -> reportFailure(new NoClassDefFoundError("Missing")))
         .hasMessageContaining("jars are incomplete");
+  }
+
+  @Test
+  void gapInTheSandboxIsAnErrorThatNamesTheCall() {
+    Exception unsupported = new UnsupportedOperationException();
+    unsupported.setStackTrace(
+        new StackTraceElement[] {
+          new StackTraceElement("java.nio.channels.FileChannel", "map", null, 1)
+        });
+    Map<Throwable, String> callsByFailure =
+        Map.of(
+            unsupported,
+            "FileChannel.map",
+            new NoSuchMethodError(
+                "'int io.crashpoint.sandbox.concurrent.SimulatedThread.activeCount()'"),
+            "'int Thread.activeCount()'",
+            new NoSuchFieldException("threadLocals"),
+            "threadLocals",
+            createCastFailure("java.util.concurrent.ExecutorService"),
+            "ThreadPoolExecutor");
+
+    callsByFailure.forEach(
+        (failure, call) ->
+            assertThatThrownBy(() -> reportFailure(new IllegalStateException(failure)))
+                .hasMessageContainingAll("not simulated", call));
+  }
+
+  @Test
+  void castThatFailsInARealJvmIsAViolation() {
+    assertThat(reportFailure(createCastFailure("java.lang.String")).verdict())
+        .isEqualTo(Verdict.VIOLATION);
+  }
+
+  private static Exception createCastFailure(String targetName) {
+    return new ClassCastException(
+        "class simulated.java.util.concurrent.ThreadPoolExecutor cannot be cast to class "
+            + targetName);
   }
 
   @Test

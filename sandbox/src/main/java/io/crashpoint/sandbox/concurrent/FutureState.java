@@ -1,0 +1,9 @@
+package io.crashpoint.sandbox.concurrent;
+
+/** Replaces {@code Future.State}. */
+public enum FutureState {
+  RUNNING,
+  SUCCESS,
+  FAILED,
+  CANCELLED
+}
