@@ -7,7 +7,8 @@ public enum FindingStatus {
   /** Seen now and before. */
   ONGOING,
   /**
-   * Its scenario reached every crash point and passed, and no neighbouring crash point shows it.
+   * Its scenario reached every crash point and passed, and no neighbouring crash point or variant
+   * shows it.
    */
   FIXED,
   /** Not seen now, but its scenario missed a crash point or ended early, which proves nothing. */

@@ -1,19 +1,14 @@
 package io.crashpoint.sandbox;
 
-import com.dynatrace.hash4j.hashing.HashStream64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -21,14 +16,11 @@ import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.Handle;
+import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
-import org.objectweb.asm.tree.IincInsnNode;
-import org.objectweb.asm.tree.IntInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
-import org.objectweb.asm.tree.JumpInsnNode;
-import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
@@ -36,164 +28,43 @@ import org.objectweb.asm.tree.VarInsnNode;
 /**
  * The methods of a library and the references between them. A method is named "Class.method", with
  * the simple name of its top-level class, and includes its overloads and lambdas.
- *
- * <p>Formatting, comments, line numbers, local names, message texts, the order of members and
- * methods that nothing calls do not change a hash.
  */
 public final class LibraryCode {
   /**
    * One method.
    *
    * @param references the methods and fields that it uses, as "Class.member"
+   * @param hasLogic false if the compiler has generated it, or if it only moves values between its
+   *     parameters and fields, as an accessor or a plain constructor does
    */
-  public record Method(long hash, int instructionCount, Set<String> references) {
-    private static final Method ABSENT = new Method(0, 0, Set.of());
+  public record Method(Set<String> references, boolean hasLogic) {
+    private static final Method ABSENT = new Method(Set.of(), true);
 
     private Method addMethod(Method other) {
       return new Method(
-          hash + other.hash,
-          instructionCount + other.instructionCount,
           Stream.concat(references.stream(), other.references.stream())
-              .collect(Collectors.toUnmodifiableSet()));
+              .collect(Collectors.toUnmodifiableSet()),
+          hasLogic || other.hasLogic);
     }
   }
 
-  private record Index(
-      SortedMap<String, Method> libraryMethods,
-      SortedMap<String, Method> adapterMethods,
-      Map<String, LibraryClass> classes) {}
-
-  /** A top-level class with its nested classes; {@code usedClasses} are simple names. */
-  private record LibraryClass(long hash, Set<String> usedClasses, boolean accessesFiles) {}
-
-  private static final Set<String> FILE_CLASSES =
-      Set.of(
-          "Files",
-          "FileChannel",
-          "RandomAccessFile",
-          "FileInputStream",
-          "FileOutputStream",
-          "File",
-          "MappedByteBuffer");
-
   private final TargetBundle bundle;
-  private final Map<String, Set<String>> neighboursByClass = new ConcurrentHashMap<>();
-  private final Map<Class<?>, List<String>> reportersByType = new ConcurrentHashMap<>();
-  private @Nullable Index index;
+  private @Nullable Map<String, Method> methodsByName;
 
   LibraryCode(TargetBundle bundle) {
     this.bundle = bundle;
   }
 
   /** Returns an empty method if the library has none with {@code name}. */
-  public Method getMethod(String name) {
-    return getIndex().libraryMethods().getOrDefault(name, Method.ABSENT);
-  }
-
-  /** Returns the hash of the top-level classes whose simple names satisfy {@code isIncluded}. */
-  public long hashClasses(Predicate<String> isIncluded) {
-    return getIndex().classes().entrySet().stream()
-        .filter(entry -> isIncluded.test(entry.getKey()))
-        .mapToLong(entry -> entry.getValue().hash())
-        .sum();
-  }
-
-  /** Returns whether the class {@code simpleName} calls a file API itself. */
-  public boolean accessesFiles(String simpleName) {
-    LibraryClass type = getIndex().classes().get(simpleName);
-    return type != null && type.accessesFiles();
-  }
-
-  public boolean usesClass(String simpleName, String usedName) {
-    LibraryClass type = getIndex().classes().get(simpleName);
-    return type != null && type.usedClasses().contains(usedName);
-  }
-
-  /** Returns the classes that the class {@code simpleName} uses, and those that use it. */
-  public Set<String> listNeighbours(String simpleName) {
-    return neighboursByClass.computeIfAbsent(simpleName, this::findNeighbours);
-  }
-
-  private Set<String> findNeighbours(String simpleName) {
-    Set<String> neighbours = new HashSet<>();
-    getIndex()
-        .classes()
-        .forEach(
-            (name, type) -> {
-              if (name.equals(simpleName)) {
-                neighbours.addAll(type.usedClasses());
-              } else if (type.usedClasses().contains(simpleName)) {
-                neighbours.add(name);
-              }
-            });
-    return Set.copyOf(neighbours);
-  }
-
-  /** Returns the library's methods that call an adapter method that creates a {@code claimType}. */
-  public List<String> listReporters(Class<?> claimType) {
-    return reportersByType.computeIfAbsent(claimType, this::findReporters);
-  }
-
-  private List<String> findReporters(Class<?> claimType) {
-    List<String> callbacks =
-        listUsers(getIndex().adapterMethods(), (claimType.getSimpleName() + ".<init>")::equals)
-            .stream()
-            .map(LibraryCode::getMemberName)
-            .toList();
-    return listUsers(
-        getIndex().libraryMethods(), reference -> callbacks.contains(getMemberName(reference)));
-  }
-
-  private static List<String> listUsers(
-      Map<String, Method> methods, Predicate<String> isReference) {
-    return methods.entrySet().stream()
-        .filter(entry -> entry.getValue().references().stream().anyMatch(isReference))
-        .map(Map.Entry::getKey)
-        .toList();
-  }
-
-  private static LibraryClass summarizeClass(List<Method> methods) {
-    Set<String> usedClasses =
-        methods.stream()
-            .flatMap(method -> method.references().stream())
-            .map(LibraryCode::getClassName)
-            .collect(Collectors.toUnmodifiableSet());
-    return new LibraryClass(
-        methods.stream().mapToLong(Method::hash).sum(),
-        usedClasses,
-        !Collections.disjoint(usedClasses, FILE_CLASSES));
+  public synchronized Method getMethod(String name) {
+    if (methodsByName == null) {
+      methodsByName = readMethods(bundle.libraryJars());
+    }
+    return methodsByName.getOrDefault(name, Method.ABSENT);
   }
 
   public static String getClassName(String method) {
     return method.substring(0, method.indexOf('.'));
-  }
-
-  private static String getMemberName(String reference) {
-    return reference.substring(reference.indexOf('.') + 1);
-  }
-
-  private synchronized Index getIndex() {
-    if (index == null) {
-      SortedMap<String, Method> libraryMethods = readMethods(bundle.libraryJars());
-      SortedMap<String, Method> adapterMethods = readMethods(bundle.adapterJars());
-      Set<String> usedNames = new HashSet<>(List.of("new", "static", "<clinit>"));
-      Stream.of(libraryMethods, adapterMethods)
-          .flatMap(methods -> methods.values().stream())
-          .flatMap(method -> method.references().stream())
-          .forEach(reference -> usedNames.add(getMemberName(reference)));
-      libraryMethods.keySet().removeIf(name -> !usedNames.contains(getMemberName(name)));
-      Map<String, LibraryClass> classes =
-          libraryMethods.entrySet().stream()
-              .collect(
-                  Collectors.groupingBy(
-                      entry -> getClassName(entry.getKey()),
-                      Collectors.mapping(
-                          Map.Entry::getValue,
-                          Collectors.collectingAndThen(
-                              Collectors.toList(), LibraryCode::summarizeClass))));
-      index = new Index(libraryMethods, adapterMethods, classes);
-    }
-    return index;
   }
 
   private static SortedMap<String, Method> readMethods(List<Path> jars) {
@@ -218,29 +89,25 @@ public final class LibraryCode {
   }
 
   private static Method readMethod(MethodNode method) {
-    HashStream64 hash = Hashing.komihash5_0().hashStream();
-    Set<String> references = new HashSet<>();
-    method.tryCatchBlocks.forEach(block -> hash.putString(String.valueOf(block.type)));
-    for (AbstractInsnNode instruction : method.instructions) {
-      hash.putInt(instruction.getOpcode());
-      String reference = getReference(instruction);
-      if (reference != null) {
-        references.add(reference.intern());
-        // A compiler numbers lambdas in the order of the source.
-        hash.putString(reference.indexOf('$') < 0 ? getMemberName(reference) : "");
-      } else if (instruction instanceof JumpInsnNode jump) {
-        hash.putInt(method.instructions.indexOf(jump.label));
-      } else if (instruction instanceof VarInsnNode variable) {
-        hash.putInt(variable.var);
-      } else if (instruction instanceof IntInsnNode constant) {
-        hash.putInt(constant.operand);
-      } else if (instruction instanceof IincInsnNode increment) {
-        hash.putInt(increment.incr);
-      } else if (instruction instanceof LdcInsnNode constant && constant.cst instanceof Number) {
-        hash.putString(constant.cst.toString());
-      }
-    }
-    return new Method(hash.getAsLong(), method.instructions.size(), Set.copyOf(references));
+    List<AbstractInsnNode> instructions = List.of(method.instructions.toArray());
+    boolean generated =
+        (method.access & Opcodes.ACC_SYNTHETIC) != 0 && !method.name.startsWith("lambda$");
+    return new Method(
+        instructions.stream()
+            .map(LibraryCode::getReference)
+            .filter(Objects::nonNull)
+            .map(String::intern)
+            .collect(Collectors.toUnmodifiableSet()),
+        !generated && !instructions.stream().allMatch(LibraryCode::isDataMovement));
+  }
+
+  private static boolean isDataMovement(AbstractInsnNode instruction) {
+    return instruction instanceof VarInsnNode
+        || instruction instanceof FieldInsnNode
+        || (instruction.getOpcode() >= Opcodes.IRETURN && instruction.getOpcode() <= Opcodes.RETURN)
+        || (instruction instanceof MethodInsnNode call && call.name.equals("<init>"))
+        || (instruction instanceof InvokeDynamicInsnNode dynamicCall
+            && dynamicCall.bsm.getOwner().equals("java/lang/runtime/ObjectMethods"));
   }
 
   private static @Nullable String getReference(AbstractInsnNode instruction) {

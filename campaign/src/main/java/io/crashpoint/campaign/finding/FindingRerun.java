@@ -1,9 +1,7 @@
 package io.crashpoint.campaign.finding;
 
 import io.crashpoint.campaign.library.Build;
-import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.RunResult;
-import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.Check;
@@ -13,21 +11,26 @@ import io.crashpoint.report.Formats;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.node.ExceptionText;
+import io.crashpoint.triage.attribution.Attributor;
+import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.FindingGroup;
 import io.crashpoint.triage.finding.FindingId;
-import io.crashpoint.triage.finding.RunFinding;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Reruns an earlier finding on this build: its own scenario, then the crash points near its last
- * fault. An edit that only moves a bug by a few storage calls thus does not read as a fix.
+ * fault, then variants with other timings. An edit that only moves a bug, or shifts its schedule,
+ * thus does not read as a fix.
  */
 public final class FindingRerun {
   /** Calls that change the disk, on each side of the fault's. */
   private static final int NEIGHBOUR_DISTANCE = 8;
+
+  private static final int MAX_VARIANT_COUNT = 100;
 
   /**
    * The outcome of a rerun, as plain values.
@@ -38,13 +41,14 @@ public final class FindingRerun {
    */
   public record Result(EarlierFinding earlier, List<FindingGroup> groups, List<Check> checks) {}
 
+  private final Build build;
   private final FindingFile file;
   private final Map<String, String> header;
   private final RecordedScenario recorded;
   private final Map<String, FindingGroup> groups = new LinkedHashMap<>();
-  private final List<String> errors = new ArrayList<>();
 
   private FindingRerun(Build build, FindingFile file) {
+    this.build = build;
     this.file = file;
     CampaignConfig config = file.parseConfig();
     header = config.finding();
@@ -53,10 +57,10 @@ public final class FindingRerun {
 
   /** Returns the configuration of the seeds in the result of {@code file}. */
   public static CampaignConfig createConfig(Build build, FindingFile file) {
-    return new FindingRerun(build, file).recorded.getCampaign().config();
+    return new FindingRerun(build, file).recorded.getConfig();
   }
 
-  /** Reruns {@code file} on one watched thread; it reads no file and keeps no state. */
+  /** Reruns {@code file} with one run at a time; it reads no file and keeps no state. */
   public static Result rerunFinding(Build build, FindingFile file) {
     EarlierFinding earlier =
         new EarlierFinding(
@@ -77,108 +81,122 @@ public final class FindingRerun {
           List.of(),
           List.of());
     }
-    EarlierFinding judged =
-        WatchedTask.callWatched("the rerun of " + file.id(), () -> rerun.judgeFinding(earlier));
-    return new Result(judged, List.copyOf(rerun.groups.values()), rerun.listFailedChecks(judged));
+    try {
+      EarlierFinding judged = rerun.judgeFinding(earlier);
+      return judged.status() == FindingStatus.NOT_REPRODUCED && file.saved()
+          ? rerun.createFailure(
+              judged,
+              Verdict.INCONCLUSIVE,
+              file.path()
+                  + " did not test its finding: "
+                  + judged.detail()
+                  + "; update the file, or remove it from saved_findings")
+          : new Result(judged, List.copyOf(rerun.groups.values()), List.of());
+    } catch (RuntimeException exception) {
+      String message = ExceptionText.sanitizeText(exception.toString());
+      return rerun.createFailure(
+          earlier.withStatus(FindingStatus.NOT_REPRODUCED, message), Verdict.ERROR, message);
+    }
   }
 
-  private List<Check> listFailedChecks(EarlierFinding judged) {
-    String name = "rerun of " + file.id();
-    if (!errors.isEmpty()) {
-      return List.of(new Check(name, Verdict.ERROR, errors.get(0)));
-    }
-    return file.saved() && judged.status() == FindingStatus.NOT_REPRODUCED
-        ? List.of(
-            new Check(
-                name,
-                Verdict.INCONCLUSIVE,
-                file.path()
-                    + " did not test its finding: "
-                    + judged.detail()
-                    + "; update the file, or remove it from saved_findings"))
-        : List.of();
+  private Result createFailure(EarlierFinding earlier, Verdict verdict, String detail) {
+    return new Result(
+        earlier,
+        List.copyOf(groups.values()),
+        List.of(new Check("rerun of " + file.id(), verdict, detail)));
   }
 
   private EarlierFinding judgeFinding(EarlierFinding earlier) {
-    RunResult own = runSchedule(recorded.getSchedule());
-    List<String> causeIds = listIdsWithSymptom();
-    if (!causeIds.isEmpty()) {
-      return earlier
-          .withFindingIds(causeIds)
-          .withStatus(
-              FindingStatus.ONGOING,
-              "its scenario still shows it, as " + String.join(", ", causeIds));
-    }
+    RunOutcome own = runSchedule(recorded.getSchedule());
     if (groups.containsKey(file.id())) {
       return earlier.withStatus(FindingStatus.ONGOING, "its scenario still shows it");
     }
-    if (own.verdict() == Verdict.ERROR) {
-      return earlier.withStatus(FindingStatus.NOT_REPRODUCED, own.message());
+    List<String> ownIds = List.copyOf(groups.keySet());
+    // A renamed method changes the signature, but not the trace.
+    if (isShown()
+        || (!ownIds.isEmpty()
+            && RunResult.formatDigest(own.traceDigest()).equals(header.get("trace_digest")))) {
+      return earlier
+          .withFindingIds(ownIds)
+          .withStatus(
+              FindingStatus.ONGOING,
+              "its scenario still shows it, as " + String.join(", ", ownIds));
     }
-    List<Schedule> neighbours = NeighbouringFaults.listSchedules(recorded, NEIGHBOUR_DISTANCE);
-    neighbours.forEach(this::runSchedule);
-    if (groups.containsKey(file.id())) {
-      return earlier.withStatus(FindingStatus.ONGOING, "a neighbouring crash point shows it");
+    List<Schedule> neighbours =
+        callWatched(() -> NeighbouringFaults.listSchedules(recorded, NEIGHBOUR_DISTANCE));
+    for (int index = 0; index < neighbours.size() && !isShown(); index++) {
+      runSchedule(neighbours.get(index));
     }
-    if (!listIdsWithSymptom().isEmpty()) {
+    ScenarioVariants variants = new ScenarioVariants(recorded, MAX_VARIANT_COUNT);
+    String source = isShown() ? "a neighbouring crash point" : "a variant of its scenario";
+    if (isShown()
+        || variants.runUntil(
+            (schedule, outcome) -> {
+              addFindings(schedule, outcome);
+              return isShown();
+            })) {
+      return groups.containsKey(file.id())
+          ? earlier.withStatus(FindingStatus.ONGOING, source + " shows it")
+          : earlier.withStatus(
+              FindingStatus.NOT_REPRODUCED,
+              "only " + source + " breaks its rule, which may have another cause");
+    }
+    if (!ownIds.isEmpty()) {
       return earlier.withStatus(
-          FindingStatus.NOT_REPRODUCED,
-          "only a neighbouring crash point has its symptom, which may have another cause");
+          FindingStatus.NOT_REPRODUCED, "its scenario ends at the finding " + ownIds.get(0));
     }
-    if (own.verdict() != Verdict.PASS) {
-      return earlier.withStatus(
-          FindingStatus.NOT_REPRODUCED,
-          own.violation() == null
-              ? own.message()
-              : "its scenario ends at the finding " + own.findings().get(0).id());
-    }
-    if (!errors.isEmpty()) {
-      return earlier.withStatus(
-          FindingStatus.NOT_REPRODUCED, "a neighbouring crash point ended in an error");
-    }
-    RunOutcome scripted = recorded.runUnchanged();
+    RunOutcome scripted = callWatched(recorded::runUnchanged);
     if (scripted.verdict() != Verdict.PASS) {
       return earlier.withStatus(FindingStatus.NOT_REPRODUCED, scripted.message());
     }
-    if (recorded.getCampaign().buildId().equals(header.get("build"))) {
+    if (build.id().equals(header.get("build"))) {
       return earlier.withStatus(
           FindingStatus.NOT_REPRODUCED,
           "its scenario passes on the build on which it was found, so the file is incomplete, edited or of another release");
     }
     return earlier.withStatus(
         FindingStatus.FIXED,
-        recorded.getSchedule().faults().isEmpty()
-            ? "its scenario passes"
-            : "its crash point was reached and passes; none of "
-                + Formats.formatCount(neighbours.size(), "neighbouring fault")
-                + " shows it");
+        "its scenario reached every fault and passes; %s and %s do not show it"
+            .formatted(
+                Formats.formatCount(neighbours.size(), "neighbouring fault"),
+                Formats.formatCount(variants.getVariantCount(), "variant")));
   }
 
   /**
    * The id of a finding of an earlier release is not that of a signature, so its rule is compared.
    */
-  private List<String> listIdsWithSymptom() {
-    return groups.values().stream()
-        .filter(
-            group ->
-                !FindingId.isSignatureId(file.id())
-                    && group.violation().rule().getId().equals(header.get("rule")))
-        .map(FindingGroup::id)
-        .toList();
+  private boolean isShown() {
+    return FindingId.isSignatureId(file.id())
+        ? groups.containsKey(file.id())
+        : groups.values().stream()
+            .anyMatch(group -> group.violation().rule().getId().equals(header.get("rule")));
   }
 
-  private RunResult runSchedule(Schedule schedule) {
-    RunResult result =
-        recorded.getExecutor().executeRun(new RunTask(0, 0, schedule, 0), new CoverageMap());
-    if (result.verdict() == Verdict.ERROR) {
-      errors.add(result.message());
-    }
+  private RunOutcome runSchedule(Schedule schedule) {
+    return callWatched(
+        () -> {
+          RunOutcome outcome = recorded.runScenario(recorded.createScenario(schedule));
+          addFindings(schedule, outcome);
+          return outcome;
+        });
+  }
 
-    String profile = recorded.getCampaign().config().profiles().get(0).name();
-    for (RunFinding finding : result.findings()) {
-      groups.merge(
-          finding.id(), FindingGroup.create(finding, 0, profile), FindingGroup::mergeGroup);
+  private void addFindings(Schedule schedule, RunOutcome outcome) {
+    if (outcome.violation() == null) {
+      return;
     }
-    return result;
+    String profile = recorded.getConfig().profiles().get(0).name();
+    for (Cause cause :
+        Attributor.findCauses(build.target(), recorded.createScenario(schedule), outcome)) {
+      groups.merge(
+          cause.id(),
+          FindingGroup.create(
+              cause.createFinding(recorded.formatSeed(schedule), outcome), 0, profile),
+          FindingGroup::mergeGroup);
+    }
+  }
+
+  private <T> T callWatched(Supplier<T> run) {
+    return WatchedTask.callWatched("the rerun of " + file.id(), run);
   }
 }

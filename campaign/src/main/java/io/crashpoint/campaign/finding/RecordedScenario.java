@@ -4,12 +4,10 @@ import io.crashpoint.campaign.library.Build;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.device.DiskState;
-import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Profile;
-import io.crashpoint.scenario.config.Strategy;
+import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
@@ -22,11 +20,12 @@ import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.recording.RunListener;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * The scenario of a finding file on one build. Its addressed faults move from the profile to the
- * schedule, where they can be replaced and shrunk.
+ * The scenario of a finding file on one build. Its seed and addressed faults move from the profile
+ * to the schedule, where they can be replaced and shrunk.
  */
 final class RecordedScenario {
   private static final int MAX_LOSS_COUNT = 6;
@@ -52,8 +51,8 @@ final class RecordedScenario {
 
   private final Build build;
   private final CampaignConfig finding;
-  private final Campaign campaign;
-  private final RunExecutor executor;
+  private final CampaignConfig config;
+  private final ScenarioFactory factory;
   private final Schedule schedule;
 
   /** Throws {@link IllegalArgumentException} if {@code finding} does not suit {@code build}. */
@@ -61,21 +60,21 @@ final class RecordedScenario {
     this.build = build;
     this.finding = finding;
     Profile profile = finding.profiles().get(0);
-    campaign =
-        build.createCampaign(
-            finding
-                .withProfile(profile.withoutFaults(profileName))
-                .withOption(Option.STRATEGY, Strategy.RANDOM));
-    executor = new RunExecutor(campaign, build.target());
-    schedule = Schedule.createFresh(0, finding.getLong(Option.SEED)).withFaults(profile.faults());
+    config = finding.withProfile(profile.withoutFaultsAndSeed(profileName));
+    factory = build.createFactory(config);
+    schedule =
+        Schedule.createFresh(
+                0, Objects.requireNonNullElse(profile.scenarioSeed(), finding.getLong(Option.SEED)))
+            .withFaults(profile.faults());
   }
 
-  Campaign getCampaign() {
-    return campaign;
+  /** Returns the configuration to which the schedules belong. */
+  CampaignConfig getConfig() {
+    return config;
   }
 
-  RunExecutor getExecutor() {
-    return executor;
+  String formatSeed(Schedule changed) {
+    return factory.formatSeed(changed);
   }
 
   Schedule getSchedule() {
@@ -83,7 +82,7 @@ final class RecordedScenario {
   }
 
   Scenario createScenario(Schedule changed) {
-    return executor.getScenarioFactory().createScenario(changed);
+    return factory.createScenario(changed);
   }
 
   /**

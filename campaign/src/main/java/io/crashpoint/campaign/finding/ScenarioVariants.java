@@ -2,14 +2,22 @@ package io.crashpoint.campaign.finding;
 
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.IoFault;
+import io.crashpoint.explorer.WatchedTask;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.recording.RunStatistics;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -21,15 +29,62 @@ final class ScenarioVariants {
   /** Calls that change the disk, on each side of the drawn one. */
   private static final int MAX_SHIFT = 8;
 
+  private static final int MIN_VARIANT_COUNT = 16;
+
+  /** Events, plus one for every 500 snapshot bytes, that a variant may execute on average. */
+  private static final long MEAN_WORK = 10_000;
+
+  private final int maxVariantCount;
   private final RecordedScenario recorded;
   private final RandomStream random = new RandomStream(0, "variants", 0);
 
-  ScenarioVariants(RecordedScenario recorded) {
+  private int variantCount;
+  private int passedCount;
+  private long work;
+
+  ScenarioVariants(RecordedScenario recorded, int maxVariantCount) {
     this.recorded = recorded;
+    this.maxVariantCount = maxVariantCount;
+  }
+
+  /** Runs variants until one satisfies {@code condition}, and returns whether one does. */
+  boolean runUntil(BiPredicate<Schedule, RunOutcome> condition) {
+    while (variantCount
+        < (work < MEAN_WORK * maxVariantCount ? maxVariantCount : MIN_VARIANT_COUNT)) {
+      Schedule schedule = runWatched(this::drawVariant);
+      Scenario variant = recorded.createScenario(schedule);
+      RunOutcome outcome = runWatched(() -> recorded.runScenario(variant));
+      variantCount++;
+      if (runWatched(() -> condition.test(schedule, outcome))) {
+        return true;
+      }
+      passedCount += outcome.verdict() == Verdict.PASS ? 1 : 0;
+      work += (variant.faults().size() + 1) * measureWork(variant, outcome.statistics());
+    }
+    return false;
+  }
+
+  int getVariantCount() {
+    return variantCount;
+  }
+
+  int getPassedCount() {
+    return passedCount;
+  }
+
+  private static <T> T runWatched(Supplier<T> run) {
+    return WatchedTask.callWatched("a variant of a finding's scenario", run);
+  }
+
+  private static long measureWork(Scenario scenario, RunStatistics statistics) {
+    return statistics.getEventCount()
+        + (statistics.getSavedSnapshotCount() + statistics.getRestoreCount())
+            * scenario.settings().getLong(Setting.SNAPSHOT_BYTES)
+            / 500;
   }
 
   /** Runs once for each fault, because a fault changes the calls that follow it. */
-  Scenario drawVariant() {
+  private Schedule drawVariant() {
     Scenario original = recorded.createScenario(recorded.getSchedule());
     long seed =
         !original.faults().isEmpty() && random.drawPercent(30)
@@ -45,7 +100,7 @@ final class ScenarioVariants {
               .toList();
       faults.add(points.isEmpty() ? fault : drawFault(points, fault));
     }
-    return original.withSeedAndFaults(seed, faults);
+    return Schedule.createFresh(0, seed).withFaults(faults);
   }
 
   private Fault drawFault(List<RecordedScenario.Point> points, Fault fault) {

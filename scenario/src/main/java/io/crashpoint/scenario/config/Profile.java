@@ -53,10 +53,12 @@ public record Profile(
     return choices.getChoices(setting, steps == null ? defaults : Setting.Defaults.SIMPLEST);
   }
 
-  /** Returns this profile under {@code otherName}, without its addressed faults. */
-  public Profile withoutFaults(String otherName) {
+  /**
+   * Returns this profile under {@code otherName}, without its addressed faults and scenario seed.
+   */
+  public Profile withoutFaultsAndSeed(String otherName) {
     return new Profile(
-        otherName, weight, choices, libraryChoices, steps, script, List.of(), masks, scenarioSeed);
+        otherName, weight, choices, libraryChoices, steps, script, List.of(), masks, null);
   }
 
   /** Returns whether each seed has its own steps, and no addressed fault depends on them. */

@@ -125,7 +125,7 @@ final class ProfileReader {
     }
     if (!masks.isEmpty() && (steps == null || scenarioSeed == null)) {
       throw source.createError(
-          "masks belong to one scenario, so they need steps and scenario_seed; to search past a known bug, list its finding under muted");
+          "masks belong to one scenario, so they need steps and scenario_seed; a campaign masks its frequent findings by itself");
     }
     StepReader reader =
         new StepReader(

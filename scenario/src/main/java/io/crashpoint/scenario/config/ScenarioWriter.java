@@ -64,6 +64,9 @@ public final class ScenarioWriter {
           .faults()
           .forEach(fault -> text.append("  - ").append(formatFault(fault)).append('\n'));
     }
+    if (!finding.isEmpty()) {
+      text.append(ConfigReader.END_KEY).append(": true\n");
+    }
     return text.toString();
   }
 

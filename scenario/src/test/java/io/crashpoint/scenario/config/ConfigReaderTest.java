@@ -106,4 +106,13 @@ class ConfigReaderTest {
     assertThat(ConfigReader.parse("finding.yaml", text).finding())
         .containsEntry("message", message);
   }
+
+  @Test
+  void rejectsAFindingFileThatEndsBeforeItsFaults() {
+    String text = "finding: {id: a, signature: b}\nsteps: [elect]\n";
+    assertThatThrownBy(() -> ConfigReader.parse("cut.yaml", text))
+        .hasMessageContaining("truncated");
+    assertThat(ConfigReader.parse("whole.yaml", text + "end_of_finding: true").isSingleScenario())
+        .isTrue();
+  }
 }

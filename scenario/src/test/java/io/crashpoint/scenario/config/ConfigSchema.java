@@ -26,6 +26,7 @@ final class ConfigSchema {
           "version": {"const": 1},
           "target": {"type": "string"},
           "finding": {"type": "object"},
+          "end_of_finding": {"const": true},
           "profiles": {"type": "array", "minItems": 1, "items": {"$ref": "#/$defs/profile", "unevaluatedProperties": false}},
           "include": {"$ref": "#/$defs/paths"},
           "saved_findings": {"$ref": "#/$defs/paths"},

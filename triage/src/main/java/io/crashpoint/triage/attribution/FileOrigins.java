@@ -6,6 +6,7 @@ import io.crashpoint.disk.StorageCall;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -19,17 +20,25 @@ final class FileOrigins {
   private static final String SYNCED_PREFIX = "//";
 
   /** Each checkpoint retains a copy of {@code firstWrites}, so it must not grow with the run. */
-  static final int MAX_SYNCED_PATH_COUNT = 128;
+  static final int MAX_SETTLED_KEY_COUNT = 128;
 
-  private final ArrayDeque<String> syncedPaths = new ArrayDeque<>();
-  private final Map<String, NodeAction> creations = new HashMap<>();
+  /** A livelock makes millions of calls, so each other map keeps only its newest entries. */
+  private static final int MAX_ENTRY_COUNT = 20_000;
+
+  /**
+   * The keys of {@code firstWrites} whose file has been synced, deleted or replaced, oldest first.
+   */
+  private final ArrayDeque<String> settledKeys = new ArrayDeque<>();
+
+  private final ArrayDeque<StorageCall> operationOrder = new ArrayDeque<>();
+  private final Map<String, NodeAction> creations = new LinkedHashMap<>();
   private final IdentityHashMap<StorageCall, NodeAction> creationsByRename =
       new IdentityHashMap<>();
   private final IdentityHashMap<StorageCall, NodeAction> operations = new IdentityHashMap<>();
   private Map<String, NodeAction> firstWrites = Map.of();
 
   /** The last value that {@code firstWrites} had for each path. */
-  private final Map<String, NodeAction> earlierWrites = new HashMap<>();
+  private final Map<String, NodeAction> earlierWrites = new LinkedHashMap<>();
 
   /** {@code earlierWrites} at a rollback, whose disk copy may hold them unsynced. */
   private Map<String, NodeAction> restoredWrites = Map.of();
@@ -47,10 +56,14 @@ final class FileOrigins {
         case RENAME -> trackRename(action, call);
         case CREATE, CREATE_DIRECTORY -> {
           setFirstWrite(call.path(), null);
-          creations.put(call.path(), action);
-          operations.put(call, action);
+          putBounded(creations, call.path(), action);
+          addOperation(call, action);
         }
-        default -> operations.put(call, action);
+        case DELETE -> {
+          addOperation(call, action);
+          settleKey(call.path());
+        }
+        default -> addOperation(call, action);
       }
     }
   }
@@ -58,18 +71,43 @@ final class FileOrigins {
   private void trackSync(String path) {
     setFirstWrite(SYNCED_PREFIX + path, firstWrites.get(path));
     setFirstWrite(path, null);
-    syncedPaths.remove(path);
-    syncedPaths.add(path);
-    if (syncedPaths.size() > MAX_SYNCED_PATH_COUNT) {
-      setFirstWrite(SYNCED_PREFIX + syncedPaths.remove(), null);
+    settleKey(SYNCED_PREFIX + path);
+  }
+
+  private void settleKey(String key) {
+    if (firstWrites.containsKey(key)) {
+      settledKeys.add(key);
+    }
+    if (settledKeys.size() > MAX_SETTLED_KEY_COUNT) {
+      setFirstWrite(settledKeys.element(), null);
+    }
+  }
+
+  private void addOperation(StorageCall call, NodeAction action) {
+    operations.put(call, action);
+    operationOrder.add(call);
+    if (operationOrder.size() > MAX_ENTRY_COUNT) {
+      StorageCall oldest = operationOrder.remove();
+      operations.remove(oldest);
+      creationsByRename.remove(oldest);
+    }
+  }
+
+  private static void putBounded(
+      Map<String, NodeAction> actionsByPath, String path, NodeAction action) {
+    actionsByPath.remove(path);
+    actionsByPath.put(path, action);
+    if (actionsByPath.size() > MAX_ENTRY_COUNT) {
+      actionsByPath.remove(actionsByPath.keySet().iterator().next());
     }
   }
 
   private void trackRename(NodeAction action, StorageCall call) {
     String targetPath = Objects.requireNonNull(call.targetPath());
-    operations.put(call, action);
+    addOperation(call, action);
     // The replaced file returns if the rename is lost.
     setFirstWrite(REPLACED_PREFIX + targetPath, firstWrites.get(targetPath));
+    settleKey(REPLACED_PREFIX + targetPath);
     setFirstWrite(targetPath, firstWrites.get(call.path()));
     setFirstWrite(call.path(), null);
     // A renamed directory takes its files along.
@@ -82,17 +120,18 @@ final class FileOrigins {
     }
     NodeAction creation = creations.remove(call.path());
     if (creation != null) {
-      creations.put(targetPath, creation);
+      putBounded(creations, targetPath, creation);
       creationsByRename.put(call, creation);
     }
   }
 
   /** Checkpoints share the map, so it is copied on write. */
   private void setFirstWrite(String path, @Nullable NodeAction write) {
+    settledKeys.remove(path);
     firstWrites = new HashMap<>(firstWrites);
     firstWrites.compute(path, (unused, previous) -> write);
     if (write != null) {
-      earlierWrites.put(path, write);
+      putBounded(earlierWrites, path, write);
     }
   }
 

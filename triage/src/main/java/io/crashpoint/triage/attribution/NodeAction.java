@@ -21,17 +21,6 @@ import org.jspecify.annotations.Nullable;
 /** A storage call or an event of one node, with the stack that made it. */
 final class NodeAction {
   private static final int CALL_SITE_CLASS_COUNT = 3;
-  private static final Set<Class<?>> TRANSITIONS =
-      Set.of(
-          Event.Recovered.class,
-          Event.LogTruncated.class,
-          Event.InstallStarted.class,
-          Event.InstallFinished.class,
-          Event.SnapshotSaved.class,
-          Event.ConfigurationChanged.class,
-          Event.BecameLeader.class,
-          Event.SteppedDown.class,
-          Event.VoteDurable.class);
 
   private final LoadedTarget target;
   private final String name;
@@ -93,11 +82,6 @@ final class NodeAction {
   /** Returns the name without its file role: one change at a known site repairs all its files. */
   String formatKey() {
     return call == null || listSite().isEmpty() ? name : ValueType.formatName(call.kind());
-  }
-
-  /** Returns whether this is an event that changes the node's role, vote, voters or history. */
-  boolean isTransition() {
-    return TRANSITIONS.contains(eventType);
   }
 
   @Nullable StorageCall getCall() {

@@ -26,7 +26,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -273,6 +272,7 @@ final class NodeHistory implements RunListener {
               request,
               origins.getFirstWrites(),
               crash));
+      dropOldCheckpoints();
     }
   }
 
@@ -309,12 +309,6 @@ final class NodeHistory implements RunListener {
         .filter(action -> action.isCall(CallKind.WRITE) && action.getRole().equals(role))
         .reduce((first, second) -> second)
         .orElse(null);
-  }
-
-  Optional<NodeAction> findLastTransition(long endEventIndex) {
-    return streamActions()
-        .filter(action -> action.isTransition() && action.getEventIndex() < endEventIndex)
-        .reduce((first, second) -> second);
   }
 
   /** Returns the actions of the checkpoints, oldest first. */

@@ -128,6 +128,7 @@ public final class SuspectRanker {
       ranker.scoreStorageCode();
     }
     return ranker.scores.entrySet().stream()
+        .filter(entry -> ranker.code.getMethod(entry.getKey()).hasLogic())
         .sorted(
             Map.Entry.<String, Double>comparingByValue()
                 .reversed()
