@@ -116,4 +116,36 @@ class LifecycleIT {
       return jars.findFirst().orElseThrow();
     }
   }
+
+  @Test
+  void damageThatATruncationMakesTheLastRecordIsNoViolation() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    launcher.writeFile(
+        "damage.yaml",
+        """
+        scenario_seed: 2
+        cluster: {voters: 3}
+        traffic: {clients: 1, read_percent: 0, delete_percent: 0, value_bytes: 5KB}
+        disk: {model: corrupt}
+        library: {segment_bytes: 65536}
+        steps:
+          - elect: A
+          - write: 1
+          - block: {from: [B, C], to: A}
+          - burst: {count: 1, nodes: A}
+          - wait: 20ms
+          - isolate: A
+          - burst: {count: 1, nodes: A}
+          - wait: 20ms
+          - damage_disk: A
+          - elect: B
+          - heal: all
+          - catch_up: A
+          - settle
+        addressed_faults:
+          - {node: A, phase: follower, role: "log/N.log", call: data-sync, kind: process-kill}
+        """);
+
+    launcher.runCommand("replay", "damage.yaml").assertStatus(0);
+  }
 }

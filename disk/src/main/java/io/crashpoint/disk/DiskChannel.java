@@ -1,6 +1,9 @@
 package io.crashpoint.disk;
 
 import java.io.IOException;
+import java.nio.channels.AsynchronousFileChannel;
+import java.nio.channels.FileChannel;
+import java.util.concurrent.Executor;
 
 /** Implemented by every file channel of a simulated disk. */
 public interface DiskChannel {
@@ -9,4 +12,13 @@ public interface DiskChannel {
 
   /** Extends the file to {@code size} by a hole, as {@code ftruncate} does. */
   void extendTo(long size) throws IOException;
+
+  /** Makes this channel ignore interrupts, as the JDK's file streams do. */
+  FileChannel disableInterrupts();
+
+  /** Returns an interruptible channel of the same descriptor. Closing either closes both. */
+  FileChannel getInterruptibleChannel();
+
+  /** Returns a channel that makes the calls of this one on {@code executor}. */
+  AsynchronousFileChannel toAsynchronousChannel(Executor executor);
 }

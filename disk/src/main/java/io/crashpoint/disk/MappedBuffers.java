@@ -25,4 +25,9 @@ public interface MappedBuffers {
 
   /** Ends a mapping; returns whether {@code buffer} was one. */
   boolean unmapBuffer(ByteBuffer buffer);
+
+  /** Returns false if no store into any buffer can change a file. */
+  boolean canHoldStores();
+
+  boolean isMapped(ByteBuffer buffer);
 }

@@ -13,7 +13,6 @@ import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.disk.device.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -211,7 +210,6 @@ class SimulatedDiskTest {
     calls.put("DosFileAttributes", () -> Files.readAttributes(file, DosFileAttributes.class));
     calls.put("unix:mode", () -> Files.getAttribute(file, "unix:mode"));
 
-    calls.put("AsynchronousFileChannel", () -> AsynchronousFileChannel.open(file));
     calls.put("newWatchService", () -> file.getFileSystem().newWatchService());
 
     calls.forEach(

@@ -2,7 +2,6 @@ package io.crashpoint.sandbox.concurrent;
 
 import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.Replaces;
-import java.io.File;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.RuntimeMXBean;
@@ -21,7 +20,7 @@ import javax.management.MBeanServer;
 /** Replaces the queries of memory, disk space, network and management beans with constants. */
 public final class MachineCalls {
   private static final long HEAP_BYTES = 1L << 30;
-  private static final long DISK_BYTES = 1L << 40;
+
   private static final String OCTET = "(25[0-5]|2[0-4][0-9]|1?[0-9]?[0-9])";
   private static final Pattern LITERAL_ADDRESS =
       Pattern.compile("(" + OCTET + "\\.){3}" + OCTET + "|\\p{XDigit}*:[:\\p{XDigit}]*");
@@ -41,21 +40,6 @@ public final class MachineCalls {
   @Replaces(Runtime.class)
   public static long freeMemory(Runtime runtime) {
     return HEAP_BYTES / 2;
-  }
-
-  @Replaces(File.class)
-  public static long getTotalSpace(File file) {
-    return DISK_BYTES;
-  }
-
-  @Replaces(File.class)
-  public static long getFreeSpace(File file) {
-    return DISK_BYTES;
-  }
-
-  @Replaces(File.class)
-  public static long getUsableSpace(File file) {
-    return DISK_BYTES;
   }
 
   @Replaces(InetAddress.class)

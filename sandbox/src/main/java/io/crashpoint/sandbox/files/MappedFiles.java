@@ -20,7 +20,7 @@ public final class MappedFiles {
 
   private MappedFiles() {}
 
-  private static MappedBuffers getMappedBuffers() {
+  static MappedBuffers getMappedBuffers() {
     return ((DiskFileSystem) PathCalls.getDefault()).getMappedBuffers();
   }
 
@@ -49,7 +49,9 @@ public final class MappedFiles {
     try {
       getMappedBuffers().forceRange(buffer, index, length);
     } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+      throw new UncheckedIOException(
+          new IOException(
+              exception.getMessage() + " (msync with parameter MS_SYNC failed)", exception));
     }
     return buffer;
   }

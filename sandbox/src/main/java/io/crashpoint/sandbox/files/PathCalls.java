@@ -10,6 +10,7 @@ import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.runtime.RunState;
 import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.threads.ThreadScheduler;
 import io.crashpoint.target.NodeEnvironment;
 import java.io.File;
 import java.io.FileNotFoundException;
@@ -61,6 +62,11 @@ public final class PathCalls {
     return environment == null
         ? FORWARDING_FILE_SYSTEM
         : environment.getDataDirectory().getFileSystem();
+  }
+
+  public static boolean isCallerInterrupted() {
+    ThreadScheduler scheduler = ThreadScheduler.findCurrent();
+    return scheduler != null && scheduler.getCurrentThread().isInterrupted();
   }
 
   @Replaces(Paths.class)

@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.files;
 
+import io.crashpoint.disk.DiskChannel;
 import io.crashpoint.sandbox.runtime.Escapes;
 import java.io.FileDescriptor;
 import java.io.IOException;
@@ -30,7 +31,7 @@ public final class SimulatedFileDescriptor {
   }
 
   SimulatedFileDescriptor(FileChannel channel) {
-    this(channel, null);
+    this(((DiskChannel) channel).disableInterrupts(), null);
   }
 
   private SimulatedFileDescriptor(
@@ -57,7 +58,7 @@ public final class SimulatedFileDescriptor {
     if (channel == null) {
       throw Escapes.blockEscape("a channel of a descriptor that is not a file; use its stream");
     }
-    return channel;
+    return ((DiskChannel) channel).getInterruptibleChannel();
   }
 
   FileChannel requireChannel() throws IOException {

@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.files;
 
+import io.crashpoint.disk.DiskChannel;
 import io.crashpoint.sandbox.runtime.Replaces;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -7,6 +8,8 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.SeekableByteChannel;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -25,6 +28,9 @@ public final class StreamCalls {
   @Replaces(Files.class)
   public static byte[] readAllBytes(Path path) throws IOException {
     try (SeekableByteChannel channel = Files.newByteChannel(path)) {
+      if (channel instanceof DiskChannel file) {
+        file.disableInterrupts();
+      }
       long size = channel.size();
       if (size > Integer.MAX_VALUE) {
         throw new OutOfMemoryError("Required array size too large");
@@ -38,6 +44,16 @@ public final class StreamCalls {
           ? Arrays.copyOf(content.array(), content.position())
           : content.array();
     }
+  }
+
+  @Replaces(Files.class)
+  public static String readString(Path path) throws IOException {
+    return readString(path, StandardCharsets.UTF_8);
+  }
+
+  @Replaces(Files.class)
+  public static String readString(Path path, Charset charset) throws IOException {
+    return charset.newDecoder().decode(ByteBuffer.wrap(readAllBytes(path))).toString();
   }
 
   @Replaces(InputStream.class)

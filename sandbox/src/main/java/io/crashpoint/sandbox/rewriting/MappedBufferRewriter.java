@@ -6,7 +6,10 @@ import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.MethodInsnNode;
 
-/** Reports to {@link MappedFiles} each call that may store into, sync or unmap a mapped buffer. */
+/**
+ * Reports to {@link MappedFiles} each call that may store into, sync or unmap a mapped buffer, and
+ * applies {@link ChannelCallRewrites}.
+ */
 final class MappedBufferRewriter extends CallInstrumenter {
   private static final String BUFFER_ARGUMENT = "(Ljava/nio/Buffer;)V";
 
@@ -16,20 +19,26 @@ final class MappedBufferRewriter extends CallInstrumenter {
 
   @Override
   boolean instrumentsCall(MethodInsnNode call) {
-    return switch (call.owner) {
-      case "sun/misc/Unsafe" -> call.name.equals("invokeCleaner");
-      case "java/lang/reflect/Method" -> call.name.equals("invoke");
-      case "java/lang/invoke/MethodHandles$Lookup" ->
-          call.name.equals("findVirtual") || call.name.equals("unreflect");
-      default ->
-          call.owner.startsWith("java/nio/")
-              && call.owner.endsWith("Buffer")
-              && call.name.matches("put\\w*|compact|force");
-    };
+    return ChannelCallRewrites.findRewrite(call) != null
+        || switch (call.owner) {
+          case "sun/misc/Unsafe" -> call.name.equals("invokeCleaner");
+          case "java/lang/reflect/Method" -> call.name.equals("invoke");
+          case "java/lang/invoke/MethodHandles$Lookup" ->
+              call.name.equals("findVirtual") || call.name.equals("unreflect");
+          default ->
+              call.owner.startsWith("java/nio/")
+                  && call.owner.endsWith("Buffer")
+                  && call.name.matches("put\\w*|compact|force");
+        };
   }
 
   @Override
   void emitCall(MethodInsnNode call, MethodVisitor next, int freeSlot) {
+    ChannelCallRewrites.Rewrite rewrite = ChannelCallRewrites.findRewrite(call);
+    if (rewrite != null) {
+      rewrite.emitCall(call, next, freeSlot);
+      return;
+    }
     switch (call.name) {
       case "force" -> emitHook(next, "force", CallRewriter.prependReceiver(call.owner, call.desc));
       case "invokeCleaner" -> {

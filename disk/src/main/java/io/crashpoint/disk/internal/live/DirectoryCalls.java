@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,10 @@ public final class DirectoryCalls {
   public DirectoryCalls(Volume volume) {
     this.volume = volume;
     gate = volume.getGate();
+  }
+
+  public Executor getDefaultExecutor() {
+    return volume.defaultExecutor;
   }
 
   public MappedBuffers getMappedBuffers() {

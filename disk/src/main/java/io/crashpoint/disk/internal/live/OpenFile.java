@@ -24,6 +24,10 @@ public final class OpenFile {
   private final CallGate gate;
   private final Inode inode;
   private boolean isDirect;
+  private boolean isClosed;
+
+  /** The file offset of the descriptor. */
+  public long position;
 
   OpenFile(Volume volume, Inode inode) {
     this.volume = volume;
@@ -39,6 +43,10 @@ public final class OpenFile {
   /** Makes reads and writes transfer whole blocks, as {@code O_DIRECT} does. */
   public void enableDirectIo() {
     isDirect = true;
+  }
+
+  public boolean isCallerInterrupted() {
+    return volume.interruptStatus.getAsBoolean();
   }
 
   public CallGate getGate() {
@@ -168,7 +176,7 @@ public final class OpenFile {
 
   /** Maps a range that the file covers. A private mapping is a copy that nothing updates. */
   public ByteBuffer mapRange(FileChannel.MapMode mode, long offset, int size) throws IOException {
-    ByteBuffer memory = ByteBuffer.allocateDirect(size);
+    ByteBuffer memory = MappingTable.allocateMemory(inode, mode, offset, size);
     if (size > 0) {
       readRange(offset, new ByteBuffer[] {memory.duplicate()}, size);
     }
@@ -237,7 +245,8 @@ public final class OpenFile {
   }
 
   public void closeFile() {
-    if (!gate.isFenced()) {
+    if (!isClosed && !gate.isFenced()) {
+      isClosed = true;
       inode.openCount--;
       if (!inode.hasName()) {
         volume.removeUnusedInodes();

@@ -73,8 +73,7 @@ final class SimulatedFileStore extends FileStore {
     return switch (attribute) {
       case "totalSpace" -> getTotalSpace();
       case "usableSpace", "unallocatedSpace" -> getUsableSpace();
-      default ->
-          throw Unsupported.createException("FileStore.getAttribute with '" + attribute + "'");
+      default -> throw new UnsupportedOperationException("'" + attribute + "' not recognized");
     };
   }
 

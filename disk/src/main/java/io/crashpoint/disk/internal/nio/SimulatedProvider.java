@@ -10,9 +10,11 @@ import io.crashpoint.disk.internal.live.Location;
 import io.crashpoint.disk.internal.state.Attributes;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.AccessDeniedException;
@@ -30,6 +32,7 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.ProviderMismatchException;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.FileAttributeView;
@@ -41,6 +44,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.spi.FileSystemProvider;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -91,7 +95,7 @@ public final class SimulatedProvider extends FileSystemProvider {
   }
 
   @Override
-  public FileChannel newFileChannel(
+  public SimulatedChannel newFileChannel(
       Path path, Set<? extends OpenOption> options, FileAttribute<?>... attributes)
       throws IOException {
 
@@ -112,7 +116,22 @@ public final class SimulatedProvider extends FileSystemProvider {
     if (Arrays.asList(options).contains(WRITE) || Arrays.asList(options).contains(APPEND)) {
       throw Unsupported.createException("WRITE or APPEND on an input stream");
     }
-    return new ChannelInputStream(FileChannel.open(path, options));
+    return new ChannelInputStream(
+        ((SimulatedChannel) FileChannel.open(path, options)).disableInterrupts());
+  }
+
+  @Override
+  public OutputStream newOutputStream(Path path, OpenOption... options) throws IOException {
+    Set<OpenOption> optionSet =
+        new HashSet<>(
+            options.length == 0
+                ? List.of(StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING)
+                : Arrays.asList(options));
+    if (optionSet.contains(StandardOpenOption.READ)) {
+      throw new IllegalArgumentException("READ not allowed");
+    }
+    optionSet.add(WRITE);
+    return Channels.newOutputStream(newFileChannel(path, optionSet).disableInterrupts());
   }
 
   @Override
@@ -178,8 +197,9 @@ public final class SimulatedProvider extends FileSystemProvider {
 
   /** As in the JDK, a copy that fails deletes its incomplete target. */
   private void copyFile(Path source, Path target, FileAttribute<?> permissions) throws IOException {
-    try (FileChannel input = FileChannel.open(source);
-        FileChannel output = newFileChannel(target, Set.of(WRITE, CREATE_NEW), permissions)) {
+    try (FileChannel input = newFileChannel(source, Set.of()).disableInterrupts();
+        FileChannel output =
+            newFileChannel(target, Set.of(WRITE, CREATE_NEW), permissions).disableInterrupts()) {
       try {
         long size = input.size();
         ByteBuffer buffer =
@@ -350,8 +370,10 @@ public final class SimulatedProvider extends FileSystemProvider {
       Path path,
       Set<? extends OpenOption> options,
       @Nullable ExecutorService executor,
-      FileAttribute<?>... attributes) {
-    throw Unsupported.createException("AsynchronousFileChannel.open");
+      FileAttribute<?>... attributes)
+      throws IOException {
+    return newFileChannel(path, options, attributes)
+        .toAsynchronousChannel(executor == null ? getCalls(path).getDefaultExecutor() : executor);
   }
 
   @Override
