@@ -4,21 +4,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.tree.ClassNode;
 
 /** Finds the class that declares a called method, from class files and without loading them. */
 final class ClassHierarchy {
-  private final Function<String, @Nullable ClassReader> classFiles;
+  private final ClassFiles classFiles;
   private final Map<String, Optional<Declaration>> declarations = new ConcurrentHashMap<>();
 
   private record Declaration(String superName, Set<String> methods) {}
 
-  /** {@code classFiles} maps an internal name to a class of the target, and any other to null. */
-  ClassHierarchy(Function<String, @Nullable ClassReader> classFiles) {
+  ClassHierarchy(ClassFiles classFiles) {
     this.classFiles = classFiles;
   }
 
@@ -27,19 +24,26 @@ final class ClassHierarchy {
    * belong to the target.
    */
   String findDeclaringClass(String owner, String name, String descriptor) {
-    return declarations
-        .computeIfAbsent(owner, this::readDeclaration)
+    return findDeclaration(owner)
         .filter(declaration -> !declaration.methods.contains(name + descriptor))
         .map(declaration -> findDeclaringClass(declaration.superName, name, descriptor))
         .orElse(owner);
   }
 
   boolean isTargetClass(String internalName) {
-    return declarations.computeIfAbsent(internalName, this::readDeclaration).isPresent();
+    return findDeclaration(internalName).isPresent();
+  }
+
+  private Optional<Declaration> findDeclaration(String internalName) {
+    if (internalName.startsWith("java/")) {
+      return Optional.empty();
+    }
+    classFiles.recordLookup(internalName);
+    return declarations.computeIfAbsent(internalName, this::readDeclaration);
   }
 
   private Optional<Declaration> readDeclaration(String internalName) {
-    ClassReader reader = classFiles.apply(internalName);
+    ClassReader reader = classFiles.readClass(internalName);
     if (reader == null) {
       return Optional.empty();
     }

@@ -6,4 +6,7 @@ public interface TargetLoader {
    * Returns the binary name of the class that stands for {@code className} in a threaded target.
    */
   String mapClassName(String className);
+
+  /** Returns the next number, counted from 1, for the static fields of an isolated class. */
+  int allocateFieldsIndex();
 }

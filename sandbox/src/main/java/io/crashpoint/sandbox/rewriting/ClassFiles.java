@@ -1,0 +1,16 @@
+package io.crashpoint.sandbox.rewriting;
+
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+
+/** The classes of one target, as the rewriters see them. */
+public interface ClassFiles {
+  /** Returns the class with {@code internalName}, or null if it does not belong to the target. */
+  @Nullable ClassReader readClass(String internalName);
+
+  /** Returns the origin of the class with the binary name {@code className}. */
+  ClassOrigin getOrigin(String className);
+
+  /** Notes that the class that this thread is rewriting depends on {@code internalName}. */
+  void recordLookup(String internalName);
+}
