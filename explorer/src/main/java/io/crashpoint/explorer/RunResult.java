@@ -56,7 +56,14 @@ public record RunResult(
               ? List.of()
               : List.of(
                   new RunFinding(
-                      findingId, findingId, findingId, violation, seed, traceDigest, eventCount));
+                      findingId,
+                      findingId,
+                      findingId,
+                      violation,
+                      seed,
+                      traceDigest,
+                      eventCount,
+                      List.of()));
     }
     feedback = Objects.requireNonNullElse(feedback, RunFeedback.NONE);
   }

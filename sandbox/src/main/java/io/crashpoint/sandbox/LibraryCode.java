@@ -36,15 +36,17 @@ public final class LibraryCode {
    * @param references the methods and fields that it uses, as "Class.member"
    * @param hasLogic false if the compiler has generated it, or if it only moves values between its
    *     parameters and fields, as an accessor or a plain constructor does
+   * @param isStatic whether all of its overloads are static
    */
-  public record Method(Set<String> references, boolean hasLogic) {
-    private static final Method ABSENT = new Method(Set.of(), true);
+  public record Method(Set<String> references, boolean hasLogic, boolean isStatic) {
+    private static final Method ABSENT = new Method(Set.of(), true, false);
 
     private Method addMethod(Method other) {
       return new Method(
           Stream.concat(references.stream(), other.references.stream())
               .collect(Collectors.toUnmodifiableSet()),
-          hasLogic || other.hasLogic);
+          hasLogic || other.hasLogic,
+          isStatic && other.isStatic);
     }
   }
 
@@ -98,7 +100,8 @@ public final class LibraryCode {
             .filter(Objects::nonNull)
             .map(String::intern)
             .collect(Collectors.toUnmodifiableSet()),
-        !generated && !instructions.stream().allMatch(LibraryCode::isDataMovement));
+        !generated && !instructions.stream().allMatch(LibraryCode::isDataMovement),
+        (method.access & Opcodes.ACC_STATIC) != 0);
   }
 
   private static boolean isDataMovement(AbstractInsnNode instruction) {

@@ -26,7 +26,21 @@ public record Mask(Kind kind, long key) {
     /** Kills one node's process before its tasks of one instant. */
     KILL_NODE,
     /** From one storage call on, no mask changes the faults of its node. */
-    UNMASK_NODE
+    UNMASK_NODE,
+    /** No call on the files with one role fails. */
+    SKIP_FILE_ERRORS,
+    /** No node crashes before one kind of call on the files with one role. */
+    SKIP_FILE_CRASHES
+  }
+
+  public static Mask createSkippedFileErrors(String role) {
+    return createHashed(Kind.SKIP_FILE_ERRORS, role.chars().asLongStream());
+  }
+
+  public static Mask createSkippedFileCrashes(CallAddress address) {
+    return createHashed(
+        Kind.SKIP_FILE_CRASHES,
+        LongStream.of(CallAddress.hashRole(address.role()), address.call().ordinal()));
   }
 
   public static Mask createSkippedFault(CallAddress address) {

@@ -17,6 +17,7 @@ import io.crashpoint.triage.finding.Cause;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -45,6 +46,7 @@ public final class Attributor {
   private final List<Checkpoint> checkpoints;
   private final CrashTrials trials;
   private final ErrorTrials errorTrials;
+  private final Set<Mask> masks = new LinkedHashSet<>();
 
   /** Replays {@code scenario}, and records the node of {@code violation} up to that event. */
   private Attributor(LoadedTarget target, Scenario scenario, Violation violation) {
@@ -121,11 +123,10 @@ public final class Attributor {
       }
       NodeAction ioError = history.getIoError();
       if (ioError != null) {
-        return List.of(
-            createBuilder().createRecoveryError(errorTrials.findRecoveryError(ioError), symptom));
+        return List.of(createBuilder().createRecoveryError(errorTrials.findRecoveryError(ioError)));
       }
     }
-    return List.of(createBuilder().createProtocolCause(symptom));
+    return List.of(createBuilder().createProtocolCause());
   }
 
   private List<Cause> explainCrash(int crashIndex, FaultEffect crash) {
@@ -145,11 +146,12 @@ public final class Attributor {
         kept.add(index, effect);
       }
     }
+    kept.forEach(effect -> masks.add(Mask.createSyncedFiles(trials.getRole(effect))));
     Set<String> sites = new HashSet<>();
     List<Cause> causes = new ArrayList<>();
     for (LostEffect effect : kept) {
       NodeAction origin = history.getOrigins().findOrigin(checkpoint, effect);
-      if (sites.add(origin == null ? "" : origin.getName() + origin.formatSite())) {
+      if (sites.add(origin == null ? "" : origin.formatKey())) {
         causes.addAll(explainLoss(crashIndex, crash, effect, origin));
       }
     }
@@ -197,7 +199,11 @@ public final class Attributor {
       }
       Symptom firstSymptom = trials.findPowerLossSymptom(first, crash);
       if (firstSymptom != null && trials.findPowerLossSymptom(previous, crash) == null) {
-        return explainWindowStart(first, origin, firstSymptom);
+        // The loss of an earlier effect may be what fails here, as when two deletions are
+        // reordered.
+        return start < crashIndex && effect.operation() != null
+            ? explainCrash(start, trials.findPowerLoss(first, crash, firstSymptom).orElseThrow())
+            : explainWindowStart(first, origin, firstSymptom);
       }
     }
     return List.of(
@@ -232,7 +238,10 @@ public final class Attributor {
     NodeAction action = first.action();
     Symptom firstSymptom = trials.findSymptom(first, CrashTrials.KILL, List.of());
     if (start == 0 || action == null || firstSymptom == null) {
-      return List.of(createBuilder().createProtocolCause(symptom));
+      return List.of(createBuilder().createProtocolCause());
+    }
+    if (masks.isEmpty() && history.getCrashedCall() != null) {
+      masks.add(Mask.createSkippedFileCrashes(history.getCrashedCall()));
     }
     StorageCall call = action.getCall();
     if (call != null
@@ -275,7 +284,10 @@ public final class Attributor {
     NodeAction error =
         errorTrials.findWindowError(
             first, action, firstSymptom, !trials.isViolated(first, CrashTrials.KILL));
-    return List.of(createBuilder().createWindow(first, action, firstSymptom, error));
+    return List.of(
+        error == null
+            ? createBuilder().createWindow(first, action, firstSymptom)
+            : createBuilder().createErrorWindow(error, action, firstSymptom));
   }
 
   /**
@@ -332,6 +344,6 @@ public final class Attributor {
   }
 
   private CauseBuilder createBuilder() {
-    return new CauseBuilder(history);
+    return new CauseBuilder(history, symptom, masks);
   }
 }

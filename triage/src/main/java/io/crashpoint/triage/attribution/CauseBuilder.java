@@ -3,24 +3,30 @@ package io.crashpoint.triage.attribution;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.LostEffect;
 import io.crashpoint.model.Rule;
+import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.triage.finding.Cause;
-import io.crashpoint.triage.finding.CodeLocation;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Formats the summary and the signature of one cause. */
+/**
+ * Formats the signature, title and summary of one cause. journal/signatures.md compares finer and
+ * coarser signatures.
+ */
 final class CauseBuilder {
+  private static final String MISHANDLED_ERROR = "mishandled-error";
 
   private final NodeHistory history;
-
-  private final List<String> keyParts = new ArrayList<>();
-
+  private final Symptom observed;
+  private final List<Mask> masks;
   private final List<Cause.Stack> stacks = new ArrayList<>();
 
-  CauseBuilder(NodeHistory history) {
+  CauseBuilder(NodeHistory history, Symptom observed, Collection<Mask> masks) {
     this.history = history;
+    this.observed = observed;
+    this.masks = new ArrayList<>(masks);
   }
 
   /**
@@ -38,13 +44,9 @@ final class CauseBuilder {
       boolean afterRestart) {
     CallKind callKind = effect.operation() == null ? CallKind.WRITE : effect.operation().kind();
     String kind = ValueType.formatName(callKind);
-    keyParts.add(
-        (origin == null ? kind + " of " + role : origin.formatKey())
-            + (afterRestart ? " before a restart" : ""));
     if (origin != null) {
-      addCall("unsynced", origin);
+      addAction("unsynced", origin);
     }
-
     NodeAction lastWrite = reliance == null ? null : history.findLastWrite(role, reliance);
     if (callKind == CallKind.WRITE
         && lastWrite != null
@@ -55,86 +57,93 @@ final class CauseBuilder {
     if (reliance != null) {
       stacks.add(reliance.createStack("relies on it", Cause.StackKind.RELIANCE));
     }
-    String sync =
-        callKind == CallKind.WRITE || callKind == CallKind.TRUNCATE
-            ? "a sync of the file"
-            : "a directory sync";
+    String call = origin == null ? kind + " of " + role : origin.formatKey();
+    boolean isFileSync = callKind == CallKind.WRITE || callKind == CallKind.TRUNCATE;
+    String sync = isFileSync ? "a sync of the file" : "a directory sync";
     return createCause(
-            "unsynced-" + kind,
-            "A power loss can undo the %s of %s%s, which is not synced before %s%s."
-                .formatted(
-                    kind,
-                    role,
-                    origin == null ? " by formatting or through a mapping" : "",
-                    reliance == null ? "the node relies on it" : "the " + reliance.getName(),
-                    afterRestart ? " that follows a restart" : ""),
-            afterRestart ? sync + " in the recovery" : sync + " after this " + kind)
-        .withUnsyncedRole(role);
+        Cause.MISSING_SYNC_PREFIX + call + (afterRestart ? ", used after a restart" : ""),
+        (afterRestart
+                ? "Recovery does not sync an earlier "
+                : isFileSync ? "Missing fsync after the " : "Missing directory fsync after the ")
+            + call,
+        "A power loss can undo the %s of %s%s, which is not synced before %s%s."
+            .formatted(
+                kind,
+                role,
+                origin == null ? " by formatting or through a mapping" : "",
+                reliance == null ? "the node relies on it" : "the " + reliance.getName(),
+                afterRestart ? " that follows a restart" : ""),
+        afterRestart ? sync + " in the recovery" : sync + " after this " + kind);
   }
 
-  /**
-   * A crash shows {@code symptom} from {@code start} on, and nothing at the checkpoint before.
-   *
-   * @param ioError the earlier failed call that the window needs, or null
-   */
-  Cause createWindow(
-      Checkpoint start, NodeAction action, Symptom symptom, @Nullable NodeAction ioError) {
-
-    if (ioError != null && history.isShortWrite(ioError) && !ioError.listSite().isEmpty()) {
-      return createShortWrite(ioError, symptom);
-    }
-    if (ioError != null) {
-      // One handler in a recovery often catches the errors of many calls, and then removes data.
-      boolean anyError =
-          ioError.isInRecovery()
-              && action.isCall(CallKind.DELETE, CallKind.TRUNCATE)
-              && !ioError.formatSite().equals(action.formatSite());
-      keyParts.add(anyError ? "error in recovery" : "error on " + ioError.getRole());
-      stacks.add(ioError.createStack("failed", Cause.StackKind.FAULT));
-
-      addAction("then", action);
-      return createCause(
-          Cause.MISHANDLED_ERROR,
-          "After the failed %s, the node goes on to the %s, from which on a crash breaks %s."
-              .formatted(ioError.getName(), action.getName(), getRuleId(symptom)),
-          "a crash before the " + action.getName());
-    }
+  /** A crash shows {@code symptom} from {@code start} on, and nothing at the checkpoint before. */
+  Cause createWindow(Checkpoint start, NodeAction action, Symptom symptom) {
     addAction("opens the window", action);
-    NodeAction request = start.request();
-    if (action.isCall(CallKind.DELETE, CallKind.TRUNCATE)) {
-      // What recovery makes of the missing data varies; who asked for its removal does not.
-      if (request != null) {
-        stacks.add(request.createStack("requested by", Cause.StackKind.ACTION));
-      }
-      if (request != null && request.getName().startsWith("install")) {
-        keyParts.add("during an install");
-      }
-    } else {
-      addSymptom(symptom);
+    String repair = "a crash before the " + action.getName();
+    if (action.getCall() == null) {
+      return createCause(
+          "false-claim by " + action.formatKey() + ": " + symptom.formatRule(),
+          "The disk does not back the " + action.formatKey(),
+          "The disk does not hold what the %s promises, so a crash after it breaks %s."
+              .formatted(action.getName(), getRuleId(symptom)),
+          repair);
     }
-    return action.getCall() == null
-        ? createCause(
-            "false-claim",
-            "The disk does not hold what the %s promises, so a crash after it breaks %s."
-                .formatted(action.getName(), getRuleId(symptom)),
-            "a crash before the " + action.getName())
-        : createCause(
-            "crash-window",
-            "A crash right after the %s leaves a disk whose recovery breaks %s."
-                .formatted(action.getName(), getRuleId(symptom)),
-            "a crash before the " + action.getName());
+    // What recovery makes of removed data varies from run to run.
+    boolean removesData = action.isCall(CallKind.DELETE, CallKind.TRUNCATE);
+    NodeAction request = start.request();
+    if (removesData && request != null) {
+      stacks.add(request.createStack("requested by", Cause.StackKind.ACTION));
+    }
+    return createCause(
+        "crash-window after "
+            + action.formatKey()
+            + (removesData ? "" : ": " + symptom.formatRule()),
+        "Unsafe crash point after the " + action.formatKey(),
+        "A crash right after the %s leaves a disk whose recovery breaks %s."
+            .formatted(action.getName(), getRuleId(symptom)),
+        repair);
+  }
+
+  /** Like {@link #createWindow}, for a window that only exists after {@code ioError}. */
+  Cause createErrorWindow(NodeAction ioError, NodeAction action, Symptom symptom) {
+    addError(ioError);
+    if (history.isShortWrite(ioError) && !ioError.listFrames().isEmpty()) {
+      // The method that ignores a byte count is the bug, whichever file it writes.
+      String method = ioError.listFrames().get(0).formatMethod();
+      return createCause(
+          MISHANDLED_ERROR + ": short write in " + method,
+          method + " ignores a short write",
+          "The rest of a short %s is never written, so a later recovery breaks %s."
+              .formatted(ioError.getName(), getRuleId(symptom)),
+          "a crash before the data is used");
+    }
+    // One handler in a recovery often catches the errors of many calls, and then removes data.
+    boolean anyError =
+        ioError.isInRecovery()
+            && action.isCall(CallKind.DELETE, CallKind.TRUNCATE)
+            && !ioError.formatSite().equals(action.formatSite());
+    String source = anyError ? " in recovery" : " on " + ioError.getRole();
+    addAction("then", action);
+    return createCause(
+        MISHANDLED_ERROR + source + ", then " + action.formatKey(),
+        "An I/O error" + source + " does not prevent the " + action.formatKey(),
+        "After the failed %s, the node goes on to the %s, from which on a crash breaks %s."
+            .formatted(ioError.getName(), action.getName(), getRuleId(symptom)),
+        "a crash before the " + action.getName());
   }
 
   /** Whichever {@code action} first relies on the bytes that {@code sync} has discarded. */
   Cause createFailedSync(NodeAction sync, Checkpoint start, NodeAction action, Symptom symptom) {
     boolean afterRestart = sync.getAddress().incarnation() != start.incarnation();
-    keyParts.add("failed sync of " + sync.getRole());
-    keyParts.add(afterRestart ? "before a restart" : sync.formatSite());
-
-    stacks.add(sync.createStack("failed", Cause.StackKind.FAULT));
+    addError(sync);
     stacks.add(action.createStack("relies on it", Cause.StackKind.RELIANCE));
+    String call =
+        "failed sync of "
+            + sync.getRole()
+            + (afterRestart ? " before a restart" : sync.formatSite());
     return createCause(
-        Cause.MISHANDLED_ERROR,
+        MISHANDLED_ERROR + ": " + call,
+        "The data of a " + call + " is treated as durable",
         "The failed %s discards written bytes, on which the %s%s relies, so a crash breaks %s."
             .formatted(
                 sync.getName(),
@@ -144,91 +153,81 @@ final class CauseBuilder {
         "keeping the discarded bytes");
   }
 
-  /** The method that ignores a byte count is the bug, whichever file it writes. */
-  private Cause createShortWrite(NodeAction write, Symptom symptom) {
-    CodeLocation caller = write.listSite().get(0);
-    keyParts.add("short write in " + caller.formatMethod());
-
-    stacks.add(write.createStack("failed", Cause.StackKind.FAULT));
-    return createCause(
-        Cause.MISHANDLED_ERROR,
-        "The rest of a short %s is never written, so a later recovery breaks %s."
-            .formatted(write.getName(), getRuleId(symptom)),
-        "a crash before the data is used");
-  }
-
   /** The recovery that met {@code ioError} passes without it. */
-  Cause createRecoveryError(NodeAction ioError, Symptom symptom) {
-    keyParts.add("recovery");
-
+  Cause createRecoveryError(NodeAction ioError) {
     addAction("failed", ioError);
+    masks.add(Mask.createSkippedFileErrors(ioError.getRole()));
     return createCause(
-        Cause.MISHANDLED_ERROR,
+        MISHANDLED_ERROR + " in recovery on " + ioError.getRole() + ioError.formatSite(),
+        "Recovery ignores a failed " + ioError.formatKey(),
         "Recovery goes on after the failed %s, and breaks %s."
-            .formatted(ioError.getName(), getRuleId(symptom)),
+            .formatted(ioError.getName(), getRuleId(observed)),
         "the same recovery without the error");
   }
 
-  /** No change of a crash removes {@code symptom}. */
-  Cause createProtocolCause(Symptom symptom) {
+  /** No change of a crash removes the observed symptom. */
+  Cause createProtocolCause() {
     NodeAction offender = history.getOffendingAction();
-    NodeAction change =
-        symptom.violation().rule() == Rule.WRONG_VOTERS ? history.getLastHistoryChange() : null;
-    // The change tells the bugs apart; the sub-case depends on which voters it happened to leave.
-    if (change == null) {
-      addSymptom(symptom);
-    }
-
-    String summary = "The node breaks %s; no repair was found.";
+    // Wrong voters show at whichever message the node sends next, so their last change counts.
+    boolean isWrongVoters = observed.violation().rule() == Rule.WRONG_VOTERS;
+    NodeAction change = isWrongVoters ? history.getLastHistoryChange() : null;
+    String rule = getRuleId(observed);
+    String signature = observed.formatKey();
+    String summary = "The node breaks " + rule + "; no repair was found.";
     if (!history.getFailureFrames().isEmpty()) {
       summary =
-          "An exception in " + history.getFailureFrames().get(0).formatMethod() + " breaks %s.";
+          "An exception or a wait in "
+              + history.getFailureFrames().get(0).formatMethod()
+              + " breaks "
+              + rule
+              + ".";
     } else if (offender != null
-        && !offender.listSite().isEmpty()
-        && symptom.failureSite().isEmpty()) {
-      // Wrong voters show at whichever message the node sends next.
-      if (symptom.violation().rule() != Rule.WRONG_VOTERS) {
-        keyParts.add(offender.formatSite());
-      }
+        && offender.findSite().isPresent()
+        && observed.failureSite().isEmpty()) {
+      signature += isWrongVoters ? "" : offender.formatSite();
       stacks.add(offender.createStack("offending", Cause.StackKind.ACTION));
-      summary = "The " + offender.getName() + " breaks %s; no repair was found.";
+      summary = "The " + offender.getName() + " breaks " + rule + "; no repair was found.";
     }
     if (change != null) {
-      keyParts.add("after " + change.getName());
-
+      signature = rule + ": after " + change.getName();
       stacks.add(change.createStack("last change of its history", Cause.StackKind.ACTION));
     }
-
-    return createCause(getRuleId(symptom), summary.replace("%s", getRuleId(symptom)), "");
+    if (observed.violation().rule() == Rule.NODE_FAILED) {
+      masks.add(Mask.createAllowedFailure(observed.failureSite()));
+    }
+    String consequence = Consequences.describeViolation(observed.violation().rule());
+    String title =
+        Character.toUpperCase(consequence.charAt(0))
+            + consequence.substring(1)
+            + signature.substring(rule.length());
+    return finishCause(signature, title, summary, "");
   }
 
-  private void addSymptom(Symptom symptom) {
-    keyParts.add(symptom.formatKey());
-  }
-
-  private void addAction(String label, NodeAction action) {
-    keyParts.add(action.formatKey());
-    addCall(label, action);
+  private void addError(NodeAction ioError) {
+    stacks.add(ioError.createStack("failed", Cause.StackKind.FAULT));
+    masks.add(Mask.createSkippedFileErrors(ioError.getRole()));
   }
 
   /**
    * A queued helper often renames what another class wrote; the creation of the file names that.
    */
-  private void addCall(String label, NodeAction action) {
-    NodeAction creation = history.getOrigins().findCreation(action);
-    keyParts.add(action.formatSite());
-
+  private void addAction(String label, NodeAction action) {
     stacks.add(action.createStack(label, Cause.StackKind.ACTION));
-    if (creation != null && action.hasShortStack()) {
-      keyParts.add(creation.formatSite());
-    }
+    NodeAction creation = history.getOrigins().findCreation(action);
     if (creation != null) {
       stacks.add(creation.createStack("its file", Cause.StackKind.ACTION));
     }
   }
 
-  private Cause createCause(String kind, String summary, String repair) {
+  private Cause createCause(String signature, String defect, String summary, String repair) {
+    return finishCause(
+        signature,
+        defect + ": " + Consequences.describeViolation(observed.violation().rule()),
+        summary,
+        repair);
+  }
 
+  private Cause finishCause(String signature, String title, String summary, String repair) {
     if (!history.getFailureFrames().isEmpty()) {
       stacks.add(
           new Cause.Stack(
@@ -237,8 +236,14 @@ final class CauseBuilder {
               history.getEventCount() - 1,
               history.getFailureFrames()));
     }
+    // A role or a message may hold any character, but a signature must survive copy and paste.
     return new Cause(
-        kind + ": " + String.join("; ", keyParts), summary, repair, "", List.copyOf(stacks));
+        signature.replaceAll("[^!-)+-~]+", " ").strip(),
+        title,
+        summary,
+        repair,
+        List.copyOf(masks),
+        List.copyOf(stacks));
   }
 
   private static String getRuleId(Symptom symptom) {

@@ -10,17 +10,14 @@ import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.trace.Event;
 import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.CodeLocation;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A storage call or an event of one node, with the stack that made it. */
 final class NodeAction {
-  private static final int CALL_SITE_CLASS_COUNT = 3;
 
   private final LoadedTarget target;
   private final String name;
@@ -79,9 +76,9 @@ final class NodeAction {
     return name;
   }
 
-  /** Returns the name without its file role: one change at a known site repairs all its files. */
+  /** Returns a phrase such as "rename of hard-state.tmp in HardStateFile.save". */
   String formatKey() {
-    return call == null || listSite().isEmpty() ? name : ValueType.formatName(call.kind());
+    return name + formatSite();
   }
 
   @Nullable StorageCall getCall() {
@@ -100,11 +97,6 @@ final class NodeAction {
 
   long getEventIndex() {
     return eventIndex;
-  }
-
-  /** Returns whether the stack ends within the site, as that of a queued helper does. */
-  boolean hasShortStack() {
-    return listSite().size() < CALL_SITE_CLASS_COUNT;
   }
 
   boolean hasSiteOf(NodeAction other) {
@@ -136,21 +128,23 @@ final class NodeAction {
   }
 
   /**
-   * Returns the innermost frame of each of the innermost classes. A call often passes through
-   * helpers, whereas the callers of an event vary from run to run.
+   * Returns the innermost frame of the library that is not static, or else the innermost. Static
+   * helpers serve unrelated code, and further callers vary from run to run.
    */
-  List<CodeLocation> listSite() {
-    Set<String> classNames = new HashSet<>();
-    return listFrames().stream()
-        .filter(frame -> classNames.add(frame.getTopLevelName()))
-        .limit(call == null ? 1 : CALL_SITE_CLASS_COUNT)
-        .toList();
+  Optional<CodeLocation> findSite() {
+    List<CodeLocation> frames = listFrames();
+    return frames.stream()
+        .filter(
+            frame ->
+                !target.getLibraryCode().getMethod(frame.formatTopLevelMethod()).isStatic()
+                    && !frame.method().contains("$"))
+        .findFirst()
+        .or(() -> frames.stream().findFirst());
   }
 
+  /** Returns " in Class.method", or an empty string without a site. */
   String formatSite() {
-    return listSite().stream()
-        .map(CodeLocation::formatMethod)
-        .collect(Collectors.joining(" < ", "[", "]"));
+    return findSite().map(site -> " in " + site.formatMethod()).orElse("");
   }
 
   Cause.Stack createStack(String label, Cause.StackKind kind) {

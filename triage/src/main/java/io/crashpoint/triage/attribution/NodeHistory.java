@@ -8,6 +8,7 @@ import io.crashpoint.model.Violation;
 import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Mask;
@@ -72,6 +73,7 @@ final class NodeHistory implements RunListener {
   private final List<NodeAction> failedCalls = new ArrayList<>();
   private final Set<NodeAction> shortWrites = new HashSet<>();
   private boolean crashInjected;
+  private @Nullable CallAddress crashedCall;
   private boolean powerLostAfterSave;
   private long eventCount;
   private int incarnation;
@@ -113,6 +115,7 @@ final class NodeHistory implements RunListener {
       finishCall();
       addCheckpoint(null, fault.disk(), effect);
       crashInjected = true;
+      crashedCall = fault.address();
 
       powerLostAfterSave |=
           effect.kind() == FaultKind.POWER_LOSS
@@ -374,5 +377,10 @@ final class NodeHistory implements RunListener {
   /** Returns the run's validator; the node must have a checkpoint. */
   TraceValidator getValidator() {
     return Objects.requireNonNull(lastPoint).validator();
+  }
+
+  /** Returns the call before which the node last crashed, or null. */
+  @Nullable CallAddress getCrashedCall() {
+    return crashedCall;
   }
 }

@@ -14,8 +14,17 @@ record Symptom(Violation violation, String failureSite) {
     return switch (violation.rule()) {
       case DURABLE_ENTRY_LOST, ACTIVE_BEFORE_RECOVERY, VOTE_BEFORE_DURABLE ->
           violation.rule().getId();
-      default -> violation.rule().getId() + "/" + violation.cause() + "/" + failureSite;
+      default ->
+          violation.rule().getId()
+              + ": "
+              + (failureSite.isEmpty() ? violation.cause() : failureSite);
     };
+  }
+
+  /** Returns the rule, with the exception and its method if there is one. */
+  String formatRule() {
+    return violation.rule().getId()
+        + (failureSite.isEmpty() ? "" : " by " + failureSite.split(": ", 2)[0]);
   }
 
   /** Returns whether both concern the vote, both the voters, or both the history. */

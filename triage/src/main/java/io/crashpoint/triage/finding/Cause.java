@@ -1,6 +1,7 @@
 package io.crashpoint.triage.finding;
 
 import io.crashpoint.model.Rule;
+import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.simulator.RunOutcome;
 import java.util.Arrays;
 import java.util.List;
@@ -11,15 +12,21 @@ import java.util.Objects;
  *
  * @param signature one line that starts with the kind of cause. It names methods and file roles,
  *     but no seed, node, index or line number. Different bugs can share it
+ * @param title the defect and its consequence, as the title of a bug report
  * @param summary one sentence
  * @param repair the change that made the replay pass; empty if none was found
- * @param unsyncedRole the role of the file that lacks a sync; empty for any other cause
+ * @param masks let any run avoid this cause, as far as this run shows; may be empty
  * @param stacks the calls and events that the cause consists of, the most suspect first
  */
 public record Cause(
-    String signature, String summary, String repair, String unsyncedRole, List<Stack> stacks) {
-  /** The kind of a cause that starts with a failed call. */
-  public static final String MISHANDLED_ERROR = "mishandled-error";
+    String signature,
+    String title,
+    String summary,
+    String repair,
+    List<Mask> masks,
+    List<Stack> stacks) {
+  /** Starts the signature of a missing sync. */
+  public static final String MISSING_SYNC_PREFIX = "unsynced-";
 
   /** What a stack contributes to its cause. */
   public enum StackKind {
@@ -52,11 +59,12 @@ public record Cause(
         Objects.requireNonNull(outcome.violation()),
         seed,
         outcome.traceDigest(),
-        outcome.statistics().getEventCount());
+        outcome.statistics().getEventCount(),
+        masks);
   }
 
-  public Cause withUnsyncedRole(String role) {
-    return new Cause(signature, summary, repair, role, stacks);
+  public boolean isMissingSync() {
+    return signature.startsWith(MISSING_SYNC_PREFIX);
   }
 
   public String id() {
@@ -66,9 +74,5 @@ public record Cause(
   /** Returns whether a change of a crash or of an I/O error repairs it. */
   public boolean isStorageCause() {
     return Arrays.stream(Rule.values()).noneMatch(rule -> signature.startsWith(rule.getId()));
-  }
-
-  public boolean needsIoError() {
-    return signature.startsWith(MISHANDLED_ERROR);
   }
 }

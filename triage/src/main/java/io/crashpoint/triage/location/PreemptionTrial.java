@@ -81,7 +81,8 @@ public final class PreemptionTrial {
                 : String.join(" and ", sites))
             + (cause.repair().isEmpty() ? "" : ", or " + cause.repair());
     return finding.withCause(
-        new Cause(cause.signature(), cause.summary(), repair, cause.unsyncedRole(), stacks));
+        new Cause(
+            cause.signature(), cause.title(), cause.summary(), repair, cause.masks(), stacks));
   }
 
   /**

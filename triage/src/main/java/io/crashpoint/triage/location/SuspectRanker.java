@@ -164,7 +164,7 @@ public final class SuspectRanker {
         FAULT_FRAME_WEIGHT,
         weighFrames(cause, Cause.StackKind.FAULT, CodeLocation::formatTopLevelMethod));
     addScores(
-        cause.unsyncedRole().isEmpty() ? FRAME_WEIGHT : UNSYNCED_FRAME_WEIGHT,
+        cause.isMissingSync() ? UNSYNCED_FRAME_WEIGHT : FRAME_WEIGHT,
         weighFrames(cause, Cause.StackKind.ACTION, CodeLocation::formatTopLevelMethod));
     Map<String, Double> classWeights =
         weighFrames(cause, Cause.StackKind.ACTION, CodeLocation::getTopLevelName);
