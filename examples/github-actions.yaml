@@ -16,6 +16,7 @@ env:
   BUNDLE: adapter/target/bundle # What the build lays out: see docs/adapters.md.
   MERGE_CONFIG: crashpoint/merge-check.yaml
   NIGHTLY_CONFIG: crashpoint/nightly.yaml
+  NIGHTLY_RUNS: 50000 # Four cores make these in 150 minutes if a run takes up to 0.7 CPU seconds.
 
 jobs:
   check:
@@ -39,21 +40,19 @@ jobs:
         run: bash -c "$BUILD_COMMAND"
 
       - name: Restore the previous night
+        if: github.event_name == 'schedule'
         uses: actions/cache/restore@v4
         with:
           path: crashpoint-output
           key: night-${{ github.run_id }}-${{ github.run_attempt }}
           restore-keys: night-
 
-      # Mutes need the builds that the night kept, but not its reports.
       - name: Merge check
         if: github.event_name == 'pull_request'
-        run: |
-          rm -rf crashpoint-output/{report.html,summary.json,junit.xml,findings}
-          crashpoint check "$MERGE_CONFIG" --target "$BUNDLE"
+        run: crashpoint check "$MERGE_CONFIG" --target "$BUNDLE"
 
       # The previous night moves away first, so that it is never uploaded as this one.
-      # With a fleet, add --coordinator URL.
+      # With a fleet, add --coordinator URL and remove --runs.
       - name: Nightly check
         id: night
         if: github.event_name == 'schedule'
@@ -63,7 +62,8 @@ jobs:
             mv crashpoint-output "$RUNNER_TEMP/baseline"
             baseline=(--baseline "$RUNNER_TEMP/baseline")
           fi
-          crashpoint check "$NIGHTLY_CONFIG" --target "$BUNDLE" --seed "$(date -u +%Y%m%d)" "${baseline[@]}"
+          crashpoint check "$NIGHTLY_CONFIG" --target "$BUNDLE" --seed "$(date -u +%Y%m%d)" \
+            --runs "$NIGHTLY_RUNS" --time-limit 150m "${baseline[@]}"
 
       # A night with findings fails, and is the baseline that matters most.
       - name: Save this night

@@ -1,17 +1,17 @@
-# A night on a fleet, over the settings of different teams. Small runs search, and a tenth of all
-# runs repeat one of them at full size, so 2,000,000 runs hold over 200,000 full-size schedules.
+# A night on a fleet, over the settings of different teams. Small runs search, and some are
+# repeated at full size: a quarter of all runs until there are 200,000, and then 1%.
 #
 #   crashpoint check examples/nightly.yaml --seed "$(date +%Y%m%d)" --baseline last-night \
 #     --output tonight --time-limit 6h --coordinator URL
 version: 1
 min_runs: 2000000 # The search goes on until the time limit.
 
-search: {enlarged_percent: 10}
+search: {enlarged_percent: 1}
 
 # The night is incomplete, and exits with status 3, unless all of this holds.
 require:
   canary: ack-before-log-sync
-  full_size: 10%
+  full_size: 10% # Of min_runs.
   situations:
     five-voters: 25%
     retained-voter-crash-in-install: 2%
@@ -67,7 +67,7 @@ profiles:
     snapshot: {bytes: 2.3GB, chunk_bytes: 16MiB}
 
   - name: retained-voter # F replaces E while B is cut off; B then crashes in its install.
-    weight: 500
+    weight: 100
     full_size: true
     cluster: {voters: 5}
     # The chunk size decides which storage call of the install is the 15th.

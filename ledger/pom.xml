@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>io.crashpoint</groupId>
-      <artifactId>crashpoint-explorer</artifactId>
+      <artifactId>crashpoint-task</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
@@ -23,6 +23,10 @@
     <dependency>
       <groupId>com.fasterxml.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-smile</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.datatype</groupId>
+      <artifactId>jackson-datatype-jsr310</artifactId>
     </dependency>
     <dependency>
       <groupId>org.xerial</groupId>

@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>io.crashpoint</groupId>
+      <artifactId>crashpoint-task</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.crashpoint</groupId>
       <artifactId>crashpoint-explorer</artifactId>
     </dependency>
     <dependency>

@@ -1,7 +1,6 @@
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.plan.CampaignTotals;
-import io.crashpoint.explorer.execution.LocalRunner;
-import io.crashpoint.explorer.execution.ResultStore;
+import io.crashpoint.explorer.execution.SearchTaskRunner;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.model.Verdict;
@@ -44,20 +43,27 @@ public final class MutantRunner {
     TargetBundle bundle = TargetBundle.locate(home, "raft", List.of(jar));
     try (LoadedTarget target = LoadedTarget.load(bundle)) {
       Campaign campaign = new Campaign(bundle.name(), bundle.computeBuildId(), config);
-      CampaignTotals totals =
-          new LocalRunner(campaign, new RunExecutor(campaign, target), ResultStore.NONE)
-              .runCampaign(
-                  1,
-                  TIME_LIMIT,
-                  (progress, round, results) ->
-                      results.stream().allMatch(result -> result.verdict() == Verdict.PASS));
-      // LocalRunner does not wait for the run in progress.
-      for (Thread thread : Thread.getAllStackTraces().keySet()) {
-        if (thread.getName().equals("simulation")) {
-          thread.join(TIME_LIMIT.toMillis());
-        }
-      }
-      return totals;
+      long endNanos = System.nanoTime() + TIME_LIMIT.toNanos();
+      return new SearchTaskRunner(config, new RunExecutor(campaign, target))
+          .runSearch(
+              new SearchTaskRunner.Host() {
+                private boolean failed;
+
+                @Override
+                public boolean isStopRequested() {
+                  return failed || System.nanoTime() - endNanos > 0;
+                }
+
+                @Override
+                public boolean isOverdue() {
+                  return System.nanoTime() - endNanos > TIME_LIMIT.toNanos();
+                }
+
+                @Override
+                public void onRunListed(RunResult result) {
+                  failed |= result.verdict() != Verdict.PASS;
+                }
+              });
     }
   }
 

@@ -1,6 +1,5 @@
 @import io.crashpoint.fleet.page.CampaignView
-@import static io.crashpoint.fleet.page.CampaignView.formatDuration
-@import static io.crashpoint.report.Formats.*
+@import static io.crashpoint.fleet.page.CampaignView.*
 @param java.util.List<CampaignView> views
 @param int omittedCount
 @param int workerCount
@@ -9,22 +8,24 @@
 <h1>Campaigns</h1>
 <main>
 @for(CampaignView view : views)
-  <section id="campaign-${view.status().id()}" class="card campaign ${view.getVerdict().isEmpty() ? "state-" + view.getState() : "result-" + view.getVerdict()}">
+  <section id="campaign-${view.status().id()}" class="card campaign ${view.getStyleClass()}">
     <div>
-      @if(!view.getVerdict().isEmpty())<span class="status">${view.getVerdict()}</span>@endif
+      @if(!view.getVerdict().isEmpty())<span class="status">${view.getVerdict().replace('-', ' ')}</span>@endif
       <span class="status state-${view.getState()}">${view.getState().replace('-', ' ')}</span><br>
-      <a href="/campaigns/${view.status().id()}"><code>${view.status().id()}</code></a> · <b>${view.status().target()}</b>
+      <a href="/campaigns/${view.status().id()}"><code>${view.status().id()}</code></a> @template.labels(view.status())
     </div>
     <div>
-      ${view.formatRuns()} runs @if(view.isRunning()) · <span class="fact">${formatDecimal(view.getRunsPerSecond())} a second</span> · <span class="fact">${formatCount(view.getWorkerCount(), "worker")}</span>@endif<br>
+      ${view.formatRuns()} runs @if(view.isRunning()) · <span class="fact">${view.formatRate()} a second</span> · <span class="fact">${formatCount(view.status().activity().workerCount(), "worker")}</span>@endif<br>
       <span class="note">submitted ${formatDuration(view.status().ageMillis())} ago @if(view.isRunning()) · <span class="fact">time left: ${view.formatTimeLeft()}</span>@endif</span>
     </div>
     <div>
       @if(!view.countFindings().isEmpty())@template.severities(view)<br>@endif
-      @if(view.getOutcome() != null)
-        <a href="/campaigns/${view.status().id()}/report">Report</a>
+      @if(!view.getVerdict().isEmpty())
+        <a href="${view.locateFile("report.html")}">Report</a>
+      @elseif(view.isRunning())
+        <span class="note">${formatCount(view.status().progress().violatingRunCount(), "violating run")} so far</span>
       @else
-        <span class="note">${view.isRunning() ? (view.listFindings().isEmpty() ? "no violation so far" : "not yet confirmed") : "not reported, so no verdict"}</span>
+        <span class="note">no verdict</span>
       @endif
     </div>
     @if(!view.describeStall().isEmpty())<p class="alert">${view.describeStall()}</p>@endif

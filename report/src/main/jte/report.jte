@@ -72,7 +72,7 @@
 @if(!totals.getUndecidedExamples().isEmpty())
   <h2>Undecided runs</h2>
   <section class="card"><table class="rows">
-    @for(RunResult run : totals.getUndecidedExamples())
+    @for(CampaignTotals.UndecidedRun run : totals.getUndecidedExamples())
       <tr><td><span class="badge ${formatName(run.verdict())}">${formatName(run.verdict())}</span></td>
         <td>${run.message()}<br><code class="note">${report.commands().formatSeedCommand(run.seed())}</code></td></tr>
     @endfor

@@ -1,6 +1,8 @@
 package io.crashpoint.campaign;
 
 import io.crashpoint.campaign.library.Build;
+import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.execution.SearchTaskRunner;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.Check;
@@ -10,6 +12,7 @@ import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.triage.finding.FindingGroup;
+import io.crashpoint.triage.finding.RunFinding;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -19,14 +22,13 @@ import java.util.List;
 /**
  * A library with a known bug. If a campaign's own profiles cannot catch it, a pass means nothing.
  *
- * @param bundle the target whose library it replaces
  * @param source a jar, or a patch in the mutant catalogue of a source checkout
  */
-record Canary(String name, TargetBundle bundle, Path source) {
+public record Canary(String name, Path source) {
   private static final long MAX_RUN_COUNT = 1_000;
 
   /** Finds {@code name}: a jar's path relative to the campaign's file, or a mutant's name. */
-  static Canary locateCanary(String name, TargetBundle bundle, CampaignRequest request) {
+  static Canary locateCanary(String name, CampaignRequest request) {
     Path home = request.home();
     List<Path> candidates;
     if (name.endsWith(".jar")) {
@@ -44,7 +46,6 @@ record Canary(String name, TargetBundle bundle, Path source) {
     }
     return new Canary(
         name,
-        bundle,
         candidates.stream()
             .filter(Files::isRegularFile)
             .findFirst()
@@ -52,20 +53,23 @@ record Canary(String name, TargetBundle bundle, Path source) {
                 () -> new ConfigException("require.canary: none of " + candidates + " exists")));
   }
 
-  /** Runs {@code campaignConfig} on the canary, in this process, until its first violation. */
-  Check checkCampaign(CampaignConfig campaignConfig, int threadCount) throws InterruptedException {
+  /** Runs {@code campaignConfig} on the canary, on this thread, until its first violation. */
+  public Check checkCampaign(TargetBundle bundle, CampaignConfig campaignConfig)
+      throws InterruptedException {
     CampaignConfig config =
-        campaignConfig
-            .withCorpus(List.of())
-            .withOption(Option.MIN_ROUND_SIZE, 1)
-            .withOption(Option.RUNS, MAX_RUN_COUNT);
+        campaignConfig.withCorpus(List.of()).withOption(Option.RUNS, MAX_RUN_COUNT);
+
     try (Build build = Build.loadBuild(bundle.withLibraryJars(List.of(buildJar())))) {
       CampaignTotals totals =
-          InMemoryRunner.runLocally(
-              build,
-              config,
-              threadCount,
-              (current, round, results) -> current.getFindingGroups().isEmpty());
+          new SearchTaskRunner(
+                  config, new RunExecutor(build.createCampaign(config), build.target()))
+              .runSearch(
+                  new SearchTaskRunner.Host() {
+                    @Override
+                    public boolean isFinal(RunFinding finding) {
+                      return true;
+                    }
+                  });
       if (totals.getFindingGroups().isEmpty()) {
         return Check.createRequirement(
             "canary",
@@ -87,7 +91,8 @@ record Canary(String name, TargetBundle bundle, Path source) {
     }
   }
 
-  private Path buildJar() throws IOException, InterruptedException {
+  /** Returns the jar, which it first builds if {@code source} is a patch. */
+  public Path buildJar() throws IOException, InterruptedException {
     if (source.toString().endsWith(".jar")) {
       return source;
     }

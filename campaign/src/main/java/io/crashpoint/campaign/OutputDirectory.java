@@ -4,11 +4,7 @@ import io.crashpoint.campaign.corpus.ChangedCode;
 import io.crashpoint.campaign.corpus.CorpusFile;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.campaign.library.SavedBuilds;
-import io.crashpoint.explorer.RunResult;
 import io.crashpoint.report.CampaignReport;
-import io.crashpoint.report.SummaryWriter;
-import io.crashpoint.report.html.HtmlReport;
-import io.crashpoint.report.xml.JUnitWriter;
 import io.crashpoint.scenario.config.ConfigException;
 import java.io.BufferedWriter;
 import java.io.Closeable;
@@ -21,7 +17,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +34,9 @@ public final class OutputDirectory implements Closeable {
   static final String SUMMARY = "summary.json";
   private static final String RUNS = "runs.ndjson";
   public static final String HTML = "report.html";
-  private static final String JUNIT = "junit.xml";
+  static final String JUNIT = "junit.xml";
   static final String PREVIOUS = "previous";
-  private static final String FINDINGS = "findings";
+  static final String FINDINGS = "findings";
 
   /** Its presence shows that the reports are ours; its lock keeps a second campaign out. */
   private static final String LOCK = "crashpoint.lock";
@@ -99,10 +100,27 @@ public final class OutputDirectory implements Closeable {
     return moved ? previous : baseline;
   }
 
-  public void appendRuns(List<RunResult> results) {
+  /**
+   * Returns {@code name} in {@code directory}; it comes from another machine, and must not leave
+   * it.
+   */
+  public static Path resolveInside(Path directory, String name) throws IOException {
+    Path root = directory.toAbsolutePath().normalize();
+    if (!root.resolve(name).normalize().startsWith(root)) {
+      throw new IOException("the file name '" + name + "' leaves the directory " + directory);
+    }
+    return directory.resolve(name);
+  }
+
+  public Path getPath() {
+    return path;
+  }
+
+  /** Appends {@code lines} to runs.ndjson. */
+  public void appendRuns(Iterator<String> lines) {
     try {
-      for (String line : results.parallelStream().map(SummaryWriter::formatRun).toList()) {
-        runWriter.write(line + "\n");
+      while (lines.hasNext()) {
+        runWriter.write(lines.next() + "\n");
       }
       runWriter.flush();
     } catch (IOException exception) {
@@ -110,26 +128,36 @@ public final class OutputDirectory implements Closeable {
     }
   }
 
-  void writeReports(CampaignReport report, Build build) throws IOException {
-    SavedBuilds.saveBuild(
-        path,
-        build.bundle(),
-        !report.findings().isEmpty(),
-        path.resolve(PREVIOUS).resolve(SUMMARY));
-    writeFile(HTML, HtmlReport.renderReport(report));
-    writeFile(JUNIT, JUnitWriter.formatReport(report));
-    writeFile(CorpusFile.NAME, CorpusFile.formatSeeds(report.totals().getCorpus().listSeeds()));
-    // A campaign that stopped at its first finding does not read the whole library.
-    if (report.coverageGaps() != null) {
-      writeFile(ChangedCode.FILE_NAME, ChangedCode.formatLines(build.bundle()));
+  /** Writes {@code report} and all that makes this the baseline of a later campaign. */
+  public void writeReport(CampaignReport report, Build build) throws IOException {
+    Map<String, byte[]> files = new TreeMap<>();
+    ReportFiles.formatFiles(report, build)
+        .forEach((name, text) -> files.put(name, text.getBytes(StandardCharsets.UTF_8)));
+    if (!report.findings().isEmpty()) {
+      for (Map.Entry<String, Path> jar : SavedBuilds.listJars(build.bundle()).entrySet()) {
+        files.put(jar.getKey(), Files.readAllBytes(jar.getValue()));
+      }
     }
-    writeFile(SUMMARY, SummaryWriter.formatSummary(report));
+    writeFiles(files);
   }
 
-  private void writeFile(String name, String text) throws IOException {
+  /** Writes the files of a finished campaign, which {@code files} has by their relative paths. */
+  public void writeFiles(Map<String, byte[]> files) throws IOException {
+    SavedBuilds.deleteOtherBuilds(path, files.keySet(), path.resolve(PREVIOUS).resolve(SUMMARY));
+    for (Map.Entry<String, byte[]> file :
+        files.entrySet().stream()
+            .sorted(Comparator.comparing(entry -> entry.getKey().equals(SUMMARY)))
+            .toList()) {
+      writeFile(resolveInside(path, file.getKey()), file.getValue());
+    }
+  }
+
+  /** Replaces {@code file} atomically, even if another thread or process does the same. */
+  public static void writeFile(Path file, byte[] content) throws IOException {
     Path partial =
-        Files.write(path.resolve(name + ".partial"), text.getBytes(StandardCharsets.UTF_8));
-    Files.move(partial, path.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+        Files.createDirectories(file.toAbsolutePath().getParent())
+            .resolve(UUID.randomUUID() + ".partial");
+    Files.move(Files.write(partial, content), file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   private List<Path> listEarlierReports(@Nullable Path inputFile) throws IOException {

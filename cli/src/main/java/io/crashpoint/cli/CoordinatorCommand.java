@@ -2,8 +2,8 @@ package io.crashpoint.cli;
 
 import io.crashpoint.fleet.coordinator.Coordinator;
 import io.crashpoint.fleet.coordinator.CoordinatorSettings;
+import io.crashpoint.fleet.protocol.CheckerId;
 import io.crashpoint.launcher.ProcessSupervisor;
-import io.crashpoint.ledger.Fingerprints;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.database.LedgerException;
 import io.crashpoint.scenario.step.ValueType;
@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 /** Serves a ledger to workers and clients. */
 @Command(
     name = "coordinator",
-    description = "Plans a fleet's campaigns and hands their runs to workers.")
+    description = "Leases a fleet's tasks to workers, and stores their results.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class CoordinatorCommand implements Callable<Integer> {
   private static final Duration LEDGER_OPEN_TIMEOUT = Duration.ofSeconds(40);
@@ -56,9 +56,18 @@ final class CoordinatorCommand implements Callable<Integer> {
       description = "The port to listen on (default: ${DEFAULT-VALUE}).")
   private String port;
 
+  @Option(
+      names = "--retention",
+      paramLabel = "DURATION",
+      defaultValue = "168h",
+      description =
+          "Deletes a campaign this long after a client has reported it (default: ${DEFAULT-VALUE}).")
+  private String retention;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ProcessSupervisor.exitWithSupervisor();
+    Duration retentionPeriod = CoordinatorOptions.parseDuration("--retention", retention);
     CoordinatorSettings settings =
         CoordinatorSettings.readDirectory(
             directory,
@@ -66,7 +75,7 @@ final class CoordinatorCommand implements Callable<Integer> {
             Main.parseOption("--port", port, ValueType.createInteger(0, 65_535)).intValue());
     try (Ledger ledger = openLedger(chooseDatabaseUrl());
         Coordinator coordinator =
-            new Coordinator(settings, ledger, Fingerprints.computeCheckerId())) {
+            new Coordinator(settings, ledger, CheckerId.computeId(), retentionPeriod)) {
       System.out.println(
           "listening on " + coordinator.getUrl() + "; the tokens are in " + directory);
       Thread.currentThread().join();

@@ -1,8 +1,8 @@
 package io.crashpoint.cli;
 
+import io.crashpoint.fleet.protocol.CheckerId;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.launcher.AccessToken;
-import io.crashpoint.ledger.Fingerprints;
 import io.crashpoint.scenario.step.ValueType;
 import java.net.URI;
 import java.nio.file.Path;
@@ -45,7 +45,7 @@ final class CoordinatorOptions {
               + AccessToken.ENVIRONMENT_VARIABLE
               + " to the content of the coordinator's token file");
     }
-    return new CoordinatorClient(urls, token, certificateFile, Fingerprints.computeCheckerId());
+    return new CoordinatorClient(urls, token, certificateFile, CheckerId.computeId());
   }
 
   /** Parses the {@code text} of the duration option {@code name}. */

@@ -8,12 +8,14 @@ import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.ledger.CampaignState;
 import io.crashpoint.ledger.CampaignStatus;
 import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.task.CampaignOutcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,6 +25,7 @@ import picocli.CommandLine.Parameters;
 /** Starts a fleet, and administers its campaigns. */
 @Command(
     name = "fleet",
+    subcommands = RunsCommand.class,
     description = "Starts a fleet on this machine; lists, cancels, prunes and audits campaigns.")
 final class FleetCommand {
   /** Longer than a failover of the store. */
@@ -74,22 +77,36 @@ final class FleetCommand {
   @Command(name = "list", description = "Lists the campaigns in the ledger, oldest first.")
   void listCampaigns(@Mixin CoordinatorOptions coordinators)
       throws IOException, InterruptedException {
-    String format = "%-12s  %-9s  %8s  %10s  %10s  %9s  %s%n";
+    String format = "%-12s  %-11s  %8s  %10s  %10s  %9s  %-16s  %s%n";
     List<CampaignStatus> campaigns =
         CoordinatorClient.retryRequest(TIMEOUT, coordinators.createClient()::listCampaigns);
     System.out.printf(
-        Locale.ROOT, format, "id", "state", "priority", "completed", "runs", "age", "target");
+        Locale.ROOT,
+        format,
+        "id",
+        "state",
+        "priority",
+        "completed",
+        "runs",
+        "age",
+        "verdict",
+        "campaign");
     for (CampaignStatus campaign : campaigns) {
+      CampaignOutcome outcome = campaign.outcome();
+      long plannedRunCount = campaign.progress().plannedRunCount();
       System.out.printf(
           Locale.ROOT,
           format,
           campaign.id(),
-          ValueType.formatName(campaign.state()),
+          campaign.state().getLabel(),
           campaign.priority(),
-          campaign.completedRunCount(),
-          campaign.runCount(),
+          campaign.progress().runCount(),
+          plannedRunCount == 0 ? "-" : plannedRunCount,
           campaign.ageMillis() / 60_000 + "m",
-          campaign.target());
+          outcome == null ? "-" : outcome.verdict(),
+          campaign.labels().entrySet().stream()
+              .map(label -> label.getKey() + " " + label.getValue())
+              .collect(Collectors.joining(", ")));
     }
   }
 

@@ -19,8 +19,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Executes runs for a fleet. */
-@Command(name = "worker", description = "Executes the runs that a fleet's coordinators hand out.")
+/** Executes tasks for a fleet. */
+@Command(name = "worker", description = "Executes the tasks that a fleet's coordinators hand out.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class WorkerCommand implements Callable<Integer> {
   @Mixin private CoordinatorOptions coordinators;
@@ -55,7 +55,7 @@ final class WorkerCommand implements Callable<Integer> {
   @Option(
       names = "--acknowledgement-log",
       paramLabel = "FILE",
-      description = "Appends the ledger's answer to each batch, for fleet audit.")
+      description = "Appends the ledger's answer to each task, for fleet audit.")
   private @Nullable Path acknowledgementLog;
 
   @Override

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.execution.LocalRunner;
-import io.crashpoint.explorer.execution.ResultStore;
+import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.execution.SearchTaskRunner;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.TargetBundle;
@@ -54,13 +54,23 @@ class CauseIT {
           build.createCampaign(ConfigReader.parse("test", settings).withOption(Option.RUNS, 500L));
 
       CampaignTotals totals =
-          new LocalRunner(campaign, new RunExecutor(campaign, build.target()), ResultStore.NONE)
-              .runCampaign(
-                  2,
-                  null,
-                  (current, round, results) ->
-                      current.getCompletedCount() < 30
-                          || current.getRunCount(Verdict.VIOLATION) < MIN_VIOLATION_COUNT);
+          new SearchTaskRunner(campaign.config(), new RunExecutor(campaign, build.target()))
+              .runSearch(
+                  new SearchTaskRunner.Host() {
+                    private int runCount;
+                    private int violationCount;
+
+                    @Override
+                    public boolean isStopRequested() {
+                      return runCount >= 30 && violationCount >= MIN_VIOLATION_COUNT;
+                    }
+
+                    @Override
+                    public void onRunListed(RunResult result) {
+                      runCount++;
+                      violationCount += result.verdict() == Verdict.VIOLATION ? 1 : 0;
+                    }
+                  });
 
       assertThat(totals.getRunCount(Verdict.VIOLATION))
           .as("violating runs of %s", mutant)

@@ -211,7 +211,7 @@ final class FleetIT {
             "large.yaml",
             """
         runs: 12
-        search: {min_round_size: 12, probes: 0}
+        search: { probes: 0}
         snapshot: {bytes: 80MB, interval: 0}
         cluster: {voters: 3, spares: 0}
         steps: [elect: A, write: 5, snapshot: A, write: 5, snapshot: B, write: 500]

@@ -5,9 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.RunResult;
-import io.crashpoint.explorer.execution.LocalRunner;
-import io.crashpoint.explorer.execution.ResultStore;
 import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.execution.SearchTaskRunner;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
@@ -21,7 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,16 +38,20 @@ class MicroRaftIT {
     try (Build build = Build.loadBuild(TargetBundle.locate(Main.getHome(), target, List.of()))) {
       Campaign campaign = build.createCampaign(config.withOption(Option.RUNS, runCount));
       CampaignTotals totals =
-          new LocalRunner(campaign, new RunExecutor(campaign, build.target()), ResultStore.NONE)
-              .runCampaign(
-                  2,
-                  null,
-                  (progress, round, results) -> {
-                    results.stream()
-                        .map(RunResult::violation)
-                        .filter(Objects::nonNull)
-                        .forEach(violation -> messages.add(violation.message()));
-                    return messages.stream().noneMatch(message -> message.contains(text));
+          new SearchTaskRunner(campaign.config(), new RunExecutor(campaign, build.target()))
+              .runSearch(
+                  new SearchTaskRunner.Host() {
+                    @Override
+                    public boolean isStopRequested() {
+                      return messages.stream().anyMatch(message -> message.contains(text));
+                    }
+
+                    @Override
+                    public void onRunListed(RunResult result) {
+                      result
+                          .findings()
+                          .forEach(finding -> messages.add(finding.violation().message()));
+                    }
                   });
       assertThat(totals.getUndecidedExamples()).isEmpty();
     }

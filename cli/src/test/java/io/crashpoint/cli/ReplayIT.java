@@ -137,8 +137,7 @@ class ReplayIT {
 
   @Test
   void campaignDigestDoesNotDependOnThreadsOrJvm() throws IOException {
-    Path config =
-        launcher.writeFile("small.yaml", "runs: 120\nsearch: {min_round_size: 4, round_lag: 3}");
+    Path config = launcher.writeFile("small.yaml", "runs: 120");
     launcher.runCommand("check", config, "--threads", 1, "--output", "one").assertStatus(0);
     new Launcher(
             directory,

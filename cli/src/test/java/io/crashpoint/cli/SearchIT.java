@@ -3,12 +3,11 @@ package io.crashpoint.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
-import io.crashpoint.explorer.execution.LocalRunner;
-import io.crashpoint.explorer.execution.ResultStore;
+import io.crashpoint.explorer.SearchState;
 import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.execution.SearchTaskRunner;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
@@ -74,8 +73,8 @@ class SearchIT {
   private static CampaignTotals runCampaign(LoadedTarget library, String config)
       throws InterruptedException {
     Campaign campaign = new Campaign("raft", "build", ConfigReader.parse("test", config));
-    return new LocalRunner(campaign, new RunExecutor(campaign, library), ResultStore.NONE)
-        .runCampaign(2, null, (totals, round, results) -> true);
+    return new SearchTaskRunner(campaign.config(), new RunExecutor(campaign, library))
+        .runSearch(new SearchTaskRunner.Host() {});
   }
 
   private static Set<Long> collectSignatures(
@@ -85,7 +84,7 @@ class SearchIT {
         .mapToObj(
             seed ->
                 executor.executeRun(
-                    new RunTask(0, 0, Schedule.createFresh(0, seed), 0), new CoverageMap()))
+                    new RunTask(0, Schedule.createFresh(0, seed), 0), new SearchState()))
         .flatMap(result -> result.corpusCandidates().stream())
         .filter(
             candidate ->
@@ -168,15 +167,15 @@ class SearchIT {
 
   @Test
   void probesDoNotChangeATrace() {
-    RunTask task = new RunTask(0, 0, Schedule.createFresh(0, 5), 0);
+    RunTask task = new RunTask(0, Schedule.createFresh(0, 5), 0);
     RunResult probed =
         createExecutor(target, "search: {chosen_faults: false}")
-            .executeRun(task, new CoverageMap());
+            .executeRun(task, new SearchState());
     assertThat(probed.crashPoints().recoveries()).isPositive();
     assertThat(probed.traceDigest())
         .isEqualTo(
             createExecutor(target, "strategy: random")
-                .executeRun(task, new CoverageMap())
+                .executeRun(task, new SearchState())
                 .traceDigest());
   }
 
@@ -187,7 +186,7 @@ class SearchIT {
         "strategy: random\nsteps: [{crash: {nodes: B, kind: %s, at_call: 1}}, {write: 2}]";
     RunResult result =
         createExecutor(target, config.formatted(kind))
-            .executeRun(new RunTask(0, 0, Schedule.createFresh(0, 1), 0), new CoverageMap());
+            .executeRun(new RunTask(0, Schedule.createFresh(0, 1), 0), new SearchState());
     assertThat(result.verdict()).isEqualTo(Verdict.PASS);
     assertThat(result.crashPoints().probed()).isEqualTo(expectedCount);
   }
@@ -200,7 +199,7 @@ class SearchIT {
     for (int seed = 0; seed < 40; seed++) {
       RunResult result =
           executor.executeRun(
-              new RunTask(seed, 0, Schedule.createFresh(0, seed), 0), new CoverageMap());
+              new RunTask(seed, Schedule.createFresh(0, seed), 0), new SearchState());
       Schedule schedule = factory.getSchedule(SeedToken.parse(result.seed()));
       RunOutcome replay =
           Simulation.runScenario(target, factory.createScenario(schedule), RunListener.NONE);
@@ -223,7 +222,7 @@ class SearchIT {
         createExecutor(target, "faults: {crashes: 0, io_errors: 0, slow_calls: 0}");
     for (int seed = 0; seed < 12; seed++) {
       Schedule planned = Schedule.createFresh(0, seed);
-      assertThat(executor.executeRun(new RunTask(seed, 0, planned, 0), new CoverageMap()).seed())
+      assertThat(executor.executeRun(new RunTask(seed, planned, 0), new SearchState()).seed())
           .isEqualTo(executor.getScenarioFactory().formatSeed(planned));
     }
   }
@@ -232,16 +231,16 @@ class SearchIT {
   void oneRunFindsABugThatNeedsACrashInRecovery() throws IOException, InterruptedException {
     String script =
         "traffic: {value_bytes: 2000}\nsteps: [{elect: A}, {write: 6}]\nsearch: {probes: 1000, second_crashes: %s}";
-    RunTask task = new RunTask(0, 0, Schedule.createFresh(0, 1), 0);
+    RunTask task = new RunTask(0, Schedule.createFresh(0, 1), 0);
     try (LoadedTarget mutant =
         loadTarget(Launcher.buildMutant("unseen/torn-tail-repair-not-atomic"))) {
       assertThat(
               createExecutor(mutant, script.formatted(false))
-                  .executeRun(task, new CoverageMap())
+                  .executeRun(task, new SearchState())
                   .verdict())
           .isEqualTo(Verdict.PASS);
       RunResult result =
-          createExecutor(mutant, script.formatted(true)).executeRun(task, new CoverageMap());
+          createExecutor(mutant, script.formatted(true)).executeRun(task, new SearchState());
       assertThat(result.verdict()).isEqualTo(Verdict.VIOLATION);
       assertThat(SeedToken.parse(result.seed()).schedule().faults())
           .hasSize(2)
@@ -271,7 +270,7 @@ steps:
         loadTarget(Launcher.buildMutant("unseen/torn-tail-repair-not-atomic"))) {
       RunExecutor executor = createExecutor(mutant, script);
       RunResult result =
-          executor.executeRun(new RunTask(0, 0, Schedule.createFresh(0, 1), 0), new CoverageMap());
+          executor.executeRun(new RunTask(0, Schedule.createFresh(0, 1), 0), new SearchState());
       assertThat(result.verdict()).isEqualTo(Verdict.VIOLATION);
       assertThat(SeedToken.parse(result.seed()).schedule().faults())
           .extracting(fault -> fault.effect().kind())

@@ -3,17 +3,19 @@ package io.crashpoint.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crashpoint.explorer.CrashPointCounts;
-import io.crashpoint.explorer.RunFeedback;
-import io.crashpoint.explorer.RunResult;
-import io.crashpoint.ledger.Batch;
-import io.crashpoint.ledger.BatchQueue;
 import io.crashpoint.ledger.Completion;
 import io.crashpoint.ledger.CompletionOutcome;
+import io.crashpoint.ledger.Exchange;
+import io.crashpoint.ledger.Lease;
 import io.crashpoint.ledger.Ledger;
-import io.crashpoint.ledger.NewCampaign;
+import io.crashpoint.ledger.Scheduler;
 import io.crashpoint.ledger.database.LedgerException;
-import io.crashpoint.model.Verdict;
+import io.crashpoint.task.CampaignProgress;
+import io.crashpoint.task.ListedTask;
+import io.crashpoint.task.MergeResult;
+import io.crashpoint.task.Submission;
+import io.crashpoint.task.Task;
+import io.crashpoint.task.TaskResult;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -26,6 +28,8 @@ import java.sql.ResultSet;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -110,47 +114,33 @@ final class StoreFaultCheck {
 
   @Test
   void acknowledgesOnlyWhatStandbyHas() throws Exception {
-    Batch batch = new Batch("campaign", 0, 0, 1);
-    List<Completion> completion =
-        List.of(
-            Completion.packResults(
-                batch,
-                List.of(
-                    new RunResult(
-                        0,
-                        "seed",
-                        Verdict.PASS,
-                        1,
-                        1,
-                        false,
-                        null,
-                        "",
-                        List.of(),
-                        "",
-                        0,
-                        CrashPointCounts.ZERO,
-                        new long[0],
-                        List.of(),
-                        null,
-                        0,
-                        RunFeedback.NONE))));
+
     try (Ledger ledger = Ledger.openUrl(url);
         Connection observer = DriverManager.getConnection(url + "&targetServerType=primary")) {
+      Lease lease = new Lease("0".repeat(12), new Task(0, new byte[0]), 1, 1);
+      MergeResult plan =
+          new MergeResult(
+              new byte[0],
+              List.of(new ListedTask(lease.task(), true, null)),
+              null,
+              false,
+              new CampaignProgress(0, 0, 0, 0, 0, 0, List.of()),
+              null);
       ledger
           .campaigns()
           .submitCampaign(
-              new NewCampaign(
-                  "campaign", "", "another checker", "raft", 1, 0, 0, new byte[0], List.of()));
-      ledger
-          .queue()
-          .publishRounds("campaign", 0, 1, List.of(new BatchQueue.PlannedBatch(batch, 1)));
+              lease.campaignId(),
+              "another checker",
+              new Submission("", new byte[0], List.of(), Map.of(), 0, null, 1, plan));
+      Completion completion =
+          new Completion(lease, new TaskResult(new byte[0], new byte[0], 1, false), null, null);
       List<ProcessHandle> senders = listWalSenders(findPrimary());
       TestFleet.sendSignal("STOP", senders);
 
       // Cancelling the wait for the standby makes the row visible, and the commit returns a
       // warning.
       CompletableFuture<?> first =
-          CompletableFuture.runAsync(() -> ledger.results().completeBatches(completion));
+          CompletableFuture.runAsync(() -> completeTasks(ledger, completion));
       TestFleet.waitUntil(
           "the commit waits",
           () ->
@@ -161,27 +151,44 @@ final class StoreFaultCheck {
                   .next());
       assertThatThrownBy(first::get)
           .hasMessageContaining("canceling wait for synchronous replication");
-      assertThat(observer.createStatement().executeQuery("SELECT 1 FROM finished_batch").next())
+      assertThat(observer.createStatement().executeQuery("SELECT 1 FROM finished_task").next())
           .isTrue();
-      assertThatThrownBy(() -> ledger.results().completeBatches(completion))
+      assertThatThrownBy(() -> completeTasks(ledger, completion))
           .isInstanceOf(LedgerException.class);
-      assertThatThrownBy(() -> ledger.results().readClosedRounds("campaign", 0, 1))
-          .isInstanceOf(LedgerException.class);
+      assertThatThrownBy(() -> completeTasks(ledger)).isInstanceOf(LedgerException.class);
       TestFleet.sendSignal("CONT", senders);
-      assertThat(ledger.results().completeBatches(completion))
-          .containsExactly(CompletionOutcome.DUPLICATE);
+      assertThat(completeTasks(ledger, completion)).containsExactly(CompletionOutcome.DUPLICATE);
 
       // The coordinators abort a client that stops while it holds locks.
       try (Connection stalled =
           DriverManager.getConnection(
               url + "&targetServerType=primary&ApplicationName=crashpoint")) {
         stalled.setAutoCommit(false);
-        stalled.createStatement().execute("SELECT 1 FROM finished_batch FOR UPDATE");
-        assertThat(ledger.results().completeBatches(completion))
-            .containsExactly(CompletionOutcome.DUPLICATE);
+        stalled
+            .createStatement()
+            .execute("SELECT 1 FROM pg_advisory_xact_lock(hashtext('crashpoint'))");
+        assertThat(completeTasks(ledger, completion)).containsExactly(CompletionOutcome.DUPLICATE);
       }
     }
     assertPortsNeedCredentials();
+  }
+
+  private static List<CompletionOutcome> completeTasks(Ledger ledger, Completion... completions) {
+    Exchange.Request request =
+        new Exchange.Request(
+            UUID.randomUUID().toString(),
+            1,
+            List.of(completions),
+            List.of(),
+            1,
+            0,
+            Map.of(),
+            false);
+    return new Scheduler(ledger.database(), "another checker")
+        .runCycle(List.of(request), List.of())
+        .responses()
+        .get(0)
+        .outcomes();
   }
 
   private void assertPortsNeedCredentials() throws IOException {

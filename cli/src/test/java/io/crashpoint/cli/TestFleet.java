@@ -23,8 +23,7 @@ import java.util.stream.Stream;
 /** Real fleet processes in a test's directory. Closing it ends every process that it started. */
 final class TestFleet implements AutoCloseable {
   /** Small rounds make small batches, so that there are many exchanges for faults to hit. */
-  static final String SMALL_ROUNDS =
-      "search: {min_round_size: 2, max_round_size: 2, round_lag: 6, probes: 4}\n";
+  static final String SMALL_ROUNDS = "search: {probes: 4}\n";
 
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
 

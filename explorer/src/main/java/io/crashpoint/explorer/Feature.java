@@ -27,6 +27,8 @@ public record Feature(Kind kind, long hash) {
     /** The finding id of a probe's violation that its run repeated in the whole cluster. */
     REPEATED_VIOLATION,
 
+    /** A situation, or a class of recovered state, that a run of the corpus reaches. */
+    CORPUS_COVERAGE,
     /** What was done at a branch, handler or storage call of the library. */
     LIBRARY_SITE
   }
@@ -58,7 +60,7 @@ public record Feature(Kind kind, long hash) {
     return new Feature(otherKind, hash);
   }
 
-  /** Returns the 64-bit form in which results, rounds and the {@link CoverageMap} hold this. */
+  /** Returns the 64-bit form in which results and {@link FeatureCounts} hold this. */
   public long toKey() {
     return (long) kind.ordinal() << KIND_SHIFT | hash;
   }

@@ -18,8 +18,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The result of one run: a function of its task and its round's {@link CoverageMap}, except for
- * {@code cpuNanos} and {@code message}.
+ * The result of one run: a function of its task and its {@link SearchState}, except for {@code
+ * cpuNanos} and {@code message}.
  *
  * @param seed replays the trace; if a probe found a new violation, it includes that probe's crash
  * @param findingId the symptom of {@code violation}; empty without one

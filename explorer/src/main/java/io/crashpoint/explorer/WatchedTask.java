@@ -42,8 +42,7 @@ public final class WatchedTask<T> extends FutureTask<T> {
 
   private final Supplier<String> description;
   private volatile @Nullable Thread thread;
-  private volatile long startNanos;
-  private volatile long endNanos;
+
   private long sampleCount;
   private long blockedSampleCount;
 
@@ -59,16 +58,22 @@ public final class WatchedTask<T> extends FutureTask<T> {
    * @throws BlockedRunException if it blocks or does not end
    */
   public static <T> T callWatched(String description, Supplier<T> task) {
-    return callWatched(runnable -> createThread(runnable).start(), () -> description, task);
+    return callWatched(
+        runnable -> createThread(runnable).start(), () -> description, () -> false, task);
   }
 
-  /** Does the same on a thread of {@code threads}, which must start it at once. */
+  /**
+   * Does the same on a thread of {@code threads}, which must start it at once. It also gives the
+   * task up once {@code overdue} is true.
+   */
   public static <T> T callWatched(
-      Executor threads, Supplier<String> description, Supplier<T> task) {
+      Executor threads, Supplier<String> description, BooleanSupplier overdue, Supplier<T> task) {
     WatchedTask<T> watched = new WatchedTask<>(description, task);
     threads.execute(watched);
     try {
-      watched.waitWhile(() -> true);
+      if (!watched.waitWhile(() -> !overdue.getAsBoolean() || watched.isBlocked())) {
+        throw new BlockedRunException(watched.describeProblem("outlasted the time limit"));
+      }
       return watched.get();
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
@@ -90,25 +95,9 @@ public final class WatchedTask<T> extends FutureTask<T> {
 
   @Override
   public void run() {
-    startNanos = System.nanoTime();
+
     thread = Thread.currentThread();
     super.run();
-  }
-
-  @Override
-  protected void set(T result) {
-    endNanos = System.nanoTime();
-    super.set(result);
-  }
-
-  /**
-   * Returns whether the task ended before {@link System#nanoTime} reached {@code deadlineNanos}. A
-   * wait of the task that has begun by then is followed to its end.
-   *
-   * @throws BlockedRunException if it blocks or does not end
-   */
-  public boolean waitUntil(long deadlineNanos) throws InterruptedException {
-    return waitWhile(() -> deadlineNanos - System.nanoTime() > 0 || isBlocked());
   }
 
   /**
@@ -195,11 +184,6 @@ public final class WatchedTask<T> extends FutureTask<T> {
    */
   private static @Nullable ThreadInfo readThreadInfo(long threadId) {
     return ManagementFactory.getThreadMXBean().getThreadInfo(threadId, 1);
-  }
-
-  /** Returns the wall-clock time for which the started task ran, or has run so far. */
-  public Duration getElapsedTime() {
-    return Duration.ofNanos((endNanos == 0 ? System.nanoTime() : endNanos) - startNanos);
   }
 
   /** Returns a message with the description, {@code problem} and the stack of the started task. */

@@ -2,15 +2,16 @@ package io.crashpoint.explorer;
 
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.Loss;
-import io.crashpoint.explorer.plan.Planner;
+import io.crashpoint.explorer.execution.SearchTaskRunner;
+import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
+import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Phase;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
@@ -40,13 +41,23 @@ public final class TestResults {
       List<Feature> features,
       List<CorpusCandidate> candidates,
       long eventCount) {
+    return createResult(task, verdict, features, candidates, eventCount, false);
+  }
+
+  private static RunResult createResult(
+      RunTask task,
+      Verdict verdict,
+      List<Feature> features,
+      List<CorpusCandidate> candidates,
+      long eventCount,
+      boolean fullSize) {
     return new RunResult(
         task.runId(),
         "seed" + task.runId(),
         verdict,
         task.runId(),
         eventCount,
-        false,
+        fullSize,
         null,
         "",
         List.of(),
@@ -58,6 +69,10 @@ public final class TestResults {
         null,
         0,
         RunFeedback.NONE);
+  }
+
+  public static RunResult createPass(RunTask task, boolean fullSize) {
+    return createResult(task, Verdict.PASS, List.of(), List.of(), 1, fullSize);
   }
 
   public static RunResult createPass(String seed, RunFeedback feedback) {
@@ -85,14 +100,14 @@ public final class TestResults {
     return createResult(task, verdict, List.of(), List.of());
   }
 
-  /** Closes every round of {@code planner}, and returns the tasks in order. */
-  public static List<RunTask> runCampaign(Planner planner, Function<RunTask, RunResult> executor) {
-    List<RunTask> tasks = new ArrayList<>();
-    while (!planner.isFinished()) {
-      List<RunTask> round = planner.getOpenRounds().get(0).tasks();
-      tasks.addAll(round);
-      planner.closeRound(round.stream().map(executor).toList());
-    }
-    return tasks;
+  public static SearchTaskRunner createRunner(
+      CampaignConfig config, Function<RunTask, RunResult> executor) {
+    return new SearchTaskRunner(
+        config, (run, state) -> executor.apply(run), schedule -> "seed" + schedule.seed());
+  }
+
+  public static CampaignTotals runSearch(String config, Function<RunTask, RunResult> executor) {
+    return createRunner(ConfigReader.parse("test", config), executor)
+        .runSearch(new SearchTaskRunner.Host() {});
   }
 }

@@ -79,7 +79,7 @@ public final class TestTargets {
 
   /** Executes a campaign's first run. */
   public static RunResult executeFirstRun(RunExecutor executor) {
-    return executor.executeRun(new RunTask(0, 0, Schedule.createFresh(0, 1), 0), new CoverageMap());
+    return executor.executeRun(new RunTask(0, Schedule.createFresh(0, 1), 0), new SearchState());
   }
 
   public static Schedule parseSeed(RunExecutor executor, String seed) {

@@ -80,7 +80,7 @@ class WatchedTaskTest {
         Thread.onSpinWait();
       }
       assertThat(task.isBlocked()).isFalse();
-      assertThat(task.waitUntil(System.nanoTime())).isFalse();
+      assertThat(task.waitWhile(task::isBlocked)).isFalse();
     }
     assertThat(task.get()).isEqualTo(7);
   }

@@ -6,7 +6,6 @@ import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.launcher.AtomicFiles;
 import io.crashpoint.launcher.FreePorts;
 import io.crashpoint.launcher.ProcessSupervisor;
-import io.crashpoint.scenario.step.ValueType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -18,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -107,7 +107,7 @@ public final class FleetLauncher {
   /** Another kind of store would start empty, and hide the campaigns in the directory. */
   private void checkStore(Store store) throws IOException {
     Path file = directory.resolve("store-kind");
-    String name = ValueType.formatName(store);
+    String name = store.name().toLowerCase(Locale.ROOT).replace('_', '-');
     if (Files.exists(directory.resolve("config"))
         && Files.exists(file)
         && !Files.readString(file).equals(name)) {

@@ -1,8 +1,10 @@
 package io.crashpoint.junit;
 
-import io.crashpoint.campaign.CampaignPipeline;
 import io.crashpoint.campaign.CampaignRequest;
+import io.crashpoint.campaign.InputReader;
+import io.crashpoint.campaign.OutputDirectory;
 import io.crashpoint.campaign.library.Build;
+import io.crashpoint.campaign.local.LocalCampaign;
 import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.explorer.verification.CheckResult;
@@ -19,8 +21,10 @@ import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.opentest4j.TestAbortedException;
@@ -83,10 +87,20 @@ public final class Crashpoint implements AutoCloseable {
             /* home= */ null,
             /* baselineDirectory= */ null,
             outputDirectory,
-            CampaignPipeline.chooseThreadCount(config),
+            LocalCampaign.chooseThreadCount(config),
             /* timeLimit= */ null,
             /* failFast= */ true);
-    CampaignReport report = new CampaignPipeline(build, request).runCampaign();
+    CampaignReport report =
+        new LocalCampaign(
+                build, InputReader.readInputs(build, request), request, progress -> {}, lines -> {})
+            .runCampaign(null);
+    for (ReportedFinding reported : report.findings()) {
+      for (Map.Entry<String, String> file : reported.formatFiles().entrySet()) {
+        OutputDirectory.writeFile(
+            outputDirectory.resolve(file.getKey()),
+            file.getValue().getBytes(StandardCharsets.UTF_8));
+      }
+    }
     for (ReportedFinding reported : report.findings()) {
       if (!report.isMuted(reported)) {
         throw new ViolationError(reported.finding().violation(), reported.file());

@@ -1,12 +1,14 @@
 package io.crashpoint.ledger;
 
 import io.crashpoint.ledger.database.Database;
+import io.crashpoint.ledger.database.Transaction;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.sql.SQLException;
 import java.util.HexFormat;
 import java.util.Optional;
 
-/** Stores jar files by the SHA-256 hash of their content. */
+/** Stores jars, snapshots and output files by the SHA-256 hash of their content. */
 public final class ArtifactTable {
   private final Database database;
 
@@ -33,6 +35,23 @@ public final class ArtifactTable {
                 hash,
                 content));
     return hash;
+  }
+
+  /**
+   * Stores {@code content} for as long as the campaign {@code campaignId}, and returns its hash.
+   */
+  public String saveArtifact(String campaignId, byte[] content) {
+    String hash = saveArtifact(content);
+    database.runTransaction(transaction -> retainArtifact(transaction, campaignId, hash));
+    return hash;
+  }
+
+  static int retainArtifact(Transaction transaction, String campaignId, String hash)
+      throws SQLException {
+    return transaction.executeUpdate(
+        "INSERT INTO campaign_artifact SELECT id, ? FROM campaign WHERE id = ? ON CONFLICT (campaign_id, hash) DO UPDATE SET hash = excluded.hash",
+        hash,
+        campaignId);
   }
 
   public Optional<byte[]> findArtifact(String hash) {

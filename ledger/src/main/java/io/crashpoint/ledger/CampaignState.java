@@ -1,14 +1,18 @@
 package io.crashpoint.ledger;
 
-/** Whether a campaign's batches are leased, and if not, why. */
+import java.util.Locale;
+
+/** Whether a campaign's tasks are leased, and if not, why. */
 public enum CampaignState {
   RUNNING,
   FINISHED,
   CANCELLED,
-  /** Its time limit has passed. */
-  EXPIRED,
-  /** Most of its runs ended in errors. */
+  /** A merge failed. */
   FAILED,
-  /** The ledger was restored from a copy that lacks rounds which had been read from it. */
-  ROLLED_BACK
+  /** The ledger was restored from a copy that lacks acknowledged results. */
+  ROLLED_BACK;
+
+  public String getLabel() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
 }

@@ -1,21 +1,43 @@
 package io.crashpoint.ledger;
 
+import io.crashpoint.task.CampaignOutcome;
+import io.crashpoint.task.CampaignProgress;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A stored campaign.
  *
- * @param completedRunCount the runs in its closed rounds
+ * @param stopCause why a campaign that has stopped has no outcome; otherwise empty
  * @param ageMillis the time since submission, on the database's clock
  * @param timeLimitMillis 0 for none
  */
 public record CampaignStatus(
     String id,
-    String fingerprint,
     String checkerId,
-    String target,
-    long runCount,
-    long completedRunCount,
+    Map<String, String> labels,
     int priority,
     CampaignState state,
+    String stopCause,
     long ageMillis,
     long timeLimitMillis,
-    long retriedRunCount) {}
+    Activity activity,
+    CampaignProgress progress,
+    @Nullable CampaignOutcome outcome) {
+  /**
+   * How the fleet serves a campaign.
+   *
+   * @param elapsedMillis the time that has counted against the time limit
+   * @param resultAgeMillis the time for which workers have served it since its last result
+   * @param workerCount the workers that execute its tasks
+   * @param fleetSize the workers of its Crashpoint build that are in contact
+   */
+  public record Activity(
+      long elapsedMillis,
+      boolean searchEnded,
+      long resultAgeMillis,
+      double runsPerSecond,
+      long retriedTaskCount,
+      int workerCount,
+      int fleetSize) {}
+}

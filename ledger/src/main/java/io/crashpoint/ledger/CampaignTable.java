@@ -1,12 +1,33 @@
 package io.crashpoint.ledger;
 
 import io.crashpoint.ledger.database.Database;
+import io.crashpoint.ledger.database.Transaction;
+import io.crashpoint.task.CampaignOutcome;
+import io.crashpoint.task.CampaignProgress;
+import io.crashpoint.task.Submission;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** Creates, lists, stops and deletes campaigns. */
 public final class CampaignTable {
-  private static final int DELETED_ROUNDS_PER_TRANSACTION = 50;
+  private static final Pattern ID = Pattern.compile("[0-9a-f]{12}");
+  private static final int DELETED_TASKS_PER_TRANSACTION = 2_000;
+  private static final int DELETED_ARTIFACTS_PER_TRANSACTION = 20;
+
+  /**
+   * An artifact without a campaign is kept this long, because a client uploads it before it
+   * submits.
+   */
+  private static final long UPLOAD_RETENTION_MILLIS = 3_600_000;
+
+  /** The stored form of {@link Submission#labels}. */
+  record Labels(Map<String, String> values) {}
 
   private final Database database;
   private final String currentMillis;
@@ -16,61 +37,79 @@ public final class CampaignTable {
     currentMillis = database.getDialect().currentMillis();
   }
 
+  /** Returns {@code id}; throws {@link IllegalArgumentException} unless it is safe in a path. */
+  public static String checkId(String id) {
+    if (!ID.matcher(id).matches()) {
+      throw new IllegalArgumentException(
+          "campaign id '" + id + "' is not 12 lowercase hexadecimal digits");
+    }
+    return id;
+  }
+
   /**
-   * Returns the id of a running or finished campaign with the same fingerprint that no client has
-   * reported yet; without one, stores {@code campaign} and returns its id.
+   * Returns the id of a campaign with the same key and {@code checkerId} that no client has
+   * reported yet; without one, stores {@code submission} as the campaign {@code id}.
    */
-  public String submitCampaign(NewCampaign campaign) {
-    return database.runTransaction(
+  public String submitCampaign(String id, String checkerId, Submission submission) {
+    checkId(id);
+    Completion.checkMerge(submission.plan());
+    Duration timeLimit = submission.timeLimit();
+    return database.runLockedTransaction(
         transaction -> {
+          // The update makes the commit wait until a standby has the campaign.
           Optional<String> existing =
               transaction.queryFirst(
                   """
-          UPDATE campaign SET write_count = write_count + 1
-          WHERE id = ? OR (fingerprint = ? AND reported = 0 AND state IN ('RUNNING', 'FINISHED')) RETURNING id
+          UPDATE campaign SET priority = priority
+          WHERE id = ? OR (submission_key = ? AND checker_id = ? AND reported_at IS NULL AND state <> 'ROLLED_BACK')
+          RETURNING id
           """,
                   row -> row.getString(1),
-                  campaign.id(),
-                  campaign.fingerprint());
+                  id,
+                  submission.key(),
+                  checkerId);
           if (existing.isPresent()) {
             return existing.get();
           }
           transaction.executeUpdate(
               """
-          INSERT INTO campaign (id, fingerprint, checker_id, target, run_count, priority, time_limit_millis, specification, state, created_at)
-          VALUES (?, ?, ?, ?, ?, ?, ?, ?, 'RUNNING', %s)
+          INSERT INTO campaign (id, submission_key, checker_id, priority, time_limit_millis, heap_bytes, state, created_at, labels, schedule)
+          VALUES (?, ?, ?, ?, ?, ?, 'RUNNING', %s, ?, ?)
           """
                   .formatted(currentMillis),
-              campaign.id(),
-              campaign.fingerprint(),
-              campaign.checkerId(),
-              campaign.target(),
-              campaign.runCount(),
-              campaign.priority(),
-              campaign.timeLimitMillis(),
-              campaign.specification());
-          transaction.executeBatch(
-              "INSERT INTO campaign_artifact VALUES (?, ?)",
-              campaign.artifactHashes().stream()
-                  .distinct()
-                  .map(hash -> new Object[] {campaign.id(), hash})
-                  .toList());
+              id,
+              submission.key(),
+              checkerId,
+              submission.priority(),
+              timeLimit == null ? 0 : Math.max(1, timeLimit.toMillis()),
+              submission.heapBytesPerTask(),
+              Codec.encodeValue(new Labels(submission.labels())),
+              Codec.encodeValue(new CampaignSchedule()));
           transaction.executeUpdate(
-              "INSERT INTO campaign_page (campaign_id) VALUES (?)", campaign.id());
-          return campaign.id();
+              "INSERT INTO specification VALUES (?, ?)", id, submission.specification());
+          transaction.executeUpdate("INSERT INTO merge_result (campaign_id) VALUES (?)", id);
+          for (String hash : submission.artifactHashes()) {
+            if (transaction
+                .queryFirst("SELECT 1 FROM artifact WHERE hash = ?", row -> true, hash)
+                .isEmpty()) {
+              throw new IllegalArgumentException(
+                  "the ledger lacks the artifact "
+                      + hash
+                      + ", so no worker could run the campaign; submit it again");
+            }
+            ArtifactTable.retainArtifact(transaction, id, hash);
+          }
+          RunningCampaign campaign =
+              Objects.requireNonNull(RunningCampaign.loadCampaigns(transaction, checkerId).get(id));
+          campaign.applyMerge(submission.plan());
+          campaign.saveSchedule();
+          return id;
         });
   }
 
   /** Returns all campaigns, oldest first. */
   public List<CampaignStatus> listCampaigns() {
     return queryCampaigns("ORDER BY created_at, id");
-  }
-
-  /** Returns the running campaigns of {@code checkerId}, in the order in which they get workers. */
-  public List<CampaignStatus> listRunningCampaigns(String checkerId) {
-    return queryCampaigns(
-        "WHERE state = 'RUNNING' AND checker_id = ? ORDER BY priority DESC, run_count, created_at, id",
-        checkerId);
   }
 
   public Optional<CampaignStatus> findCampaign(String id) {
@@ -81,99 +120,147 @@ public final class CampaignTable {
     return database.runTransaction(
         transaction ->
             transaction.queryRows(
-                "SELECT id, fingerprint, checker_id, target, run_count, completed_run_count, priority, state, %s - created_at, time_limit_millis, retried_run_count FROM campaign %s"
+                """
+        SELECT id, checker_id, labels, priority, state, stop_cause, %s - created_at AS age_millis, time_limit_millis, schedule, progress, outcome,
+          (SELECT count(DISTINCT worker_id) FROM open_task WHERE campaign_id = campaign.id AND worker_id <> '') AS worker_count,
+          CASE state WHEN 'RUNNING' THEN (SELECT count(*) FROM worker WHERE checker_id = campaign.checker_id) ELSE 0 END AS fleet_size
+        FROM campaign JOIN merge_result ON campaign_id = id %s
+        """
                     .formatted(currentMillis, clauses),
-                row ->
-                    new CampaignStatus(
-                        row.getString(1),
-                        row.getString(2),
-                        row.getString(3),
-                        row.getString(4),
-                        row.getLong(5),
-                        row.getLong(6),
-                        row.getInt(7),
-                        CampaignState.valueOf(row.getString(8)),
-                        row.getLong(9),
-                        row.getLong(10),
-                        row.getLong(11)),
+                CampaignTable::readStatus,
                 parameters));
+  }
+
+  private static CampaignStatus readStatus(ResultSet row) throws SQLException {
+    CampaignSchedule schedule = Codec.decodeValue(row.getBytes("schedule"), CampaignSchedule.class);
+    byte[] outcome = row.getBytes("outcome");
+    return new CampaignStatus(
+        row.getString("id"),
+        row.getString("checker_id"),
+        Codec.decodeValue(row.getBytes("labels"), Labels.class).values(),
+        row.getInt("priority"),
+        CampaignState.valueOf(row.getString("state")),
+        row.getString("stop_cause"),
+        row.getLong("age_millis"),
+        row.getLong("time_limit_millis"),
+        new CampaignStatus.Activity(
+            schedule.getElapsedMillis(),
+            schedule.hasSearchEnded(),
+            schedule.servedMillis - schedule.outcomeMillis,
+            schedule.runsPerSecond,
+            schedule.retriedTaskCount,
+            row.getInt("worker_count"),
+            row.getInt("fleet_size")),
+        Codec.decodeValue(row.getBytes("progress"), CampaignProgress.class),
+        outcome.length == 0 ? null : Codec.decodeValue(outcome, CampaignOutcome.class));
+  }
+
+  /** Returns the number of workers that are in contact with any coordinator. */
+  public int countWorkers() {
+    return database.runTransaction(
+        transaction ->
+            transaction
+                .queryFirst("SELECT count(*) FROM worker", row -> row.getInt(1))
+                .orElseThrow());
   }
 
   public Optional<byte[]> findSpecification(String id) {
     return database.runTransaction(
         transaction ->
             transaction.queryFirst(
-                "SELECT specification FROM campaign WHERE id = ?", row -> row.getBytes(1), id));
+                "SELECT content FROM specification WHERE campaign_id = ?",
+                row -> row.getBytes(1),
+                id));
   }
 
-  /** Moves a running campaign to {@code state}; one that has stopped keeps its state. */
-  public void stopCampaign(String id, CampaignState state) {
-    database.runTransaction(
+  /** Stops a running campaign, which then counts as reported. One that has stopped is unchanged. */
+  public void cancelCampaign(String id) {
+    database.runLockedTransaction(
         transaction -> {
-          // Completions in progress commit first, so whoever sees the new state sees every result.
-          transaction.queryFirst(database.getDialect().exclusiveLock(), row -> true);
-          return transaction.executeUpdate(
-              "UPDATE campaign SET state = CASE state WHEN 'RUNNING' THEN ? ELSE state END WHERE id = ?",
-              state.name(),
+          transaction.executeUpdate(
+              "UPDATE campaign SET reported_at = "
+                  + currentMillis
+                  + " WHERE id = ? AND state = 'RUNNING'",
               id);
+          stopCampaign(transaction, id, CampaignState.CANCELLED, "it was cancelled");
+          return id;
         });
   }
 
-  /** Makes the next submission with this campaign's fingerprint start a new campaign. */
-  public void markReported(String id) {
-    database.runTransaction(
-        transaction ->
-            transaction.executeUpdate("UPDATE campaign SET reported = 1 WHERE id = ?", id));
+  static void stopCampaign(Transaction transaction, String id, CampaignState state, String cause)
+      throws SQLException {
+    transaction.executeUpdate(
+        "UPDATE campaign SET state = ?, stop_cause = ? WHERE id = ? AND state = 'RUNNING'",
+        state.name(),
+        cause,
+        id);
+    transaction.executeUpdate("DELETE FROM open_task WHERE campaign_id = ?", id);
+    transaction.executeUpdate("DELETE FROM waiting_outcome WHERE campaign_id = ?", id);
   }
 
   /**
-   * Deletes a campaign, and the artifacts that no campaign uses and no client has just uploaded.
+   * Starts the retention period of a campaign that has stopped. No further submission attaches to
+   * it.
    */
-  public void deleteCampaign(String id) {
-    // With no planned round, a campaign that is half deleted has no closed round to report.
+  public void markReported(String id) {
     database.runTransaction(
         transaction ->
             transaction.executeUpdate(
-                "UPDATE campaign SET state = 'CANCELLED', planned_round_count = 0 WHERE id = ?",
+                "UPDATE campaign SET reported_at = coalesce(reported_at, "
+                    + currentMillis
+                    + ") WHERE id = ? AND state <> 'RUNNING'",
                 id));
-    for (String table : List.of("pending_batch", "finished_batch")) {
-      String sql =
-          "DELETE FROM %1$s WHERE campaign_id = ? AND round_index < ? + (SELECT min(round_index) FROM %1$s WHERE campaign_id = ?)"
-              .formatted(table);
-      int deletedCount;
-      do {
-        deletedCount =
-            database.runTransaction(
-                transaction ->
-                    transaction.executeUpdate(sql, id, DELETED_ROUNDS_PER_TRANSACTION, id));
-      } while (deletedCount > 0);
-    }
-    database.runTransaction(
+  }
+
+  /**
+   * Deletes the campaigns that were reported at least {@code retention} ago, and the artifacts that
+   * no campaign uses.
+   */
+  public void pruneCampaigns(Duration retention) {
+    database
+        .runTransaction(
+            transaction ->
+                transaction.queryRows(
+                    "SELECT id FROM campaign WHERE reported_at <= " + currentMillis + " - ?",
+                    row -> row.getString(1),
+                    retention.toMillis()))
+        .forEach(this::deleteCampaign);
+    // The outer condition is evaluated again for an artifact that a client uploads meanwhile.
+    repeatDeletion(
+        "DELETE FROM artifact WHERE %1$s AND hash IN (SELECT hash FROM artifact WHERE %1$s AND NOT EXISTS (SELECT 1 FROM campaign_artifact WHERE hash = artifact.hash) LIMIT ?)"
+            .formatted("uploaded_at < " + currentMillis + " - " + UPLOAD_RETENTION_MILLIS),
+        DELETED_ARTIFACTS_PER_TRANSACTION);
+  }
+
+  /**
+   * Deletes a campaign. If that is interrupted, the campaign stays hidden until {@link
+   * #pruneCampaigns} deletes the rest.
+   */
+  public void deleteCampaign(String id) {
+    cancelCampaign(id);
+    database.runLockedTransaction(
         transaction -> {
-          transaction.executeUpdate("DELETE FROM campaign_page WHERE campaign_id = ?", id);
-          transaction.executeUpdate("DELETE FROM conflict WHERE campaign_id = ?", id);
+          transaction.executeUpdate("DELETE FROM merge_result WHERE campaign_id = ?", id);
+          return transaction.executeUpdate("UPDATE campaign SET reported_at = 0 WHERE id = ?", id);
+        });
+    repeatDeletion(
+        "DELETE FROM finished_task WHERE campaign_id = ? AND id <= (SELECT max(id) FROM (SELECT id FROM finished_task WHERE campaign_id = ? ORDER BY id LIMIT ?) oldest)",
+        id,
+        id,
+        DELETED_TASKS_PER_TRANSACTION);
+    database.runLockedTransaction(
+        transaction -> {
+          transaction.executeUpdate("DELETE FROM specification WHERE campaign_id = ?", id);
           transaction.executeUpdate("DELETE FROM campaign_artifact WHERE campaign_id = ?", id);
-          transaction.executeUpdate(
-              "DELETE FROM artifact WHERE hash NOT IN (SELECT hash FROM campaign_artifact) AND uploaded_at < "
-                  + currentMillis
-                  + " - 3600000");
           return transaction.executeUpdate("DELETE FROM campaign WHERE id = ?", id);
         });
   }
 
-  /** Records that a worker has contacted a coordinator. */
-  public void recordWorkerContact() {
-    database.runTransaction(
-        transaction ->
-            transaction.executeUpdate("UPDATE worker_contact SET contacted_at = " + currentMillis));
-  }
-
-  /** Returns a value that changes whenever {@link #recordWorkerContact} is called. */
-  public long getWorkerContactStamp() {
-    return database.runTransaction(
-        transaction ->
-            transaction
-                .queryFirst("SELECT contacted_at FROM worker_contact", row -> row.getLong(1))
-                .orElseThrow());
+  private void repeatDeletion(String sql, Object... parameters) {
+    int deletedCount;
+    do {
+      deletedCount =
+          database.runTransaction(transaction -> transaction.executeUpdate(sql, parameters));
+    } while (deletedCount > 0);
   }
 }

@@ -1,26 +1,27 @@
 package io.crashpoint.ledger;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.dataformat.smile.SmileGenerator;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
+import com.fasterxml.jackson.datatype.jsr310.JavaTimeModule;
+import io.crashpoint.task.TaskOutcome;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.zip.Deflater;
-import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
 /**
- * Encodes records, component by component, as one version byte and a Smile document, which version
- * 2 compresses.
+ * Encodes records, component by component, as one version byte and a Smile document. Version 2, in
+ * which migrated campaigns hold their results, is compressed.
  */
 public final class Codec {
   private static final int PLAIN_VERSION = 1;
   private static final int COMPRESSED_VERSION = 2;
-  private static final int BUFFER_BYTES = 1 << 14;
 
   private static final ObjectMapper MAPPER =
       SmileMapper.builder()
@@ -29,7 +30,17 @@ public final class Codec {
           .visibility(PropertyAccessor.GETTER, Visibility.NONE)
           .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
           .visibility(PropertyAccessor.FIELD, Visibility.ANY)
+          .addModule(new JavaTimeModule())
+          .addMixIn(TaskOutcome.class, OutcomeTypes.class)
           .build();
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+  @JsonSubTypes({
+    @JsonSubTypes.Type(TaskOutcome.Completed.class),
+    @JsonSubTypes.Type(TaskOutcome.Failed.class),
+    @JsonSubTypes.Type(TaskOutcome.Conflict.class)
+  })
+  private interface OutcomeTypes {}
 
   private Codec() {}
 
@@ -40,21 +51,6 @@ public final class Codec {
       MAPPER.writeValue(output, value);
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
-    }
-    return output.toByteArray();
-  }
-
-  /** Returns about half as many bytes as {@link #encodeValue} does for a batch of results. */
-  public static byte[] compressValue(Object value) {
-    ByteArrayOutputStream output = new ByteArrayOutputStream();
-    output.write(COMPRESSED_VERSION);
-    Deflater deflater = new Deflater(Deflater.BEST_SPEED);
-    try {
-      MAPPER.writeValue(new DeflaterOutputStream(output, deflater, BUFFER_BYTES), value);
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    } finally {
-      deflater.end();
     }
     return output.toByteArray();
   }

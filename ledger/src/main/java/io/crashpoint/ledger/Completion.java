@@ -1,58 +1,61 @@
 package io.crashpoint.ledger;
 
-import io.crashpoint.explorer.RunResult;
-import io.crashpoint.model.Verdict;
-import io.crashpoint.trace.Digests;
-import java.util.List;
-import java.util.stream.LongStream;
+import io.crashpoint.ledger.database.Transaction;
+import io.crashpoint.task.ListedTask;
+import io.crashpoint.task.MergeResult;
+import io.crashpoint.task.Task;
+import io.crashpoint.task.TaskResult;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The encoded results of a batch, with their signatures: one row of the ledger.
- *
- * @param digest covers what every execution of the batch must agree on
+ * How an attempt ended. Exactly one of {@code result}, {@code merge} and {@code failure} is set.
  */
-public record Completion(Batch batch, long digest, boolean hasErrors, byte[] encodedResults) {
-  /**
-   * Throws {@link IllegalArgumentException} unless {@code results} are those of the runs of {@code
-   * batch}.
-   */
-  public static Completion packResults(Batch batch, List<RunResult> results) {
-    return createCompletion(batch, results, Codec.compressValue(results.toArray(RunResult[]::new)));
-  }
-
-  /**
-   * Returns this completion with the digest and error flag of its encoded results. Throws as {@link
-   * #packResults} does, so that a planner can read whatever is stored.
-   */
-  public Completion validateResults() {
-    return createCompletion(batch, unpackResults(encodedResults), encodedResults);
-  }
-
-  private static Completion createCompletion(
-      Batch batch, List<RunResult> results, byte[] encodedResults) {
-    if (!results.stream()
-            .map(RunResult::runId)
-            .toList()
-            .equals(
-                LongStream.range(0, results.size())
-                    .mapToObj(index -> batch.firstRunId() + index)
-                    .toList())
-        || results.size() != batch.runCount()) {
-      throw new IllegalArgumentException(
-          "the " + results.size() + " results are not those of " + batch);
+public record Completion(
+    Lease lease,
+    @Nullable TaskResult result,
+    @Nullable MergeResult merge,
+    @Nullable Failure failure) {
+  /** Why an attempt has no result. */
+  public record Failure(String message, String lastStep) {
+    public Failure {
+      message = Transaction.sanitizeText(message);
+      lastStep = Transaction.sanitizeText(lastStep);
     }
-    return new Completion(
-        batch,
-        computeDigest(results),
-        results.stream().anyMatch(result -> result.verdict() == Verdict.ERROR),
-        encodedResults);
   }
 
-  public static long computeDigest(List<RunResult> results) {
-    return results.stream().mapToLong(RunResult::computeDigest).reduce(0, Digests::combine);
+  /**
+   * A malformed completion would fail the transaction that it shares with those of other workers.
+   */
+  public Completion {
+    if (Stream.of(result, merge, failure).filter(Objects::nonNull).count() != 1
+        || (lease.getKey().isMerge() ? result != null : merge != null)) {
+      throw new IllegalArgumentException(
+          lease.getKey() + " needs either a result of its kind or a failure");
+    }
+    if (result != null) {
+      Objects.requireNonNull(result.summary(), "result.summary");
+      Objects.requireNonNull(result.attachment(), "result.attachment");
+    }
+    if (merge != null) {
+      checkMerge(merge);
+    }
   }
 
-  public static List<RunResult> unpackResults(byte[] encodedResults) {
-    return List.of(Codec.decodeValue(encodedResults, RunResult[].class));
+  public static Completion createFailure(Lease lease, String message, String lastStep) {
+    return new Completion(lease, null, null, new Failure(message, lastStep));
+  }
+
+  static void checkMerge(MergeResult merge) {
+    Objects.requireNonNull(merge.state(), "merge.state");
+    Objects.requireNonNull(merge.progress().findings(), "merge.progress.findings");
+    for (ListedTask listed : merge.tasks()) {
+      Objects.requireNonNull(listed.task().input(), "task.input");
+      long id = listed.task().id();
+      if (id <= TaskKey.LAST_MERGE_ID || id >= Task.FIRST_SERIES_ID) {
+        throw new IllegalArgumentException("a listed task has the reserved id " + id);
+      }
+    }
   }
 }

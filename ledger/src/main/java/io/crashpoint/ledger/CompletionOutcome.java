@@ -2,21 +2,18 @@ package io.crashpoint.ledger;
 
 /** What the ledger did with a completion. */
 public enum CompletionOutcome {
-  /** It was the batch's first, and is stored. */
+  /** It was the first result of its task or merge, and is stored. */
   STORED,
-  /** Equal results were stored already. */
+  /** An equal result was stored already. */
   DUPLICATE,
-  /** Other results were stored already, and a run differs although neither execution failed. */
+  /** Another result was stored already, although neither execution was stopped. */
   CONFLICT,
-  /** It has an error, and the batch will be leased again. */
-  RETRIED,
-  /**
-   * The ledger has no such batch, its campaign has stopped, or one of the two executions of a run
-   * failed.
-   */
+  /** It is a failure, and counts against its task's attempts. */
+  FAILED,
+  /** The task or its campaign had ended otherwise. */
   IGNORED;
 
-  /** Returns whether the completion's results are durable in the ledger. */
+  /** Returns whether the completion's result is durable in the ledger. */
   public boolean isAcknowledged() {
     return this == STORED || this == DUPLICATE;
   }

@@ -4,17 +4,11 @@ import io.crashpoint.ledger.database.Database;
 import java.nio.file.Path;
 
 /**
- * The campaigns, batches and artifacts of one database. Every operation is idempotent, so a caller
+ * The campaigns, tasks and artifacts of one database. Every operation is idempotent, so a caller
  * repeats one whose outcome is unknown.
  */
 public record Ledger(
-    Database database,
-    CampaignTable campaigns,
-    BatchQueue queue,
-    ResultTable results,
-    ArtifactTable artifacts,
-    MemberTable members,
-    PageTable pages)
+    Database database, CampaignTable campaigns, TaskTable tasks, ArtifactTable artifacts)
     implements AutoCloseable {
   /**
    * Opens and migrates the database at {@code url}.
@@ -32,11 +26,8 @@ public record Ledger(
     return new Ledger(
         database,
         new CampaignTable(database),
-        new BatchQueue(database),
-        new ResultTable(database),
-        new ArtifactTable(database),
-        new MemberTable(database),
-        new PageTable(database));
+        new TaskTable(database),
+        new ArtifactTable(database));
   }
 
   /** Returns the URL of the SQLite ledger in {@code directory}. */

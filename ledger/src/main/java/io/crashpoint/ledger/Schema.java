@@ -38,14 +38,57 @@ final class Schema {
         run_count BIGINT NOT NULL DEFAULT 0, snapshot_at BIGINT NOT NULL DEFAULT 0,
         result_at BIGINT NOT NULL DEFAULT 0, snapshot BYTEA, outcome BYTEA, report BYTEA);
       INSERT INTO campaign_page (campaign_id) SELECT id FROM campaign
-      """);
+          """,
+          """
+          CREATE TABLE batch_campaign AS SELECT * FROM campaign;
+          DROP TABLE campaign;
+          CREATE TABLE campaign (
+            id TEXT PRIMARY KEY, submission_key TEXT NOT NULL, checker_id TEXT NOT NULL, priority INTEGER NOT NULL,
+            time_limit_millis BIGINT NOT NULL, heap_bytes BIGINT NOT NULL, state TEXT NOT NULL,
+            stop_cause TEXT NOT NULL DEFAULT '', created_at BIGINT NOT NULL, reported_at BIGINT,
+            labels BYTEA NOT NULL, schedule BYTEA NOT NULL);
+          CREATE INDEX campaign_by_state ON campaign (state);
+          CREATE INDEX campaign_artifact_by_hash ON campaign_artifact (hash);
+          CREATE TABLE specification (campaign_id TEXT PRIMARY KEY, content BYTEA NOT NULL);
+          CREATE TABLE merge_result (campaign_id TEXT PRIMARY KEY, progress BYTEA, outcome BYTEA, merge_state BYTEA);
+          CREATE TABLE open_task (
+            campaign_id TEXT, id BIGINT, search BOOLEAN NOT NULL, worker_id TEXT NOT NULL DEFAULT '',
+            avoided_worker_id TEXT NOT NULL, attempt_count INTEGER NOT NULL DEFAULT 0,
+            failure_count INTEGER NOT NULL DEFAULT 0, stopping BOOLEAN NOT NULL DEFAULT FALSE,
+            failure TEXT NOT NULL DEFAULT '', last_step TEXT NOT NULL DEFAULT '', input BYTEA NOT NULL,
+            PRIMARY KEY (campaign_id, id));
+          CREATE INDEX open_task_by_worker ON open_task (worker_id, campaign_id, id);
+          CREATE TABLE finished_task (
+            campaign_id TEXT, id BIGINT, state TEXT NOT NULL, worker_id TEXT NOT NULL, digest BIGINT NOT NULL,
+            stopped BOOLEAN NOT NULL, input BYTEA NOT NULL, summary BYTEA NOT NULL, attachment BYTEA NOT NULL,
+            PRIMARY KEY (campaign_id, id));
+          CREATE INDEX finished_task_with_attachment ON finished_task (campaign_id, id) WHERE length(attachment) > 0;
+          CREATE TABLE waiting_outcome (
+            campaign_id TEXT, sequence BIGINT, task_id BIGINT NOT NULL, state TEXT NOT NULL,
+            failure TEXT NOT NULL, last_step TEXT NOT NULL, PRIMARY KEY (campaign_id, sequence));
+          CREATE TABLE worker (
+            id TEXT PRIMARY KEY, checker_id TEXT NOT NULL, sequence BIGINT NOT NULL,
+            free_thread_count INTEGER NOT NULL, seen_at BIGINT NOT NULL);
+          CREATE TABLE clock (checker_id TEXT PRIMARY KEY, millis BIGINT NOT NULL, ticked_at BIGINT NOT NULL)
+          """,
+          """
+          DROP TABLE batch_campaign;
+          DROP TABLE campaign_page;
+          DROP TABLE pending_batch;
+          DROP TABLE finished_batch;
+          DROP TABLE conflict;
+          DROP TABLE member;
+          DROP TABLE worker_contact
+          """);
+
+  /** The version that has both the tables of batches and those of tasks. */
+  private static final int CONVERSION_VERSION = 3;
 
   private Schema() {}
 
   static void migrateDatabase(Database database) {
-    database.runTransaction(
+    database.runLockedTransaction(
         transaction -> {
-          transaction.executeUpdate(database.getDialect().exclusiveLock());
           transaction.executeUpdate(
               "CREATE TABLE IF NOT EXISTS migration (version INTEGER PRIMARY KEY)");
           int version =
@@ -64,6 +107,9 @@ final class Schema {
               transaction.executeUpdate(statement);
             }
             transaction.executeUpdate("INSERT INTO migration VALUES (?)", ++version);
+            if (version == CONVERSION_VERSION) {
+              BatchMigration.convertCampaigns(transaction, database.getDialect().currentMillis());
+            }
           }
           return version;
         });

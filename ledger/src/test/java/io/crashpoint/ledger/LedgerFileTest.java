@@ -20,7 +20,7 @@ final class LedgerFileTest {
   @Test
   void restrictsExistingFiles() throws IOException {
     try (Ledger first = Ledger.openUrl(Ledger.createSqliteUrl(directory))) {
-      first.campaigns().recordWorkerContact();
+      first.campaigns().markReported("none");
       for (String name : FILE_NAMES) {
         Files.setPosixFilePermissions(
             directory.resolve(name), PosixFilePermissions.fromString("rw-r--r--"));
@@ -33,7 +33,7 @@ final class LedgerFileTest {
   @Test
   void createsFilesThatOnlyOwnerCanRead() throws IOException {
     try (Ledger ledger = Ledger.openUrl(Ledger.createSqliteUrl(directory))) {
-      ledger.campaigns().recordWorkerContact();
+      ledger.campaigns().markReported("none");
       assertFilesArePrivate();
     }
   }

@@ -3,116 +3,68 @@ package io.crashpoint.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crashpoint.explorer.RunResult;
 import io.crashpoint.ledger.database.NotDurableException;
+import io.crashpoint.task.MergeInput;
+import io.crashpoint.task.TaskOutcome;
+import io.crashpoint.task.TaskResult;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs on SQLite, or on the database whose URL is in the environment variable LEDGER_TEST_URL. */
-final class LedgerTest {
-  private static final int BATCH_COUNT = 40;
-  private static final long LEASE_MILLIS = 600_000;
-
-  private final String id = UUID.randomUUID().toString();
-  private String url;
-  private Ledger ledger;
-
-  @BeforeEach
-  void openLedger(@TempDir Path directory) {
-    url = System.getenv().getOrDefault("LEDGER_TEST_URL", Ledger.createSqliteUrl(directory));
-    ledger = Ledger.openUrl(url);
-    submitCampaign(id, id, 0, 100);
-    ledger.queue().publishRounds(id, 0, 2, planBatches());
-  }
-
-  @AfterEach
-  void closeLedger() {
-    ledger.close();
-  }
+/** Each started task has one outcome, which one merge reads. */
+final class LedgerTest extends LedgerFixture {
+  private final TestWorker worker = new TestWorker();
+  private final TestWorker other = new TestWorker();
 
   @Test
-  void closesRoundOnlyWithAllItsResults() {
-    completeBatches(createCompletion(1, 0));
-    assertThat(ledger.results().readClosedRounds(id, 0, 9)).isEmpty();
-    completeBatches(createCompletion(0, 0));
-    assertThat(ledger.results().readClosedRounds(id, 0, 9))
-        .singleElement()
-        .extracting(ResultTable.StoredRound::unpackResults)
-        .usingRecursiveComparison()
-        .isEqualTo(List.of(Results.createResult(0, 0), Results.createResult(1, 0)));
-  }
-
-  @Test
-  void storesFirstCompletionAndReportsOneThatDiffers() {
+  void storesFirstResultAndReportsOneThatDiffersOnce() {
+    submitCampaign(listTasks(2));
+    Lease lease = worker.leaseTask();
+    Completion stopped =
+        new Completion(lease, new TaskResult(new byte[0], new byte[0], 5, true), null, null);
     assertThat(
-            completeBatches(
-                createCompletion(0, 0),
-                createCompletion(0, 0),
-                createCompletion(0, 1),
-                createCompletion(BATCH_COUNT, 0)))
+            worker.completeTasks(
+                createResult(lease, 1), createResult(lease, 1), stopped, createResult(lease, 2)))
         .containsExactly(
             CompletionOutcome.STORED,
             CompletionOutcome.DUPLICATE,
-            CompletionOutcome.CONFLICT,
-            CompletionOutcome.IGNORED);
-    assertThat(ledger.results().listConflicts(id))
-        .containsExactly(new ResultTable.Conflict(0, "seed0"));
-    assertThat(ledger.results().loadRound(id, 0).unpackResults())
-        .extracting(RunResult::traceDigest)
-        .containsExactly(0L);
+            CompletionOutcome.IGNORED,
+            CompletionOutcome.CONFLICT);
+    assertThat(other.completeTasks(createResult(lease, 3)))
+        .containsExactly(CompletionOutcome.CONFLICT);
+    assertThat(worker.runMerge(listTasks(0)).outcomes())
+        .hasExactlyElementsOfTypes(TaskOutcome.Completed.class, TaskOutcome.Conflict.class);
+    worker.completeTasks(createResult(worker.leaseTask(), 1));
+    assertThat(worker.runMerge(endCampaign()).outcomes()).hasSize(1);
+    assertThat(ledger.tasks().findTask(lease.getKey()).orElseThrow().result().digest())
+        .isEqualTo(1);
   }
 
   @Test
-  void acknowledgesNoNewResultAfterTheTimeLimit() {
-    completeBatches(createCompletion(0, 0));
-    ledger.campaigns().stopCampaign(id, CampaignState.EXPIRED);
-
-    assertThat(completeBatches(createCompletion(0, 0), createCompletion(1, 1)))
-        .containsExactly(CompletionOutcome.DUPLICATE, CompletionOutcome.IGNORED);
-    assertThat(ledger.results().loadRound(id, 0).unpackResults()).hasSize(1);
-  }
-
-  @Test
-  void retriesErrorTwiceAndPrefersRealResult() {
-    Completion first =
-        Completion.packResults(createBatch(0), List.of(RunResult.createError(0, "seed", "exit")));
-    Completion second =
-        Completion.packResults(createBatch(1), List.of(RunResult.createError(1, "seed", "exit")));
-    assertThat(completeBatches(first, first, first, second))
-        .containsExactly(
-            CompletionOutcome.RETRIED,
-            CompletionOutcome.RETRIED,
-            CompletionOutcome.STORED,
-            CompletionOutcome.RETRIED);
-    assertThat(completeBatches(createCompletion(0, 0), createCompletion(1, 0)))
-        .containsExactly(CompletionOutcome.IGNORED, CompletionOutcome.STORED);
-    assertThat(ledger.results().listConflicts(id)).isEmpty();
-  }
-
-  @Test
-  void completesInOppositeOrdersWithoutDeadlockOrDoubleCount() throws Exception {
+  void storesEachResultOnceFromConcurrentCoordinators() throws Exception {
+    submitCampaign(listTasks(40));
+    List<Lease> leases = worker.exchangeTasks(99).leases();
     List<Callable<List<CompletionOutcome>>> writers = new ArrayList<>();
     for (int seed = 0; seed < 32; seed++) {
-      List<Completion> completions =
-          new ArrayList<>(
-              IntStream.range(0, BATCH_COUNT)
-                  .mapToObj(runId -> createCompletion(runId, 0))
-                  .toList());
-      Collections.shuffle(completions, new Random(seed));
-      writers.add(() -> ledger.results().completeBatches(completions));
+      List<Lease> shuffled = new ArrayList<>(leases);
+      Collections.shuffle(shuffled, new Random(seed));
+      writers.add(
+          () ->
+              new TestWorker()
+                  .completeTasks(
+                      shuffled.stream()
+                          .map(lease -> createResult(lease, 0))
+                          .toArray(Completion[]::new)));
     }
     ExecutorService pool = Executors.newFixedThreadPool(6);
     List<CompletionOutcome> outcomes = new ArrayList<>();
@@ -123,73 +75,180 @@ final class LedgerTest {
     assertThat(outcomes)
         .allMatch(CompletionOutcome::isAcknowledged)
         .filteredOn(CompletionOutcome.STORED::equals)
-        .hasSize(BATCH_COUNT);
+        .hasSize(40);
+    MergeInput input = worker.runMerge(endCampaign());
+    assertThat(input.outcomes()).hasSize(40);
+    assertThat(input.drained()).isTrue();
   }
 
   @Test
-  void leasesEachBatchOnceAndOnlyInKnownRounds() {
-    ledger.queue().publishRounds(id, 0, 2, planBatches());
-    assertThat(ledger.queue().leaseBatches(id, 0, 1, 9, 9))
-        .containsExactly(createBatch(0), createBatch(1));
-    assertThat(ledger.queue().leaseBatches(id, 0, 2, 99, 99)).hasSize(BATCH_COUNT - 2);
-    assertThat(ledger.queue().leaseBatches(id, 0, 2, 99, 99)).isEmpty();
+  void releasesLeaseWhoseResponseIsLostAndIgnoresDelayedRequest() {
+    String id = submitCampaign(listTasks(1));
+    assertThat(sendRequest(worker.createRequest(1, false)).leases()).hasSize(1);
+    Exchange.Request delayed = worker.createRequest(0, false);
+    assertThat(worker.leaseTask().attempt()).isEqualTo(1);
+    sendRequest(delayed);
+    assertThat(other.exchangeTasks(1).leases()).isEmpty();
+    assertThat(getStatus(id).activity().retriedTaskCount()).isZero();
   }
 
   @Test
-  void leasesExpiredBatchToIdleWorkerFirst() {
-    ledger.queue().leaseBatches(id, 0, 1, 2, 2);
-    shiftLeases(-2 * LEASE_MILLIS);
-    assertThat(ledger.queue().leaseBatches(id, 0, 1, 1, 0)).isEmpty();
-    assertThat(ledger.queue().leaseBatches(id, 0, 1, 1, 1)).containsExactly(createBatch(0));
-    shiftLeases(-3 * LEASE_MILLIS);
-    assertThat(ledger.queue().leaseBatches(id, 0, 1, 2, 0)).containsExactly(createBatch(1));
-    assertThat(ledger.campaigns().findCampaign(id).orElseThrow().retriedRunCount()).isEqualTo(2);
+  void expiresLeaseOfSilentWorkerButNotAfterOutageOrClockJump() {
+    String id = submitCampaign(listTasks(1));
+    Lease first = worker.leaseTask();
+    for (long seconds : new long[] {60, 3_600, -7_200}) {
+      shiftClock(seconds);
+      assertThat(other.exchangeTasks(1).leases()).isEmpty();
+    }
+    advanceTime(16, other);
+    assertThat(other.leaseTask().attempt()).isEqualTo(2);
+    assertThat(worker.completeTasks(createResult(first, 0)))
+        .containsExactly(CompletionOutcome.STORED);
+    assertThat(other.exchangeTasks(0).cancelledTasks()).containsExactly(first.getKey());
+    assertThat(getStatus(id).activity().retriedTaskCount()).isEqualTo(1);
   }
 
   @Test
-  void leasesAgainAfterClockIsSetBack() {
-    ledger.queue().leaseBatches(id, 0, 1, 2, 2);
-    shiftLeases(3_600_000);
-    assertThat(ledger.queue().leaseBatches(id, 0, 1, 2, 0)).hasSize(2);
+  void retriesFailureOnOtherWorkerAndFinallyAlone() {
+    submitCampaign(listTasks(1));
+    other.exchangeTasks(0);
+    Completion failure = Completion.createFailure(worker.leaseTask(), "exit", "seed1");
+    assertThat(worker.exchangeTasks(1, failure).leases()).isEmpty();
+    assertThat(worker.completeTasks(failure)).containsExactly(CompletionOutcome.IGNORED);
+    other.completeTasks(Completion.createFailure(other.leaseTask(), "exit", "seed1"));
+    Lease last = worker.leaseTask();
+    assertThat(last.heapBytes()).isEqualTo(Long.MAX_VALUE);
+    worker.completeTasks(Completion.createFailure(last, "exit\0", "seed1"));
+    assertThat(worker.runMerge(endCampaign()).outcomes())
+        .singleElement()
+        .extracting("message", "lastStep")
+        .containsExactly("exit?", "seed1");
+  }
+
+  @Test
+  void accountsForEveryStartedTaskAtTimeLimit() {
+    submitCampaign("key", 0, Duration.ofSeconds(30), listTasks(9));
+    TestWorker lost = new TestWorker();
+    Lease stopped = worker.leaseTask();
+    Lease repeated = lost.leaseTask();
+    other.leaseTask();
+    other.step = "hanging seed";
+    advanceTime(30, worker, other, lost);
+    assertThat(worker.exchangeTasks(0).stoppedTasks()).containsExactly(stopped.getKey());
+    assertThat(worker.runMerge(listTasks(0)))
+        .extracting(MergeInput::searchEnded, MergeInput::drained)
+        .containsExactly(true, false);
+
+    advanceTime(16, worker, other);
+    Lease repetition = worker.leaseTask();
+    assertThat(repetition.getKey()).isEqualTo(repeated.getKey());
+    assertThat(worker.exchangeTasks(1).stoppedTasks()).containsExactly(stopped.getKey());
+    worker.completeTasks(createResult(stopped, 0), createResult(repetition, 0));
+    assertThat(worker.runMerge(listTasks(0)).outcomes()).hasSize(2);
+
+    advanceTime(60, worker, other);
+    MergeInput last = worker.runMerge(endCampaign());
+    assertThat(last.drained()).isTrue();
+    assertThat(last.outcomes()).singleElement().extracting("lastStep").isEqualTo("hanging seed");
+  }
+
+  @Test
+  void storesTasksThatWorkerStartedDuringOutageAcrossTimeLimit() {
+    String id = submitCampaign("key", 0, Duration.ofSeconds(50), startSeries());
+    Lease first = worker.leaseTask();
+    Lease second = first.continueSeries();
+    Lease third = second.continueSeries();
+    worker.leases.add(third);
+    shiftClock(100);
+    Exchange.Response response =
+        worker.exchangeTasks(0, createResult(first, 0), createResult(second, 0));
+    assertThat(response.outcomes())
+        .containsExactly(CompletionOutcome.STORED, CompletionOutcome.STORED);
+    assertThat(response.stoppedTasks()).containsExactly(third.getKey());
+    assertThat(response.campaigns().get(id).seriesMillis()).isZero();
+    assertThat(other.runMerge(startSeries()).drained()).isFalse();
+    assertThat(worker.completeTasks(createResult(third, 0)))
+        .containsExactly(CompletionOutcome.STORED);
+    assertThat(worker.completeTasks(createResult(third.continueSeries(), 0)))
+        .containsExactly(CompletionOutcome.IGNORED);
+    assertThat(other.runMerge(endCampaign()).drained()).isTrue();
+    assertThat(ledger.tasks().findTask(second.getKey()).orElseThrow().task().input())
+        .isEqualTo(SERIES_INPUT);
+  }
+
+  @Test
+  void failsCampaignWithCauseOfItsMerge() {
+    String id = submitCampaign(listTasks(0));
+    for (int attempt = 0; attempt < OpenTask.MAX_FAILURE_COUNT; attempt++) {
+      worker.completeTasks(Completion.createFailure(worker.leaseTask(), "the cause", ""));
+    }
+    assertThat(getStatus(id))
+        .extracting(CampaignStatus::state, CampaignStatus::stopCause)
+        .containsExactly(CampaignState.FAILED, "a merge failed: the cause");
+  }
+
+  @Test
+  void failsCampaignThatRepeatsTaskIdOrCannotEnd() {
+    String repeating = submitCampaign(listTasks(1));
+    worker.completeTasks(createResult(worker.leaseTask(), 0));
+    worker.runMerge(listTasks(1));
+    assertThat(getStatus(repeating).stopCause()).contains("task 0 twice");
+    String endless = submitCampaign(listTasks(0));
+    worker.runMerge(listTasks(0));
+    assertThat(getStatus(endless).stopCause()).contains("neither an outcome nor a task");
   }
 
   @Test
   void attachesUntilCampaignIsReported() {
-    ledger.campaigns().stopCampaign(id, CampaignState.FINISHED);
-    assertThat(submitCampaign(id + "b", id, 0, 100)).isEqualTo(id);
+    String id = submitCampaign("key", 0, null, listTasks(0));
+    worker.runMerge(endCampaign());
+    assertThat(submitCampaign("key", 0, null, listTasks(0))).isEqualTo(id);
     ledger.campaigns().markReported(id);
-    assertThat(submitCampaign(id + "b", id, 0, 100)).isEqualTo(id + "b");
+    assertThat(submitCampaign("key", 0, null, listTasks(0))).isNotEqualTo(id);
   }
 
   @Test
-  void ordersCampaignsByPriorityThenSize() {
-    submitCampaign(id + "small", id + "small", 0, 10);
-    submitCampaign(id + "urgent", id + "urgent", 1, 1_000);
-    assertThat(ledger.campaigns().listRunningCampaigns(id))
-        .extracting(CampaignStatus::id)
-        .containsExactly(id + "urgent", id + "small", id);
-  }
-
-  @Test
-  void deletesCampaignWithoutClosingItsRounds() {
-    completeBatches(createCompletion(0, 0));
-    ledger.campaigns().deleteCampaign(id);
+  void prunesOnlyReportedCampaignWithItsTasksAndArtifacts() {
+    String id = submitCampaign(listTasks(1));
+    Lease lease = worker.leaseTask();
+    String hash = ledger.artifacts().saveArtifact(id, id.getBytes(StandardCharsets.UTF_8));
+    ledger
+        .database()
+        .runTransaction(
+            transaction ->
+                transaction.executeUpdate(
+                    "UPDATE artifact SET uploaded_at = 0 WHERE hash = ?", hash));
+    worker.completeTasks(createResult(lease, 0));
+    worker.runMerge(endCampaign());
+    ledger.campaigns().pruneCampaigns(Duration.ZERO);
+    ledger.campaigns().markReported(id);
+    ledger.campaigns().pruneCampaigns(Duration.ofHours(1));
+    assertThat(ledger.artifacts().findArtifact(hash)).isPresent();
+    assertThat(ledger.tasks().findTask(lease.getKey())).isPresent();
+    ledger.campaigns().pruneCampaigns(Duration.ZERO);
     assertThat(ledger.campaigns().findCampaign(id)).isEmpty();
-    assertThat(ledger.results().readClosedRounds(id, 0, 9)).isEmpty();
-    assertThat(completeBatches(createCompletion(0, 0), createCompletion(1, 0)))
-        .containsOnly(CompletionOutcome.IGNORED);
+    assertThat(ledger.artifacts().findArtifact(hash)).isEmpty();
+    assertThat(worker.completeTasks(createResult(lease, 0)))
+        .containsExactly(CompletionOutcome.IGNORED);
   }
 
   @Test
-  void stopsCampaignWhoseReaderHasRoundThatIsOpenAgain() {
-    completeBatches(createCompletion(0, 0), createCompletion(1, 0));
-    assertThat(ledger.results().readClosedRounds(id, 1, 9)).isEmpty();
-    assertThat(ledger.campaigns().findCampaign(id).orElseThrow().state())
-        .isEqualTo(CampaignState.RUNNING);
-    assertThat(ledger.results().readClosedRounds(id, 2, 9)).isEmpty();
-    assertThat(ledger.campaigns().findCampaign(id).orElseThrow().state())
-        .isEqualTo(CampaignState.ROLLED_BACK);
-    assertThat(submitCampaign(id + "b", id, 0, 100)).isEqualTo(id + "b");
+  void stopsCampaignWhoseWorkerKnowsLaterRevision() {
+    String id = submitCampaign("key", 0, null, listTasks(2));
+    worker.completeTasks(createResult(worker.leaseTask(), 0));
+    worker.exchangeTasks(0);
+    assertThat(getStatus(id).state()).isEqualTo(CampaignState.RUNNING);
+    ledger
+        .database()
+        .runTransaction(
+            transaction ->
+                transaction.executeUpdate(
+                    "UPDATE campaign SET schedule = ? WHERE id = ?",
+                    Codec.encodeValue(new CampaignSchedule()),
+                    id));
+    worker.exchangeTasks(0);
+    assertThat(getStatus(id).state()).isEqualTo(CampaignState.ROLLED_BACK);
+    assertThat(submitCampaign("key", 0, null, listTasks(2))).isNotEqualTo(id);
   }
 
   @Test
@@ -205,67 +264,14 @@ final class LedgerTest {
   }
 
   @Test
-  void refusesNewerSchema() {
-    ledger
-        .database()
-        .runTransaction(
-            transaction -> transaction.executeUpdate("INSERT INTO migration VALUES (999)"));
-    try {
-      assertThatThrownBy(() -> Ledger.openUrl(url)).hasMessageContaining("schema version 999");
-    } finally {
-      ledger
+  void refusesNewerSchema(@TempDir Path directory) {
+    String newerUrl = Ledger.createSqliteUrl(directory);
+    try (Ledger newer = Ledger.openUrl(newerUrl)) {
+      newer
           .database()
           .runTransaction(
-              transaction ->
-                  transaction.executeUpdate("DELETE FROM migration WHERE version = 999"));
+              transaction -> transaction.executeUpdate("INSERT INTO migration VALUES (999)"));
     }
-  }
-
-  private String submitCampaign(
-      String campaignId, String fingerprint, int priority, long runCount) {
-    return ledger
-        .campaigns()
-        .submitCampaign(
-            new NewCampaign(
-                campaignId,
-                fingerprint,
-                id,
-                "raft",
-                runCount,
-                priority,
-                0,
-                new byte[0],
-                List.of()));
-  }
-
-  private List<BatchQueue.PlannedBatch> planBatches() {
-    return IntStream.range(0, BATCH_COUNT)
-        .mapToObj(runId -> new BatchQueue.PlannedBatch(createBatch(runId), LEASE_MILLIS))
-        .toList();
-  }
-
-  /** Round 0 has runs 0 and 1; round 1 has the others. */
-  private Batch createBatch(int runId) {
-    return new Batch(id, runId < 2 ? 0 : 1, runId, 1);
-  }
-
-  private Completion createCompletion(int runId, long traceDigest) {
-    return Completion.packResults(
-        createBatch(runId), List.of(Results.createResult(runId, traceDigest)));
-  }
-
-  private List<CompletionOutcome> completeBatches(Completion... completions) {
-    return ledger.results().completeBatches(List.of(completions));
-  }
-
-  private void shiftLeases(long millis) {
-    ledger
-        .database()
-        .runTransaction(
-            transaction ->
-                transaction.executeUpdate(
-                    "UPDATE pending_batch SET leased_at = leased_at + ? WHERE campaign_id = ? AND lease_count > 0",
-                    millis,
-                    id));
+    assertThatThrownBy(() -> Ledger.openUrl(newerUrl)).hasMessageContaining("schema version 999");
   }
 }

@@ -2,76 +2,111 @@ package io.crashpoint.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.explorer.CorpusCandidate;
-import io.crashpoint.explorer.RunResult;
-import io.crashpoint.scenario.step.FaultKind;
-import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.ledger.database.Database;
+import io.crashpoint.ledger.database.Transaction;
+import io.crashpoint.task.CampaignOutcome;
+import io.crashpoint.task.CampaignProgress;
+import io.crashpoint.task.FindingProgress;
+import io.crashpoint.task.TaskResult;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Opens a ledger in format version 1. It holds a search and a sweep of 12 runs each, of the mutant
- * snapshot-and-voters-saved-separately.
- */
+/** Opens ledgers that earlier releases wrote for mutants. */
 final class ReleaseLedgerTest {
-  private static final int ROUND_COUNT = 100;
-
   @TempDir private Path directory;
 
-  private List<List<RunResult>> loadCampaigns() throws IOException {
+  private String copyLedger(int version) throws IOException {
     try (InputStream input =
         new GZIPInputStream(
-            ReleaseLedgerTest.class.getResourceAsStream("/ledger-version-1.db.gz"))) {
+            ReleaseLedgerTest.class.getResourceAsStream("/ledger-version-" + version + ".db.gz"))) {
       Files.copy(input, directory.resolve("ledger.db"));
     }
-    try (Ledger ledger = Ledger.openUrl(Ledger.createSqliteUrl(directory))) {
-      assertThat(ledger.campaigns().listCampaigns())
-          .allMatch(campaign -> ledger.pages().findEntry(campaign.id()).isPresent());
-      return ledger.campaigns().listCampaigns().stream()
-          .map(
-              campaign ->
-                  IntStream.range(0, ROUND_COUNT)
-                      .boxed()
-                      .flatMap(
-                          round ->
-                              ledger
-                                  .results()
-                                  .loadRound(campaign.id(), round)
-                                  .unpackResults()
-                                  .stream())
-                      .toList())
-          .toList();
+    return Ledger.createSqliteUrl(directory);
+  }
+
+  private static <T> List<T> queryRows(String url, String sql, Transaction.RowMapper<T> mapper) {
+    try (Database database = Database.openUrl(url)) {
+      return database.runTransaction(transaction -> transaction.queryRows(sql, mapper));
     }
   }
 
-  @Test
-  void everyResultKeepsItsDigest() throws IOException {
-    assertThat(loadCampaigns())
-        .allSatisfy(results -> assertThat(results).hasSize(12))
-        .extracting(results -> RunResult.formatDigest(Completion.computeDigest(results)))
-        .containsExactlyInAnyOrder("0af2b1c563be378f", "d2b04d04e6a52a18");
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void keepsEveryResultWithItsDigest(int version) throws IOException {
+    String url = copyLedger(version);
+    List<Map.Entry<TaskKey, TaskResult>> batches =
+        queryRows(
+            url,
+            "SELECT campaign_id, first_run_id, results, digest FROM finished_batch",
+            row ->
+                Map.entry(
+                    new TaskKey(row.getString(1), row.getLong(2)),
+                    new TaskResult(row.getBytes(3), new byte[0], row.getLong(4), false)));
+    try (Ledger ledger = Ledger.openUrl(url)) {
+      assertThat(batches)
+          .isNotEmpty()
+          .allSatisfy(
+              batch ->
+                  assertThat(ledger.tasks().findTask(batch.getKey()).orElseThrow().result())
+                      .usingRecursiveComparison()
+                      .isEqualTo(batch.getValue()));
+    }
   }
 
+  /** The ledger of release 0.1.0 holds a search and a sweep of 12 runs each. */
   @Test
-  void keepsViolationsCandidatesAndRecoveryAnswers() throws IOException {
-    List<RunResult> results = loadCampaigns().stream().flatMap(List::stream).toList();
-    assertThat(results)
-        .filteredOn(result -> result.violation() != null)
-        .hasSize(2)
-        .allSatisfy(
-            result -> assertThat(result.findingId()).startsWith(result.violation().rule().getId()));
-    assertThat(results).filteredOn(result -> result.recovery() != null).hasSize(11);
-    assertThat(results.stream().flatMap(result -> result.corpusCandidates().stream()))
-        .anyMatch(CorpusCandidate::isRequired)
-        .anyMatch(candidate -> !candidate.isRequired())
-        .anyMatch(candidate -> candidate.fault().effect().kind() == FaultKind.POWER_LOSS)
-        .anyMatch(candidate -> candidate.fault().address().phase() == Phase.INSTALL);
+  void listsViolationsOfCampaignsWithoutReport() throws IOException {
+    try (Ledger ledger = Ledger.openUrl(copyLedger(1))) {
+      List<CampaignProgress> campaigns =
+          ledger.campaigns().listCampaigns().stream().map(CampaignStatus::progress).toList();
+      assertThat(campaigns).extracting(CampaignProgress::runCount).containsExactly(12L, 12L);
+      assertThat(campaigns.stream().mapToLong(CampaignProgress::violatingRunCount).sum())
+          .isEqualTo(2);
+      List<FindingProgress> findings =
+          campaigns.stream().flatMap(progress -> progress.findings().stream()).toList();
+      assertThat(findings.stream().mapToLong(FindingProgress::runCount).sum()).isEqualTo(2);
+      assertThat(findings)
+          .allSatisfy(
+              finding ->
+                  assertThat(List.of(finding.id(), finding.message(), finding.seed()))
+                      .doesNotContain(""));
+    }
+  }
+
+  /** The ledger of release 0.2.0 holds a reported campaign, and one that no worker has started. */
+  @Test
+  void keepsVerdictFindingsAndReport() throws IOException {
+    String url = copyLedger(2);
+    byte[] report =
+        queryRows(
+                url,
+                "SELECT report FROM campaign_page WHERE report IS NOT NULL",
+                row -> row.getBytes(1))
+            .get(0);
+    try (Ledger ledger = Ledger.openUrl(url)) {
+      ledger.campaigns().pruneCampaigns(Duration.ofMinutes(10));
+      List<CampaignStatus> campaigns = ledger.campaigns().listCampaigns();
+      assertThat(campaigns)
+          .extracting(CampaignStatus::state)
+          .containsExactly(CampaignState.FINISHED, CampaignState.CANCELLED);
+      CampaignOutcome outcome = campaigns.get(0).outcome();
+      assertThat(outcome.verdict()).isEqualTo("violation");
+      assertThat(ledger.artifacts().findArtifact(outcome.files().get("report.html")))
+          .hasValue(report);
+      assertThat(campaigns.get(0).progress().findings())
+          .isNotEmpty()
+          .allMatch(FindingProgress::confirmed);
+      assertThat(campaigns.get(0).labels()).containsOnlyKeys("target", "build", "seed");
+    }
   }
 }

@@ -18,7 +18,7 @@ public final class TotalsChecks {
     List<Check> checks = new ArrayList<>(List.of(checkRuns("runs", totals)));
     WorkloadCheck.findMissingWorkload(config, totals).ifPresent(checks::add);
     long completedCount = totals.getCompletedCount();
-    long fullSizeCount = config.policy().fullSizeRuns().computeRunCount(completedCount);
+    long fullSizeCount = config.computeRequiredFullSizeCount(completedCount);
     if (fullSizeCount > 0) {
       checks.add(
           Check.createRequirement(

@@ -7,8 +7,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -27,22 +27,41 @@ public final class SavedBuilds {
 
   private SavedBuilds() {}
 
-  /**
-   * Stores {@code bundle} in {@code output} if it {@code hasFindings}. Deletes every other build
-   * but that of the summary {@code previousSummary}, which need not exist.
-   */
-  public static void saveBuild(
-      Path output, TargetBundle bundle, boolean hasFindings, Path previousSummary)
-      throws IOException {
-    String buildId = bundle.computeBuildId();
-    if (hasFindings) {
-      saveBundle(bundle, output.resolve(DIRECTORY).resolve(buildId));
+  /** Returns the jars of {@code bundle} by their paths in an output directory. */
+  public static Map<String, Path> listJars(TargetBundle bundle) {
+    Map<String, List<Path>> jarsByRole =
+        new TreeMap<>(
+            Map.of(
+                "adapter",
+                bundle.adapterJars(),
+                "library",
+                bundle.libraryJars(),
+                "dependencies",
+                bundle.dependencyJars()));
+    for (int index = 0; index < bundle.earlierJars().size(); index++) {
+      jarsByRole.put(EARLIER_PREFIX + index, List.of(bundle.earlierJars().get(index)));
     }
+    String directory = DIRECTORY + "/" + bundle.computeBuildId() + "/";
+    Map<String, Path> jarsByPath = new TreeMap<>();
+    jarsByRole.forEach(
+        (role, jars) ->
+            jars.forEach(jar -> jarsByPath.put(directory + role + "/" + jar.getFileName(), jar)));
+    return jarsByPath;
+  }
+
+  /**
+   * Deletes the builds in {@code output} that neither {@code keptPaths} nor {@code
+   * previousSummary}, which need not exist, names.
+   */
+  public static void deleteOtherBuilds(
+      Path output, Collection<String> keptPaths, Path previousSummary) throws IOException {
     String summary =
         Files.exists(previousSummary)
             ? Files.readString(previousSummary, StandardCharsets.ISO_8859_1)
             : "";
-    deleteOtherBuilds(output.resolve(DIRECTORY), id -> id.equals(buildId) || summary.contains(id));
+    deleteBuilds(
+        output.resolve(DIRECTORY),
+        id -> summary.contains(id) || keptPaths.stream().anyMatch(path -> path.contains(id)));
   }
 
   /**
@@ -95,48 +114,7 @@ public final class SavedBuilds {
                 jar -> jar.toAbsolutePath().startsWith(home.toAbsolutePath().resolve("targets")));
   }
 
-  private static void saveBundle(TargetBundle bundle, Path directory) throws IOException {
-    if (Files.exists(directory)) {
-      return;
-    }
-    Path partial = directory.resolveSibling(directory.getFileName() + ".partial");
-    for (Map.Entry<Path, Path> jar : listJars(bundle, partial).entrySet()) {
-      Files.createDirectories(jar.getKey().getParent());
-      Files.copy(jar.getValue(), jar.getKey(), StandardCopyOption.REPLACE_EXISTING);
-    }
-    Files.move(partial, directory, StandardCopyOption.ATOMIC_MOVE);
-  }
-
-  /**
-   * Returns each jar of {@code bundle} by the path of its copy, relative to the output directory.
-   */
-  public static Map<Path, Path> listJars(TargetBundle bundle) {
-    return listJars(bundle, Path.of(DIRECTORY, bundle.computeBuildId()));
-  }
-
-  private static Map<Path, Path> listJars(TargetBundle bundle, Path directory) {
-    Map<String, List<Path>> jarsByDirectory =
-        new TreeMap<>(
-            Map.of(
-                "adapter",
-                bundle.adapterJars(),
-                "library",
-                bundle.libraryJars(),
-                "dependencies",
-                bundle.dependencyJars()));
-    for (int index = 0; index < bundle.earlierJars().size(); index++) {
-      jarsByDirectory.put(EARLIER_PREFIX + index, List.of(bundle.earlierJars().get(index)));
-    }
-    Map<Path, Path> jarsByCopy = new TreeMap<>();
-    jarsByDirectory.forEach(
-        (name, jars) ->
-            jars.forEach(
-                jar -> jarsByCopy.put(directory.resolve(name).resolve(jar.getFileName()), jar)));
-    return jarsByCopy;
-  }
-
-  private static void deleteOtherBuilds(Path directory, Predicate<String> isNeeded)
-      throws IOException {
+  private static void deleteBuilds(Path directory, Predicate<String> isNeeded) throws IOException {
     if (!Files.isDirectory(directory)) {
       return;
     }

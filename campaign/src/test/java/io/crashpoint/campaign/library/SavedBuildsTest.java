@@ -2,12 +2,14 @@ package io.crashpoint.campaign.library;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.campaign.OutputDirectory;
 import io.crashpoint.sandbox.TargetBundle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
@@ -32,7 +34,11 @@ class SavedBuildsTest {
     Files.createFile(builds.resolve("notes.txt"));
     for (String name : List.of("First", "Second", "Third")) {
       TargetBundle bundle = createBundle(name);
-      SavedBuilds.saveBuild(directory, bundle, true, summary);
+      Map<String, Path> jars = SavedBuilds.listJars(bundle);
+      SavedBuilds.deleteOtherBuilds(directory, jars.keySet(), summary);
+      for (String path : jars.keySet()) {
+        OutputDirectory.writeFile(directory.resolve(path), Files.readAllBytes(jars.get(path)));
+      }
       buildIds.add(bundle.computeBuildId());
       Files.writeString(summary, "{\"build\": \"" + bundle.computeBuildId() + "\"}");
     }

@@ -1,30 +1,33 @@
 package io.crashpoint.explorer.plan;
 
-import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.CrashPointCounts;
-import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ImpliedSituations;
-import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.triage.finding.FindingGroup;
-import io.crashpoint.triage.finding.RunFinding;
 import java.util.ArrayList;
-import java.util.EnumSet;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** The totals of a campaign's closed rounds. Every count derives from results, in run id order. */
+/**
+ * The totals of a task's runs, or of a campaign's tasks. Their size does not grow with the runs.
+ */
 public final class CampaignTotals {
   private static final int MAX_UNDECIDED_EXAMPLE_COUNT = 20;
-  private static final int GROWTH_POINT_COUNT = 200;
+
+  /** The runs grow by at least this fraction from one growth point to the next. */
+  private static final int GROWTH_DIVISOR = 16;
 
   /**
    * After {@code runCount} runs, {@code recoveredStateCount} states were known, and {@code
@@ -32,20 +35,22 @@ public final class CampaignTotals {
    */
   public record GrowthPoint(long runCount, long recoveredStateCount, long productiveRunCount) {}
 
-  private final CampaignConfig config;
-  private final CoverageMap coverage;
-  private final Corpus corpus;
+  /** A run that ended in an error, or was inconclusive. */
+  public record UndecidedRun(long runId, String seed, Verdict verdict, String message) {}
+
+  private final Corpus corpus = new Corpus();
+  private final StateSample stateSample = new StateSample();
+  private final RunSample runSample = new RunSample();
   private final long[] verdictCounts = new long[Verdict.values().length];
   private final long[] situationCounts = new long[Situation.values().length];
-  private final long[] profileRunCounts;
+  private final Map<Integer, Long> profileRunCounts = new TreeMap<>();
   private final Map<String, FindingGroup> groups = new LinkedHashMap<>();
-  private final SweepTotals sweep;
+  private final SweepTotals sweep = new SweepTotals();
   private final DeferredViolations deferredViolations = new DeferredViolations();
-  private final List<RunResult> errorExamples = new ArrayList<>();
-  private final List<RunResult> inconclusiveExamples = new ArrayList<>();
+  private List<UndecidedRun> undecidedExamples = List.of();
   private final List<GrowthPoint> growth = new ArrayList<>();
-  private final Set<Situation> exemptSituations = EnumSet.noneOf(Situation.class);
-  private final List<String> addedGaps = new ArrayList<>();
+  private final Set<Situation> exemptSituations = new TreeSet<>();
+  private List<String> gaps = List.of("the search has not ended");
   private CrashPointCounts crashPoints = CrashPointCounts.ZERO;
   private long digest;
   private long plannedCount;
@@ -54,70 +59,90 @@ public final class CampaignTotals {
   private long guidedCount;
   private long maskedCount;
   private long eventCount;
-  private long recoveredStateCount;
+
   private long productiveRunCount;
   private long runCpuNanos;
-  private boolean finished;
 
-  CampaignTotals(CampaignConfig config, CoverageMap coverage) {
-    this.coverage = coverage;
-    corpus = new Corpus(config);
-    this.config = config;
-    sweep = new SweepTotals(config);
-    profileRunCounts = new long[config.profiles().size()];
-  }
-
-  void addResult(RunTask task, RunResult result, int newStateCount) {
+  /** Counts what does not depend on how {@code result} was planned. */
+  void addResult(RunResult result) {
     digest = Digests.combine(digest, result.computeDigest());
     completedCount++;
     deferredViolations.addResult(result);
     verdictCounts[result.verdict().ordinal()]++;
-    profileRunCounts[task.schedule().profileIndex()]++;
     fullSizeCount += result.fullSize() ? 1 : 0;
-    guidedCount += task.originSignature() == 0 ? 0 : 1;
     maskedCount += result.isMasked() ? 1 : 0;
     eventCount += result.eventCount();
-    recoveredStateCount += newStateCount;
-    productiveRunCount += newStateCount > 0 ? 1 : 0;
     runCpuNanos += result.cpuNanos();
     crashPoints = crashPoints.addCounts(result.crashPoints());
     for (int index = 0; index < situationCounts.length; index++) {
       situationCounts[index] += result.situations() >>> index & 1;
     }
-    if (completedCount
-            % Math.max(
-                1,
-                Math.min(
-                    config.getLong(Option.RUNS) / GROWTH_POINT_COUNT,
-                    Long.highestOneBit(completedCount) / 16))
-        == 0) {
-      growth.add(new GrowthPoint(completedCount, recoveredStateCount, productiveRunCount));
+    if (result.violation() == null && result.verdict() != Verdict.PASS) {
+      addUndecidedRuns(
+          List.of(
+              new UndecidedRun(result.runId(), result.seed(), result.verdict(), result.message())));
     }
-    String profile = config.profiles().get(task.schedule().profileIndex()).name();
-    for (RunFinding finding : result.findings()) {
-      groups.merge(
-          finding.id(),
-          FindingGroup.create(finding, result.runId(), profile),
-          FindingGroup::mergeGroup);
-    }
-    if (result.violation() == null
-        && result.verdict() != Verdict.PASS
-        && getRunCount(result.verdict()) <= MAX_UNDECIDED_EXAMPLE_COUNT) {
-      (result.verdict() == Verdict.ERROR ? errorExamples : inconclusiveExamples).add(result);
-    }
+  }
+
+  /** {@code productive} says whether the run found a state that its task did not know. */
+  void addResult(CampaignConfig config, RunTask task, RunResult result, boolean productive) {
+    addResult(result);
+    profileRunCounts.merge(task.schedule().profileIndex(), 1L, Long::sum);
+    guidedCount += task.originSignature() == 0 ? 0 : 1;
+    productiveRunCount += productive ? 1 : 0;
     if (config.isSweep()) {
-      sweep.addResult(task, result);
+      sweep.addResult(config, task, result);
     }
   }
 
-  void setProgress(long plannedRunCount, boolean campaignFinished) {
-    plannedCount = plannedRunCount;
-    finished = campaignFinished;
+  void addFindingGroup(String id, FindingGroup group) {
+    groups.merge(id, group, FindingGroup::mergeGroup);
   }
 
-  /** Records a reason, known only to the runner, why the campaign does not count as fully run. */
-  public void addGap(String reason) {
-    addedGaps.add(reason);
+  /** Adds the totals of a task, and returns those of its groups whose signatures are new. */
+  List<FindingGroup> addTotals(CampaignConfig config, CampaignTotals task) {
+    digest = Digests.combine(digest, task.digest);
+    completedCount += task.completedCount;
+    fullSizeCount += task.fullSizeCount;
+    guidedCount += task.guidedCount;
+    maskedCount += task.maskedCount;
+    eventCount += task.eventCount;
+    productiveRunCount += task.productiveRunCount;
+    runCpuNanos += task.runCpuNanos;
+    crashPoints = crashPoints.addCounts(task.crashPoints);
+    Arrays.setAll(verdictCounts, index -> verdictCounts[index] + task.verdictCounts[index]);
+    Arrays.setAll(situationCounts, index -> situationCounts[index] + task.situationCounts[index]);
+    task.profileRunCounts.forEach(
+        (index, count) -> profileRunCounts.merge(index, count, Long::sum));
+    deferredViolations.addViolations(task.deferredViolations);
+    sweep.addTotals(task.sweep);
+    stateSample.addSample(task.stateSample);
+    runSample.addSample(task.runSample, config.policy().repeatedRunCount());
+    addUndecidedRuns(task.undecidedExamples);
+    long lastCount = growth.isEmpty() ? 0 : growth.get(growth.size() - 1).runCount();
+    if (completedCount > lastCount + lastCount / GROWTH_DIVISOR) {
+      addGrowthPoint();
+    }
+    List<FindingGroup> newGroups =
+        task.groups.entrySet().stream()
+            .filter(entry -> !groups.containsKey(entry.getKey()))
+            .map(Map.Entry::getValue)
+            .toList();
+    task.groups.forEach(this::addFindingGroup);
+    return newGroups;
+  }
+
+  private void addGrowthPoint() {
+    growth.removeIf(point -> point.runCount() == completedCount);
+    growth.add(new GrowthPoint(completedCount, getRecoveredStateCount(), productiveRunCount));
+  }
+
+  private void addUndecidedRuns(List<UndecidedRun> runs) {
+    undecidedExamples =
+        Stream.concat(undecidedExamples.stream(), runs.stream())
+            .sorted(Comparator.comparing(run -> run.verdict() != Verdict.ERROR))
+            .limit(MAX_UNDECIDED_EXAMPLE_COUNT)
+            .toList();
   }
 
   /** Keeps the settings from requiring {@code situation}; {@code require.situations} still can. */
@@ -125,13 +150,12 @@ public final class CampaignTotals {
     exemptSituations.add(situation);
   }
 
-  /** Returns the reasons why the campaign does not count as fully run; empty if it does. */
-  public List<String> listGaps() {
-    List<String> gaps = new ArrayList<>(addedGaps);
-    long neededCount =
-        config.isOpenEnded()
-            ? Math.max(1, config.getLong(Option.MIN_RUNS))
-            : config.getLong(Option.RUNS);
+  /** Determines the gaps. {@code finished} says whether every run of the campaign has a result. */
+  void closeTotals(CampaignConfig config, long plannedRunCount, boolean finished) {
+    plannedCount = plannedRunCount;
+    addGrowthPoint();
+    gaps = new ArrayList<>();
+    long neededCount = config.getRequiredRunCount();
     if (!finished && !(config.isOpenEnded() && completedCount >= neededCount)) {
       gaps.add(
           config.isSweep()
@@ -139,16 +163,20 @@ public final class CampaignTotals {
               : "only " + completedCount + " of " + neededCount + " runs were completed");
     }
     if (finished && config.isSweep()) {
-      gaps.addAll(sweep.listGaps());
+      gaps.addAll(sweep.listGaps(config));
     }
     gaps.addAll(deferredViolations.listGaps());
     double freshShare = 1 - (double) guidedCount / Math.max(1, completedCount);
     gaps.addAll(
         ImpliedSituations.listMissingSituations(
             config,
-            index -> freshShare * profileRunCounts[index],
+            index -> freshShare * getProfileRunCount(index),
             situation -> exemptSituations.contains(situation) ? 1 : getReachCount(situation)));
-    return gaps;
+  }
+
+  /** Returns the reasons why the campaign does not count as fully run; empty if it does. */
+  public List<String> listGaps() {
+    return List.copyOf(gaps);
   }
 
   /** Returns the campaign's verdict. A campaign with a gap or an undecided run is never a pass. */
@@ -172,24 +200,25 @@ public final class CampaignTotals {
   }
 
   /** Returns the first runs that ended in an error, then the first inconclusive ones. */
-  public List<RunResult> getUndecidedExamples() {
-    return Stream.concat(errorExamples.stream(), inconclusiveExamples.stream())
-        .limit(MAX_UNDECIDED_EXAMPLE_COUNT)
-        .toList();
+  public List<UndecidedRun> getUndecidedExamples() {
+    return undecidedExamples;
   }
 
   public List<GrowthPoint> getGrowth() {
     return List.copyOf(growth);
   }
 
-  /** Returns whether every planned run has a result, whether or not the campaign has gaps. */
-  public boolean isFinished() {
-    return finished;
+  /** Returns the runs that the determinism check repeats. */
+  public List<RunSample.Run> listSampledRuns() {
+    return runSample.listRuns(completedCount);
   }
 
-  /** Returns whether any run of the closed rounds has shown {@code feature}. */
-  public boolean hasFeature(Feature feature) {
-    return coverage.isKnown(feature.toKey(), Integer.MAX_VALUE - 1);
+  RunSample getRunSample() {
+    return runSample;
+  }
+
+  StateSample getStateSample() {
+    return stateSample;
   }
 
   public Corpus getCorpus() {
@@ -218,7 +247,7 @@ public final class CampaignTotals {
   }
 
   public long getProfileRunCount(int profileIndex) {
-    return profileRunCounts[profileIndex];
+    return profileRunCounts.getOrDefault(profileIndex, 0L);
   }
 
   public long getFullSizeCount() {
@@ -238,7 +267,7 @@ public final class CampaignTotals {
   }
 
   public long getRecoveredStateCount() {
-    return recoveredStateCount;
+    return stateSample.estimateCount();
   }
 
   /**

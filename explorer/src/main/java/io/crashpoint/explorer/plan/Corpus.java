@@ -1,15 +1,17 @@
 package io.crashpoint.explorer.plan;
 
-import io.crashpoint.explorer.CorpusCandidate;
+import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Profile;
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.trace.Digests;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
+import java.util.stream.LongStream;
 
 /**
  * The passing small runs that together reach a campaign's coverage: each was the first in a
@@ -19,34 +21,34 @@ import java.util.Set;
 public final class Corpus {
   public static final int MAX_SEED_COUNT = 2_000;
 
-  private final CampaignConfig config;
   private final List<String> seeds = new ArrayList<>();
-  private final Set<Long> classHashes = new HashSet<>();
-  private long situations;
 
-  Corpus(CampaignConfig config) {
-    this.config = config;
+  static boolean isSuitable(CampaignConfig config, RunTask task, RunResult result) {
+    Profile profile = config.profiles().get(task.schedule().profileIndex());
+    return result.verdict() == Verdict.PASS
+        && profile.isGenerated()
+        && !profile.isFullSize()
+        && !task.schedule().enlarged()
+        && !config.isSweep();
   }
 
-  void addResult(RunTask task, RunResult result, boolean newSite) {
-    Profile profile = config.profiles().get(task.schedule().profileIndex());
-    if (seeds.size() == MAX_SEED_COUNT
-        || result.verdict() != Verdict.PASS
-        || !profile.isGenerated()
-        || profile.isFullSize()
-        || task.schedule().enlarged()
-        || config.isSweep()) {
-      return;
-    }
-    boolean novel = newSite || (result.situations() & ~situations) != 0;
-    situations |= result.situations();
-    for (CorpusCandidate candidate : result.corpusCandidates()) {
-      novel |=
-          candidate.fault().effect().kind().isCrash()
-              && classHashes.add(candidate.signature().classHash());
-    }
-    if (novel) {
-      seeds.add(result.seed());
+  /** Returns a key for each situation and each class of recovered state of {@code result}. */
+  static LongStream listKeys(RunResult result) {
+    LongStream situations =
+        Arrays.stream(Situation.values())
+            .filter(situation -> (result.situations() & situation.getBit()) != 0)
+            .mapToLong(situation -> Digests.combine(situation.ordinal(), 0));
+    LongStream classes =
+        result.corpusCandidates().stream()
+            .filter(candidate -> candidate.fault().effect().kind().isCrash())
+            .mapToLong(candidate -> candidate.signature().classHash());
+    return LongStream.concat(situations, classes)
+        .map(hash -> new Feature(Feature.Kind.CORPUS_COVERAGE, hash).toKey());
+  }
+
+  void addSeed(String seed) {
+    if (seeds.size() < MAX_SEED_COUNT) {
+      seeds.add(seed);
     }
   }
 

@@ -32,6 +32,11 @@ final class DeferredViolations {
     }
   }
 
+  void addViolations(DeferredViolations later) {
+    later.seedsByHash.forEach(seedsByHash::putIfAbsent);
+    reportedHashes.addAll(later.reportedHashes);
+  }
+
   List<String> listGaps() {
     return seedsByHash.entrySet().stream()
         .filter(entry -> !reportedHashes.contains(entry.getKey()))

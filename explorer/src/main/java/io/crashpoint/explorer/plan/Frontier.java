@@ -1,6 +1,5 @@
 package io.crashpoint.explorer.plan;
 
-import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.trace.Digests;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -17,11 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class Frontier {
   private static final int MAX_CLASS_SIZE = 4;
 
-  /** A queued run, and its class. */
-  record Entry(Schedule schedule, long classKey) {}
-
   private static final class RunClass {
-    final ArrayDeque<Entry> entries = new ArrayDeque<>(MAX_CLASS_SIZE);
+    final ArrayDeque<PlannedRun> entries = new ArrayDeque<>(MAX_CLASS_SIZE);
     final long order;
     long runCount;
 
@@ -36,7 +32,7 @@ final class Frontier {
           Comparator.<RunClass>comparingLong(runClass -> runClass.runCount)
               .thenComparingLong(runClass -> runClass.order));
 
-  void addEntry(Entry entry) {
+  void addEntry(PlannedRun entry) {
     RunClass runClass =
         classes.computeIfAbsent(entry.classKey(), key -> new RunClass(Digests.combine(key, 0)));
     if (runClass.entries.isEmpty()) {
@@ -47,12 +43,12 @@ final class Frontier {
     runClass.entries.addFirst(entry);
   }
 
-  @Nullable Entry pollEntry() {
+  @Nullable PlannedRun pollEntry() {
     RunClass runClass = waiting.poll();
     if (runClass == null) {
       return null;
     }
-    Entry entry = runClass.entries.removeFirst();
+    PlannedRun entry = runClass.entries.removeFirst();
     runClass.runCount++;
     if (!runClass.entries.isEmpty()) {
       waiting.add(runClass);

@@ -10,7 +10,6 @@ import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,48 +18,45 @@ import java.util.TreeSet;
 
 /** The rows of a sweep, and the nodes that it names but never crashed. */
 final class SweepTotals {
-  private record RowKey(int profileIndex, CallAddress address) {}
-
-  private final CampaignConfig config;
-  private final Map<RowKey, SweepRow> rows = new LinkedHashMap<>();
+  /** By profile name and address. */
+  private final Map<String, SweepRow> rows = new LinkedHashMap<>();
 
   /** The profiles whose run without a crash passed, and so has listed all its crash points. */
   private final Set<Integer> listedProfileIndexes = new TreeSet<>();
 
-  SweepTotals(CampaignConfig config) {
-    this.config = config;
-  }
-
-  void addResult(RunTask task, RunResult result) {
+  void addResult(CampaignConfig config, RunTask task, RunResult result) {
     int profileIndex = task.schedule().profileIndex();
     if (!task.schedule().faults().isEmpty()) {
       CallAddress address = task.schedule().faults().get(0).address();
-      rows.merge(
-          new RowKey(profileIndex, address),
-          SweepRow.create(config.profiles().get(profileIndex).name(), address, result),
-          SweepRow::mergeRow);
+      addRow(SweepRow.create(config.profiles().get(profileIndex).name(), address, result));
     } else if (result.verdict() == Verdict.PASS) {
       listedProfileIndexes.add(profileIndex);
     }
   }
 
-  /** Returns the rows by profile, each in the order of its storage calls. */
+  void addTotals(SweepTotals later) {
+    later.rows.values().forEach(this::addRow);
+    listedProfileIndexes.addAll(later.listedProfileIndexes);
+  }
+
+  private void addRow(SweepRow row) {
+    rows.merge(row.profile() + " " + row.address(), row, SweepRow::mergeRow);
+  }
+
+  /** Returns the rows in the order of their first runs: by profile, and then by storage call. */
   List<SweepRow> listRows() {
-    return rows.entrySet().stream()
-        .sorted(Comparator.comparingInt(entry -> entry.getKey().profileIndex()))
-        .map(Map.Entry::getValue)
-        .toList();
+    return List.copyOf(rows.values());
   }
 
   /**
    * Returns a message for each profile and named node that has no row. The sweep must be finished.
    */
-  List<String> listGaps() {
+  List<String> listGaps(CampaignConfig config) {
     List<String> gaps = new ArrayList<>();
     for (int profileIndex = 0; profileIndex < config.profiles().size(); profileIndex++) {
       String profile = "profile '" + config.profiles().get(profileIndex).name() + "'";
-      List<CallAddress> addresses = listAddresses(profileIndex);
-      List<String> missingNodes = listMissingNodes(addresses);
+      List<CallAddress> addresses = listAddresses(config.profiles().get(profileIndex).name());
+      List<String> missingNodes = listMissingNodes(config.getSweepNodes(), addresses);
       if (!listedProfileIndexes.contains(profileIndex)) {
         gaps.add(
             "the sweep of "
@@ -78,15 +74,14 @@ final class SweepTotals {
     return gaps;
   }
 
-  private List<CallAddress> listAddresses(int profileIndex) {
-    return rows.keySet().stream()
-        .filter(key -> key.profileIndex() == profileIndex)
-        .map(RowKey::address)
+  private List<CallAddress> listAddresses(String profile) {
+    return rows.values().stream()
+        .filter(row -> row.profile().equals(profile))
+        .map(SweepRow::address)
         .toList();
   }
 
-  private List<String> listMissingNodes(List<CallAddress> addresses) {
-    Nodes nodes = config.getSweepNodes();
+  private List<String> listMissingNodes(Nodes nodes, List<CallAddress> addresses) {
     List<String> missing = new ArrayList<>();
     for (int node : NodeSet.toArray(nodes.named())) {
       if (addresses.stream().noneMatch(address -> address.node() == node)) {

@@ -4,8 +4,7 @@ import static io.crashpoint.explorer.TestTargets.addStartHook;
 import static io.crashpoint.explorer.TestTargets.createExecutor;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.explorer.TestResults;
-import io.crashpoint.explorer.plan.Planner;
+import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.triage.finding.FindingGroup;
 import java.io.EOFException;
 import java.io.IOException;
@@ -34,9 +33,9 @@ class FindingGroupTest {
                   Files.createFile(directory.resolve("marker"));
                 }),
             CONFIG);
-    Planner planner = new Planner(TestResults.createCampaign(CONFIG));
-    TestResults.runCampaign(planner, task -> executor.executeRun(task, planner.getCoverageMap()));
-    return planner.getTotals().getFindingGroups();
+    return new SearchTaskRunner(ConfigReader.parse("test", CONFIG), executor)
+        .runSearch(new SearchTaskRunner.Host() {})
+        .getFindingGroups();
   }
 
   @Test

@@ -17,16 +17,12 @@ class EnlargementQueueTest {
 
   @Test
   void enlargesEachEligibleRunOnceAndNovelOnesFirst() {
-    EnlargementQueue queue = new EnlargementQueue(10);
+    EnlargementQueue queue = new EnlargementQueue();
     queue.addResult(createPass(1, true), true);
     queue.addResult(createPass(2, true), false);
     queue.addResult(createPass(3, false), true);
-    assertThat(queue.pollEntry(() -> null).schedule())
-        .isEqualTo(Schedule.createFresh(0, 1).withEnlargement());
-    assertThat(queue.pollEntry(() -> null).schedule())
-        .isEqualTo(Schedule.createFresh(0, 2).withEnlargement());
-    assertThat(queue.pollEntry(() -> null)).isNull();
-    assertThat(queue.isDue(20)).isFalse();
-    assertThat(queue.isDue(21)).isTrue();
+    assertThat(queue.pollRun().schedule()).isEqualTo(Schedule.createFresh(0, 1).withEnlargement());
+    assertThat(queue.pollRun().schedule()).isEqualTo(Schedule.createFresh(0, 2).withEnlargement());
+    assertThat(queue.pollRun()).isNull();
   }
 }

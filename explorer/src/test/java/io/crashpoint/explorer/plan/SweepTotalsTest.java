@@ -1,12 +1,11 @@
 package io.crashpoint.explorer.plan;
 
-import static io.crashpoint.explorer.TestResults.createCampaign;
 import static io.crashpoint.explorer.TestResults.createCrash;
 import static io.crashpoint.explorer.TestResults.createResult;
-import static io.crashpoint.explorer.TestResults.runCampaign;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.explorer.CorpusCandidate;
+import io.crashpoint.explorer.TestResults;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.step.Phase;
 import java.util.List;
@@ -20,11 +19,11 @@ class SweepTotalsTest {
 
   /** Runs a sweep whose first profile has one crash point, on follower B. */
   private static CampaignTotals runSweep(String config, Verdict firstVerdict) {
-    Planner planner = new Planner(createCampaign(config));
+
     List<CorpusCandidate> candidates =
         List.of(CorpusCandidate.createRequired(createCrash(NODE_B, Phase.FOLLOWER), 0));
-    runCampaign(
-        planner,
+    return TestResults.runSearch(
+        config,
         task ->
             task.runId() == 0
                 ? createResult(
@@ -33,7 +32,6 @@ class SweepTotalsTest {
                     List.of(),
                     firstVerdict == Verdict.ERROR ? List.of() : candidates)
                 : createResult(task, Verdict.PASS));
-    return planner.getTotals();
   }
 
   @ParameterizedTest

@@ -10,9 +10,9 @@ import static io.crashpoint.explorer.TestTargets.replaySeed;
 import static io.crashpoint.explorer.TestTargets.syncPath;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.SearchState;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
@@ -108,7 +108,7 @@ class ProbeTest {
                 .mapToObj(
                     seed ->
                         executor.executeRun(
-                            new RunTask(0, 0, Schedule.createFresh(0, seed), 0), new CoverageMap()))
+                            new RunTask(0, Schedule.createFresh(0, seed), 0), new SearchState()))
                 .map(result -> result.findings().toString()))
         .anyMatch(
             findings ->

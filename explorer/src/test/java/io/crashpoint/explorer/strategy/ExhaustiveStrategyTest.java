@@ -9,9 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.explorer.CorpusCandidate;
-import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.SearchState;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.model.Answer;
 import io.crashpoint.sandbox.LoadedTarget;
@@ -67,7 +67,7 @@ class ExhaustiveStrategyTest {
         createExecutor(CORRECT, "sweep: {nodes: B, phase: follower, recovery: true}" + STEPS);
     Fault first = executeFirstRun(executor).corpusCandidates().get(0).fault();
     Schedule crashed = Schedule.createFresh(0, 1).withFault(first, null);
-    RunResult result = executor.executeRun(new RunTask(1, 0, crashed, 1), new CoverageMap());
+    RunResult result = executor.executeRun(new RunTask(1, crashed, 1), new SearchState());
     List<CallAddress> addresses = listAddresses(result);
     assertThat(addresses).allMatch(address -> address.node() == 1 && address.incarnation() == 2);
     assertThat(addresses.stream().filter(address -> address.phase() != Phase.RECOVERY).distinct())
@@ -77,7 +77,7 @@ class ExhaustiveStrategyTest {
     Schedule crashedTwice = crashed.withFault(result.corpusCandidates().get(0).fault(), null);
     assertThat(
             executor
-                .executeRun(new RunTask(2, 0, crashedTwice, 1), new CoverageMap())
+                .executeRun(new RunTask(2, crashedTwice, 1), new SearchState())
                 .corpusCandidates())
         .isEmpty();
   }

@@ -5,12 +5,13 @@ import static io.crashpoint.explorer.TestTargets.createExecutor;
 import static io.crashpoint.explorer.TestTargets.executeFirstRun;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.explorer.CoverageMap;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.SearchState;
 import io.crashpoint.explorer.TestResults;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.scenario.seed.Schedule;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,7 +20,7 @@ class RecoveredStateStrategyTest {
   private static final String STEPS = "steps: [{elect: A}, {write: 4}, {snapshot: all}]\n";
 
   @Test
-  void addsNothingThatItsRoundKnowsAndIgnoresLaterRounds() {
+  void addsNothingThatItsStateKnows() {
     RunExecutor executor =
         createExecutor(CORRECT, STEPS + "faults: {io_errors: 0}\nsearch: {probes: 10000}");
     RunResult first = executeFirstRun(executor);
@@ -27,20 +28,16 @@ class RecoveredStateStrategyTest {
         .isNotEmpty()
         .extracting(candidate -> candidate.signature().stateHash())
         .doesNotHaveDuplicates();
-    CoverageMap coverage = new CoverageMap();
-    coverage.addKeys(1, first.probedKeys());
+    SearchState coverage = new SearchState();
+    Arrays.stream(first.probedKeys()).forEach(coverage::addKey);
     first
         .corpusCandidates()
-        .forEach(candidate -> coverage.addKey(1, candidate.signature().toFeature().toKey()));
+        .forEach(candidate -> coverage.addKey(candidate.signature().toFeature().toKey()));
 
-    RunResult sameRound =
-        executor.executeRun(new RunTask(0, 0, Schedule.createFresh(0, 1), 0), coverage);
-    assertThat(sameRound.computeDigest()).isEqualTo(first.computeDigest());
-    RunResult nextRound =
-        executor.executeRun(new RunTask(0, 1, Schedule.createFresh(0, 1), 0), coverage);
-    assertThat(nextRound.corpusCandidates()).noneMatch(first.corpusCandidates()::contains);
-    assertThat(nextRound.crashPoints().recoveries())
-        .isLessThan(first.crashPoints().recoveries() / 10);
+    assertThat(executeFirstRun(executor).computeDigest()).isEqualTo(first.computeDigest());
+    RunResult later = executor.executeRun(new RunTask(0, Schedule.createFresh(0, 1), 0), coverage);
+    assertThat(later.corpusCandidates()).noneMatch(first.corpusCandidates()::contains);
+    assertThat(later.crashPoints().recoveries()).isLessThan(first.crashPoints().recoveries() / 10);
   }
 
   @Test

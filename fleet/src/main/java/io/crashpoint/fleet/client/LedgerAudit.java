@@ -1,129 +1,130 @@
 package io.crashpoint.fleet.client;
 
-import io.crashpoint.explorer.RunResult;
 import io.crashpoint.fleet.protocol.Acknowledgement;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
-import io.crashpoint.fleet.protocol.Messages;
 import io.crashpoint.ledger.CampaignState;
-import io.crashpoint.ledger.Completion;
 import io.crashpoint.ledger.CompletionOutcome;
-import io.crashpoint.scenario.config.Option;
+import io.crashpoint.ledger.TaskKey;
+import io.crashpoint.ledger.TaskTable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /**
  * The comparison of a campaign's stored results with the workers' own acknowledgement logs.
  *
- * @param ledgerRunCount results in the ledger
- * @param acknowledgedRunCount distinct runs that some log records as acknowledged
- * @param lostRunCount acknowledged runs that the ledger lacks, or holds with another digest
- * @param doubleCountedRunCount runs that the ledger holds twice, or reported as newly stored twice
- * @param repeatedRunCount runs that were acknowledged as duplicates
+ * @param ledgerTaskCount results in the ledger
+ * @param acknowledgedTaskCount distinct tasks that some log records as acknowledged
+ * @param lostTaskCount acknowledged tasks that the ledger lacks, or holds with another digest
+ * @param doubleCountedTaskCount tasks and merges that were acknowledged as newly stored twice
+ * @param repeatedTaskCount results that were acknowledged as duplicates
  */
 public record LedgerAudit(
-    long ledgerRunCount,
-    long acknowledgedRunCount,
-    long lostRunCount,
-    long doubleCountedRunCount,
-    long repeatedRunCount,
+    long ledgerTaskCount,
+    long acknowledgedTaskCount,
+    long lostTaskCount,
+    long doubleCountedTaskCount,
+    long repeatedTaskCount,
     long conflictCount) {
   /** Audits a stopped campaign; throws {@link IllegalArgumentException} for a running one. */
   public static LedgerAudit auditCampaign(
       CoordinatorClient client, String campaignId, List<Path> logFiles, Duration timeout)
       throws IOException, InterruptedException {
-    Messages.CampaignProgress progress =
-        CoordinatorClient.retryRequest(timeout, () -> client.fetchProgress(campaignId, 0, 0));
-    if (progress.status().state() == CampaignState.RUNNING) {
+    if (CoordinatorClient.retryRequest(timeout, () -> client.fetchStatus(campaignId)).state()
+        == CampaignState.RUNNING) {
       throw new IllegalArgumentException(
           "campaign " + campaignId + " is running; audit it after it has stopped");
     }
-    Map<Long, Long> digestsByFirstRunId = new HashMap<>();
-    BitSet ledgerRuns = new BitSet();
-    long ledgerRunCount = 0;
-    int lag =
-        CoordinatorClient.retryRequest(timeout, () -> client.fetchSpecification(campaignId))
-            .createCampaign()
-            .config()
-            .getInt(Option.ROUND_LAG);
-    // A round is planned only after the one that is a lag earlier has all its results.
-    for (int index = 0, endIndex = lag; index < endIndex; index++) {
-      int roundIndex = index;
-      for (byte[] batch :
-          CoordinatorClient.retryRequest(timeout, () -> client.fetchRound(campaignId, roundIndex))
-              .encodedBatches()) {
-        List<RunResult> results = Completion.unpackResults(batch);
-        digestsByFirstRunId.put(results.get(0).runId(), Completion.computeDigest(results));
-        results.forEach(result -> ledgerRuns.set(Math.toIntExact(result.runId())));
-        ledgerRunCount += results.size();
-        endIndex = index + lag + 1;
-      }
-    }
-    BitSet acknowledged = new BitSet();
-    BitSet lost = new BitSet();
-    Set<Long> storedBatches = new HashSet<>();
-    long doubleCountedRunCount = ledgerRunCount - ledgerRuns.cardinality();
-    long repeatedRunCount = 0;
-    for (Acknowledgement entry : readLogs(logFiles)) {
-      if (entry.campaignId().equals(campaignId) && entry.outcome().isAcknowledged()) {
-        int firstRunId = Math.toIntExact(entry.firstRunId());
-        acknowledged.set(firstRunId, firstRunId + entry.runCount());
-        if (!Objects.equals(digestsByFirstRunId.get(entry.firstRunId()), entry.digest())) {
-          lost.set(firstRunId, firstRunId + entry.runCount());
-        }
-        // A batch that was lost and then recomputed shows as stored twice.
-        if (entry.outcome() == CompletionOutcome.DUPLICATE) {
-          repeatedRunCount += entry.runCount();
-        } else if (!storedBatches.add(entry.firstRunId())) {
-          doubleCountedRunCount += entry.runCount();
-        }
-      }
-    }
-    return new LedgerAudit(
-        ledgerRunCount,
-        acknowledged.cardinality(),
-        lost.cardinality(),
-        doubleCountedRunCount,
-        repeatedRunCount,
-        progress.conflicts().size());
-  }
-
-  private static List<Acknowledgement> readLogs(List<Path> logFiles) throws IOException {
-    List<Acknowledgement> entries = new ArrayList<>();
+    Comparison comparison = new Comparison(client, campaignId, timeout);
     for (Path file : logFiles) {
-      List<String> lines = Files.readAllLines(file);
-      for (int index = 0; index < lines.size(); index++) {
-        String line = lines.get(index).replace("\uFEFF", "");
-        try {
-          if (!line.isBlank()) {
-            entries.add(Acknowledgement.parseLine(line));
-          }
-        } catch (IOException exception) {
-          throw new IllegalArgumentException(
-              file + ":" + (index + 1) + ": not an acknowledgement: " + exception.getMessage(),
-              exception);
-        }
-      }
+      Acknowledgement.readLog(
+          file,
+          entry -> {
+            if (entry.campaignId().equals(campaignId) && entry.outcome().isAcknowledged()) {
+              comparison.compareEntry(entry);
+            }
+          });
     }
-    return entries;
+    return comparison.createAudit();
   }
 
   /**
    * Returns whether the logs cover some of the campaign, and the ledger agrees with all of them.
    */
   public boolean isClean() {
-    return acknowledgedRunCount > 0
-        && lostRunCount == 0
-        && doubleCountedRunCount == 0
+    return acknowledgedTaskCount > 0
+        && lostTaskCount == 0
+        && doubleCountedTaskCount == 0
         && conflictCount == 0;
+  }
+
+  /** Holds the ledger's digests in 16 bytes a task. */
+  private static final class Comparison {
+    private final long[] taskIds;
+    private final long[] digests;
+    private final BitSet acknowledged = new BitSet();
+    private final BitSet stored = new BitSet();
+    private final BitSet changed = new BitSet();
+    private final Set<Long> missingIds = new HashSet<>();
+    private final Set<Long> mergeIds = new HashSet<>();
+    private long conflictCount;
+    private long doubleCountedCount;
+    private long repeatedCount;
+
+    Comparison(CoordinatorClient client, String campaignId, Duration timeout)
+        throws IOException, InterruptedException {
+      LongStream.Builder idBuilder = LongStream.builder();
+      LongStream.Builder digestBuilder = LongStream.builder();
+      List<TaskTable.TaskDigest> page;
+      long previousId = Long.MIN_VALUE;
+      do {
+        TaskKey previous = new TaskKey(campaignId, previousId);
+        page = CoordinatorClient.retryRequest(timeout, () -> client.listDigests(previous));
+        for (TaskTable.TaskDigest task : page) {
+          idBuilder.add(task.taskId());
+          digestBuilder.add(task.digest());
+          conflictCount += task.conflict() ? 1 : 0;
+          previousId = task.taskId();
+        }
+      } while (!page.isEmpty());
+      taskIds = idBuilder.build().toArray();
+      digests = digestBuilder.build().toArray();
+    }
+
+    void compareEntry(Acknowledgement entry) {
+      int index = Arrays.binarySearch(taskIds, entry.taskId());
+      if (new TaskKey(entry.campaignId(), entry.taskId()).isMerge()) {
+        doubleCountedCount += mergeIds.add(entry.taskId()) ? 0 : 1;
+      } else if (index < 0) {
+        missingIds.add(entry.taskId());
+      } else {
+        acknowledged.set(index);
+        changed.set(index, changed.get(index) || digests[index] != entry.digest());
+        if (entry.outcome() == CompletionOutcome.DUPLICATE) {
+          repeatedCount++;
+        } else {
+          // A task that was lost and then repeated shows as stored twice.
+          doubleCountedCount += stored.get(index) ? 1 : 0;
+          stored.set(index);
+        }
+      }
+    }
+
+    LedgerAudit createAudit() {
+      long missingCount = missingIds.size();
+      return new LedgerAudit(
+          taskIds.length,
+          acknowledged.cardinality() + missingCount,
+          changed.cardinality() + missingCount,
+          doubleCountedCount,
+          repeatedCount,
+          conflictCount);
+    }
   }
 }

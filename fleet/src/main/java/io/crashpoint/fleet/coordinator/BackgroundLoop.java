@@ -1,7 +1,6 @@
 package io.crashpoint.fleet.coordinator;
 
 import io.crashpoint.ledger.database.LedgerException;
-import java.io.IOException;
 import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,28 +13,26 @@ final class BackgroundLoop implements AutoCloseable {
 
   /** One iteration. */
   interface Step {
-    /** Returns whether to run again at once. */
-    boolean runStep() throws IOException, InterruptedException;
+    void runStep() throws InterruptedException;
   }
 
   private final Thread thread;
   private volatile boolean closed;
 
-  BackgroundLoop(String name, long idleDelayMillis, Step step) {
-    thread = new Thread(() -> repeatStep(idleDelayMillis, step), name);
+  BackgroundLoop(String name, long delayMillis, Step step) {
+    thread = new Thread(() -> repeatStep(delayMillis, step), name);
     thread.setDaemon(true);
     thread.start();
   }
 
-  private void repeatStep(long idleDelayMillis, Step step) {
+  private void repeatStep(long delayMillis, Step step) {
     long nextLogNanos = System.nanoTime();
     try {
       while (!closed) {
         try {
-          if (!step.runStep()) {
-            Thread.sleep(idleDelayMillis);
-          }
-        } catch (IOException | RuntimeException exception) {
+          step.runStep();
+          Thread.sleep(delayMillis);
+        } catch (RuntimeException exception) {
           if (!closed && System.nanoTime() - nextLogNanos >= 0) {
             LOG.warn(
                 "{}",

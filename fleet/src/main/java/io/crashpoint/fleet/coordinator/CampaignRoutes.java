@@ -1,29 +1,27 @@
 package io.crashpoint.fleet.coordinator;
 
-import io.crashpoint.explorer.Campaign;
-import io.crashpoint.fleet.protocol.CampaignSpecification;
-import io.crashpoint.fleet.protocol.CoordinatorClient;
-import io.crashpoint.fleet.protocol.Messages;
-import io.crashpoint.ledger.CampaignState;
 import io.crashpoint.ledger.CampaignStatus;
 import io.crashpoint.ledger.Codec;
-import io.crashpoint.ledger.Fingerprints;
 import io.crashpoint.ledger.Ledger;
-import io.crashpoint.ledger.NewCampaign;
-import io.crashpoint.ledger.ResultTable;
-import io.crashpoint.scenario.config.Option;
+import io.crashpoint.ledger.TaskKey;
+import io.crashpoint.task.Submission;
 import io.javalin.http.Context;
 import io.javalin.http.NotFoundResponse;
-import java.util.List;
 
 /** The requests of submitters. */
 final class CampaignRoutes {
   private final Ledger ledger;
+  private final Dispatcher dispatcher;
   private final String checkerId;
 
-  CampaignRoutes(Ledger ledger, String checkerId) {
+  CampaignRoutes(Ledger ledger, Dispatcher dispatcher, String checkerId) {
     this.ledger = ledger;
+    this.dispatcher = dispatcher;
     this.checkerId = checkerId;
+  }
+
+  static TaskKey readTaskKey(Context context) {
+    return new TaskKey(context.pathParam("id"), Long.parseLong(context.pathParam("task")));
   }
 
   void saveArtifact(Context context) {
@@ -31,84 +29,47 @@ final class CampaignRoutes {
   }
 
   void submitCampaign(Context context) {
-    Messages.Submission submission =
-        Codec.decodeValue(context.bodyAsBytes(), Messages.Submission.class);
-    CampaignSpecification specification = submission.specification();
-    Campaign campaign = specification.createCampaign();
-    if (!specification.listHashes().stream().allMatch(hash -> hash.matches("[0-9a-f]{64}"))) {
-      throw new IllegalArgumentException(
-          "every jar must be named by its SHA-256 hash, in hexadecimal");
-    }
-    for (String hash : specification.listHashes()) {
-      if (ledger.artifacts().findArtifact(hash).isEmpty()) {
-        throw new IllegalArgumentException(
-            "the ledger lacks the jar "
-                + hash
-                + ", so no worker could run the campaign; submit it again");
-      }
-    }
+    Submission submission = Codec.decodeValue(context.bodyAsBytes(), Submission.class);
     context.result(
         Codec.encodeValue(
             ledger
                 .campaigns()
-                .submitCampaign(
-                    new NewCampaign(
-                        CoordinatorClient.checkCampaignId(submission.id()),
-                        Fingerprints.computeFingerprint(campaign, checkerId),
-                        checkerId,
-                        campaign.target(),
-                        campaign.config().getLong(Option.RUNS),
-                        submission.priority(),
-                        submission.timeLimitMillis(),
-                        Codec.encodeValue(specification),
-                        specification.listHashes()))));
+                .submitCampaign(String.valueOf(context.queryParam("id")), checkerId, submission)));
+    dispatcher.requestCycle();
   }
 
   void listCampaigns(Context context) {
-    context.result(
-        Codec.encodeValue(ledger.campaigns().listCampaigns().toArray(CampaignStatus[]::new)));
+    context.result(Codec.encodeValue(ledger.campaigns().listCampaigns()));
   }
 
-  /**
-   * Reads the state first: if it is stopped and no round follows, the client has every closed
-   * round.
-   */
-  void sendProgress(Context context) {
-    CampaignStatus status = findCampaign(context);
-    List<ResultTable.StoredRound> rounds =
-        ledger
-            .results()
-            .readClosedRounds(
-                status.id(),
-                Integer.parseUnsignedInt(context.pathParam("round")),
-                context.queryParamAsClass("count", Integer.class).getOrDefault(1));
-    context.result(
-        Codec.encodeValue(
-            new Messages.CampaignProgress(
-                status,
-                rounds,
-                ledger.results().listConflicts(status.id()),
-                ledger.campaigns().getWorkerContactStamp())));
+  void sendStatus(Context context) {
+    context.result(Codec.encodeValue(findCampaign(context)));
   }
 
-  void sendRoundResults(Context context) {
+  void sendTask(Context context) {
+    TaskKey key = readTaskKey(context);
     context.result(
         Codec.encodeValue(
             ledger
-                .results()
-                .loadRound(
-                    findCampaign(context).id(),
-                    Integer.parseUnsignedInt(context.pathParam("round")))));
+                .tasks()
+                .findTask(key)
+                .orElseThrow(() -> new NotFoundResponse("the ledger has no result of " + key))));
   }
 
-  void stopCampaign(Context context, CampaignState state) {
-    ledger.campaigns().stopCampaign(findCampaign(context).id(), state);
+  /**
+   * Checks the campaign last, so that a client does not mistake pruned attachments for their end.
+   */
+  void listAttachments(Context context) {
+    context.result(Codec.encodeValue(ledger.tasks().listAttachments(readTaskKey(context))));
+    findCampaign(context);
   }
 
-  void saveReport(Context context) {
-    Messages.ReportUpload upload =
-        Codec.decodeValue(context.bodyAsBytes(), Messages.ReportUpload.class);
-    ledger.pages().saveReport(findCampaign(context).id(), upload.outcome(), upload.html());
+  void listDigests(Context context) {
+    context.result(Codec.encodeValue(ledger.tasks().listDigests(readTaskKey(context))));
+  }
+
+  void cancelCampaign(Context context) {
+    ledger.campaigns().cancelCampaign(findCampaign(context).id());
   }
 
   void markReported(Context context) {

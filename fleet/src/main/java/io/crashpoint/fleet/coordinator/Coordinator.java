@@ -1,10 +1,11 @@
 package io.crashpoint.fleet.coordinator;
 
 import io.crashpoint.fleet.page.PageRoutes;
-import io.crashpoint.fleet.protocol.Messages;
+import io.crashpoint.fleet.protocol.CheckerId;
+import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.launcher.AccessToken;
-import io.crashpoint.ledger.CampaignState;
 import io.crashpoint.ledger.Ledger;
+import io.crashpoint.ledger.Scheduler;
 import io.crashpoint.ledger.database.LedgerException;
 import io.crashpoint.ledger.database.NotDurableException;
 import io.javalin.Javalin;
@@ -22,45 +23,66 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.URI;
+import java.time.Duration;
+import java.util.List;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
 
 /** The HTTP server: routes, authentication, health and metrics. */
 public final class Coordinator implements AutoCloseable {
   private static final int ACCEPT_QUEUE_SIZE = 4_096;
   private static final int MAX_PENDING_KIB = 256 << 10;
 
+  /** A download holds a thread, and heartbeats must pass while all workers download a jar. */
+  private static final int MAX_THREAD_COUNT = 2_048;
+
   private final CoordinatorSettings settings;
   private final String checkerId;
   private final Ledger ledger;
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-  private final PlanCache plans;
+  private final Dispatcher dispatcher;
+  private final List<BackgroundLoop> maintenanceLoops;
   private final WorkRoutes work;
   private final Javalin server;
 
-  /** Starts to serve {@code ledger}, which the caller closes. */
-  public Coordinator(CoordinatorSettings settings, Ledger ledger, String checkerId) {
-    this(settings, ledger, checkerId, MAX_PENDING_KIB);
+  /**
+   * Starts to serve {@code ledger}, which the caller closes. Deletes campaigns {@code retention}
+   * after they are reported.
+   */
+  public Coordinator(
+      CoordinatorSettings settings, Ledger ledger, String checkerId, Duration retention) {
+    this(settings, ledger, checkerId, retention, MAX_PENDING_KIB);
   }
 
-  Coordinator(CoordinatorSettings settings, Ledger ledger, String checkerId, int maxPendingKib) {
+  Coordinator(
+      CoordinatorSettings settings,
+      Ledger ledger,
+      String checkerId,
+      Duration retention,
+      int maxPendingKib) {
     this.settings = settings;
     this.ledger = ledger;
     this.checkerId = checkerId;
     new JvmMemoryMetrics().bindTo(metrics);
     new ProcessorMetrics().bindTo(metrics);
-    plans = new PlanCache(ledger, checkerId);
-    work = new WorkRoutes(ledger, plans, metrics, maxPendingKib);
+    dispatcher = new Dispatcher(new Scheduler(ledger.database(), checkerId));
+    maintenanceLoops =
+        List.of(
+            new BackgroundLoop(
+                "stalled-transactions", 1_000, ledger.database()::abortStalledTransactions),
+            new BackgroundLoop(
+                "retention", 60_000, () -> ledger.campaigns().pruneCampaigns(retention)));
+    work = new WorkRoutes(ledger, dispatcher, metrics, maxPendingKib);
     try {
       server = Javalin.create(this::configureServer).start();
     } catch (JavalinBindException exception) {
-      work.close();
-      plans.close();
+      stopThreads();
       throw new IllegalArgumentException(
           "cannot listen on "
               + settings.host()
@@ -81,42 +103,46 @@ public final class Coordinator implements AutoCloseable {
   private void configureServer(JavalinConfig config) {
     config.startup.showJavalinBanner = false;
     config.startup.showOldJavalinVersionWarning = false;
-    config.http.maxRequestSize = Messages.MAX_REQUEST_BYTES;
+    config.http.maxRequestSize = CoordinatorClient.MAX_REQUEST_BYTES;
     config.http.compressionStrategy = CompressionStrategy.NONE;
+    config.jetty.threadPool = new QueuedThreadPool(MAX_THREAD_COUNT);
     config.jetty.addConnector(this::createConnector);
-    CampaignRoutes campaigns = new CampaignRoutes(ledger, checkerId);
+    CampaignRoutes campaigns = new CampaignRoutes(ledger, dispatcher, checkerId);
     config.routes.get("/health", this::checkHealth);
     config.routes.get("/metrics", requireToken(context -> context.result(metrics.scrape())));
-    config.routes.post("/v1/work/leases", requireToken(requireChecker(work::leaseBatches)));
-    config.routes.post("/v1/work/results", requireToken(requireChecker(work::completeBatches)));
-    config.routes.post("/v1/work/departures", requireToken(requireChecker(work::releaseBatches)));
-    // A worker of release 0.1.0 sends only this request, and must learn why it is refused.
+    config.routes.post("/v1/work/exchange", requireToken(requireChecker(work::exchangeTasks)));
+    // A worker of another release may send other requests, and must learn why it is refused.
     config.routes.post(
-        "/v1/work/exchange", requireToken(requireChecker(context -> context.status(404))));
+        "/v1/work/{request}", requireToken(requireChecker(context -> context.status(404))));
     config.routes.get("/v1/work/campaigns/{id}", requireToken(work::sendSpecification));
-    config.routes.get("/v1/work/campaigns/{id}/keys/{round}", requireToken(work::sendKeys));
+    config.routes.get(
+        "/v1/work/campaigns/{id}/merges/{task}",
+        requireToken(requireChecker(work::sendMergeInput)));
+    config.routes.post("/v1/work/campaigns/{id}/artifacts", requireToken(work::saveArtifact));
     config.routes.get("/v1/work/artifacts/{hash}", requireToken(work::sendArtifact));
     config.routes.post("/v1/artifacts", requireSubmitter(campaigns::saveArtifact));
     config.routes.post(
         "/v1/campaigns", requireSubmitter(requireChecker(campaigns::submitCampaign)));
     config.routes.get("/v1/campaigns", requireSubmitter(campaigns::listCampaigns));
+    config.routes.get("/v1/campaigns/{id}", requireSubmitter(campaigns::sendStatus));
+    config.routes.get("/v1/campaigns/{id}/tasks/{task}", requireSubmitter(campaigns::sendTask));
     config.routes.get(
-        "/v1/campaigns/{id}/rounds/{round}", requireSubmitter(campaigns::sendProgress));
+        "/v1/campaigns/{id}/attachments-after/{task}",
+        requireSubmitter(campaigns::listAttachments));
     config.routes.get(
-        "/v1/campaigns/{id}/rounds/{round}/results", requireSubmitter(campaigns::sendRoundResults));
-    config.routes.post(
-        "/v1/campaigns/{id}/cancel",
-        requireSubmitter(context -> campaigns.stopCampaign(context, CampaignState.CANCELLED)));
-    config.routes.post(
-        "/v1/campaigns/{id}/expire",
-        requireSubmitter(context -> campaigns.stopCampaign(context, CampaignState.EXPIRED)));
+        "/v1/campaigns/{id}/digests-after/{task}", requireSubmitter(campaigns::listDigests));
+    config.routes.post("/v1/campaigns/{id}/cancel", requireSubmitter(campaigns::cancelCampaign));
+    config.routes.post("/v1/campaigns/{id}/report", requireSubmitter(campaigns::markReported));
+    config.routes.post("/v1/campaigns/{id}/delete", requireSubmitter(campaigns::deleteCampaign));
     PageRoutes pages = new PageRoutes(ledger);
     config.routes.get("/", requirePassword(pages::sendCampaignList));
     config.routes.get("/campaigns/{id}", requirePassword(pages::sendCampaign));
-    config.routes.get("/campaigns/{id}/report", requirePassword(pages::sendReport));
-    config.routes.post("/v1/campaigns/{id}/page", requireSubmitter(campaigns::saveReport));
-    config.routes.post("/v1/campaigns/{id}/report", requireSubmitter(campaigns::markReported));
-    config.routes.post("/v1/campaigns/{id}/delete", requireSubmitter(campaigns::deleteCampaign));
+    config.routes.get(
+        "/campaigns/{id}/report",
+        requirePassword(context -> pages.sendFile(context, "report.html")));
+    config.routes.get(
+        "/campaigns/{id}/<path>",
+        requirePassword(context -> pages.sendFile(context, context.pathParam("path"))));
     config.routes.exception(
         LedgerException.class,
         (exception, context) -> context.status(503).result(String.valueOf(exception.getMessage())));
@@ -147,7 +173,7 @@ public final class Coordinator implements AutoCloseable {
   /** Needs no token, so it names no detail of the database. */
   private void checkHealth(Context context) {
     try {
-      ledger.campaigns().getWorkerContactStamp();
+      ledger.campaigns().countWorkers();
       context.result("ok\n");
     } catch (LedgerException | NotDurableException exception) {
       context.status(503).result("the ledger is unavailable\n");
@@ -198,12 +224,12 @@ public final class Coordinator implements AutoCloseable {
 
   private Handler requireChecker(Handler handler) {
     return context -> {
-      if (!checkerId.equals(context.header(Messages.CHECKER_HEADER))) {
+      if (!checkerId.equals(context.header(CheckerId.HEADER))) {
         throw new ConflictResponse(
             "the coordinator runs Crashpoint build "
                 + checkerId
                 + ", but the request comes from build "
-                + context.header(Messages.CHECKER_HEADER)
+                + context.header(CheckerId.HEADER)
                 + "; use one build everywhere");
       }
       handler.handle(context);
@@ -213,7 +239,12 @@ public final class Coordinator implements AutoCloseable {
   @Override
   public void close() {
     server.stop();
+    stopThreads();
+  }
+
+  private void stopThreads() {
+    maintenanceLoops.forEach(BackgroundLoop::close);
+    dispatcher.close();
     work.close();
-    plans.close();
   }
 }

@@ -1,7 +1,4 @@
-/**
- * The coordinator: plans rounds and serves workers and clients. All its state is a cache of the
- * ledger.
- */
+/** The coordinator: serves workers and clients. All its state is a cache of the ledger. */
 @NullMarked
 package io.crashpoint.fleet.coordinator;
 

@@ -1,29 +1,19 @@
 package io.crashpoint.fleet.page;
 
-import io.crashpoint.ledger.CampaignOutcome;
-import io.crashpoint.ledger.CampaignSnapshot;
 import io.crashpoint.ledger.CampaignState;
 import io.crashpoint.ledger.CampaignStatus;
-import io.crashpoint.ledger.FindingSummary;
-import io.crashpoint.ledger.MemberTable;
-import io.crashpoint.ledger.PageTable;
-import io.crashpoint.model.Severity;
-import io.crashpoint.report.Formats;
-import io.crashpoint.scenario.step.ValueType;
-import java.util.List;
+import io.crashpoint.task.CampaignOutcome;
+import io.crashpoint.task.CampaignProgress;
+import io.crashpoint.task.FindingProgress;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
-/**
- * A campaign as its page describes it. Only the check command's report gives a verdict: a
- * coordinator confirms no finding, and knows no baseline or mute.
- *
- * @param workerCounts see {@link MemberTable#countWorkers}
- */
-public record CampaignView(
-    CampaignStatus status, PageTable.Entry entry, Map<String, Integer> workerCounts) {
+/** A campaign as its page describes it. */
+public record CampaignView(CampaignStatus status) {
   private static final long RESULT_TIMEOUT_MILLIS = 60_000;
 
   public boolean isRunning() {
@@ -32,98 +22,77 @@ public record CampaignView(
 
   /** Returns the state's label; in lower case with hyphens, it is also a CSS class. */
   public String getState() {
-    return switch (status.state()) {
-      case RUNNING -> !describeStall().isEmpty() ? "stalled" : isQueued() ? "queued" : "running";
-      case EXPIRED -> "time-limit-reached";
-      case ROLLED_BACK -> "rolled-back";
-      case FINISHED, CANCELLED, FAILED -> ValueType.formatName(status.state());
-    };
+    if (!isRunning()) {
+      return status.state().getLabel();
+    }
+    if (!describeStall().isEmpty()) {
+      return "stalled";
+    }
+    if (status.activity().workerCount() == 0) {
+      return "queued";
+    }
+    return status.activity().searchEnded() ? "finishing" : "running";
   }
 
-  /** Returns the verdict's name, or the empty string until the campaign is reported. */
+  /** Returns the verdict's label, or the empty string if the campaign has no outcome. */
   public String getVerdict() {
-    CampaignOutcome outcome = getOutcome();
-    return outcome == null ? "" : ValueType.formatName(outcome.verdict());
+    CampaignOutcome outcome = status.outcome();
+    return outcome == null ? "" : outcome.verdict();
   }
 
-  public @Nullable CampaignOutcome getOutcome() {
-    return isRunning() ? null : entry.outcome();
+  /** Returns the CSS class that gives the campaign its colour. */
+  public String getStyleClass() {
+    return getVerdict().isEmpty() ? "state-" + getState() : "result-" + getVerdict();
   }
 
-  private boolean isQueued() {
-    return getWorkerCount() == 0
-        && workerCounts.keySet().stream().anyMatch(campaignId -> !campaignId.isEmpty());
+  /** Returns the address of the output file {@code path}. */
+  public String locateFile(String path) {
+    return "/campaigns/"
+        + status.id()
+        + "/"
+        + URLEncoder.encode(path, StandardCharsets.UTF_8).replace("%2F", "/").replace("+", "%20");
   }
 
   /** Returns why a running campaign makes no progress, or the empty string. */
   public String describeStall() {
-    long timeoutMillis = MemberTable.CONTACT_TIMEOUT_MILLIS;
-    if (!isRunning()) {
-      return "";
-    }
-    if (workerCounts.isEmpty()) {
-      return "No worker has contacted a coordinator in the last "
-          + formatDuration(timeoutMillis)
-          + ". Check that the workers run, are not paused, and reach a coordinator.";
-    }
-    if (Math.min(status.ageMillis(), entry.snapshotAgeMillis()) > timeoutMillis) {
-      return "No coordinator is planning this campaign. It needs one of Crashpoint build "
+    CampaignStatus.Activity activity = status.activity();
+    if (isRunning() && activity.fleetSize() == 0) {
+      return "No worker of Crashpoint build "
           + status.checkerId()
-          + "; a coordinator that has just started first reads the stored results.";
+          + " is in contact. Check that the workers run, are not paused, and reach a coordinator.";
     }
-    long resultAgeMillis = Math.min(status.ageMillis(), entry.resultAgeMillis());
-    return !isQueued() && resultAgeMillis > RESULT_TIMEOUT_MILLIS
+    return activity.workerCount() > 0 && activity.resultAgeMillis() > RESULT_TIMEOUT_MILLIS
         ? "No result has arrived for "
-            + formatDuration(resultAgeMillis)
+            + formatDuration(activity.resultAgeMillis())
             + ", although workers are in contact. Their logs name any run that hangs or exhausts memory."
         : "";
   }
 
-  public int getWorkerCount() {
-    return workerCounts.getOrDefault(status.id(), 0);
-  }
-
-  public int getFleetSize() {
-    return workerCounts.values().stream().mapToInt(Integer::intValue).sum();
-  }
-
-  public long getRunCount() {
-    CampaignOutcome outcome = getOutcome();
-    CampaignSnapshot snapshot = entry.snapshot();
-    return outcome != null
-        ? outcome.runCount()
-        : Math.max(status.completedRunCount(), snapshot == null ? 0 : snapshot.runCount());
-  }
-
-  private boolean hasRunCount() {
-    CampaignSnapshot snapshot = entry.snapshot();
-    return snapshot != null && snapshot.runCountFixed();
-  }
-
   /** Returns "1,200 of 5,000", or "1,200" if the campaign has no fixed run count. */
   public String formatRuns() {
-    return Formats.formatNumber(getRunCount())
-        + (hasRunCount() ? " of " + Formats.formatNumber(status.runCount()) : "");
+    CampaignProgress progress = status.progress();
+    return formatNumber(progress.runCount())
+        + (progress.plannedRunCount() > 0 ? " of " + formatNumber(progress.plannedRunCount()) : "");
   }
 
-  public double getRunsPerSecond() {
-    CampaignSnapshot snapshot = entry.snapshot();
-    return snapshot == null || !describeStall().isEmpty() ? 0 : snapshot.runsPerSecond();
+  private double getRunsPerSecond() {
+    return getState().equals("running") ? status.activity().runsPerSecond() : 0;
+  }
+
+  public String formatRate() {
+    return String.format(Locale.ROOT, "%,.1f", getRunsPerSecond());
   }
 
   /** Returns the time until the run count or the time limit is reached, whichever is first. */
   public String formatTimeLeft() {
+    CampaignProgress progress = status.progress();
     long limitMillis =
         status.timeLimitMillis() == 0
             ? Long.MAX_VALUE
-            : Math.max(0, status.timeLimitMillis() - status.ageMillis());
-    // The recent rate is 0 during one long run, and from a coordinator that has just started.
-    double runsPerSecond =
-        getRunsPerSecond() == 0 && getState().equals("running")
-            ? 1e3 * getRunCount() / Math.max(1, status.ageMillis())
-            : getRunsPerSecond();
-    if (hasRunCount() && runsPerSecond > 0) {
-      long estimateMillis = (long) (1e3 * (status.runCount() - getRunCount()) / runsPerSecond);
+            : status.timeLimitMillis() - status.activity().elapsedMillis();
+    if (progress.plannedRunCount() > 0 && getRunsPerSecond() > 0) {
+      long estimateMillis =
+          (long) (1e3 * (progress.plannedRunCount() - progress.runCount()) / getRunsPerSecond());
       if (estimateMillis < limitMillis) {
         return "about " + formatDuration(estimateMillis);
       }
@@ -133,27 +102,34 @@ public record CampaignView(
 
   /** Returns the share of the run count or of the time limit that is used, whichever is larger. */
   public long getProgressPercent() {
-    long runPercent = hasRunCount() ? 100 * getRunCount() / status.runCount() : 0;
+    CampaignProgress progress = status.progress();
+    long runPercent =
+        progress.plannedRunCount() == 0
+            ? 0
+            : 100 * progress.runCount() / progress.plannedRunCount();
     long timePercent =
-        status.timeLimitMillis() == 0 ? 0 : 100 * status.ageMillis() / status.timeLimitMillis();
+        status.timeLimitMillis() == 0
+            ? 0
+            : 100 * status.activity().elapsedMillis() / status.timeLimitMillis();
     return Math.min(100, Math.max(runPercent, timePercent));
   }
 
-  /** Returns the report's findings, or else the unconfirmed groups of violations. */
-  public List<FindingSummary> listFindings() {
-    CampaignOutcome outcome = getOutcome();
-    CampaignSnapshot snapshot = entry.snapshot();
-    return outcome != null
-        ? outcome.findings()
-        : snapshot == null ? List.of() : snapshot.violations();
-  }
-
-  /** Returns the number of findings that are not muted, most severe first. */
-  public Map<Severity, Long> countFindings() {
-    return listFindings().stream()
+  /** Returns the number of findings that are not muted, by severity, most severe first. */
+  public Map<String, Long> countFindings() {
+    return status.progress().findings().stream()
         .filter(finding -> !finding.muted())
         .collect(
-            Collectors.groupingBy(FindingSummary::severity, TreeMap::new, Collectors.counting()));
+            Collectors.groupingBy(
+                FindingProgress::severity, LinkedHashMap::new, Collectors.counting()));
+  }
+
+  public static String formatNumber(long number) {
+    return String.format(Locale.ROOT, "%,d", number);
+  }
+
+  /** Returns "1 run" or "2,000 runs" for the singular {@code noun} "run". */
+  public static String formatCount(long count, String noun) {
+    return formatNumber(count) + " " + noun + (count == 1 ? "" : "s");
   }
 
   /** Returns the two largest units of {@code millis}, such as "2 h 5 min". */

@@ -13,7 +13,6 @@ import io.javalin.http.NotFoundResponse;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -38,7 +37,6 @@ public final class PageRoutes {
         context,
         "campaigns.jte",
         () -> {
-          Map<String, Integer> workerCounts = ledger.members().countWorkers();
           List<CampaignStatus> campaigns = ledger.campaigns().listCampaigns();
           long runningCount =
               campaigns.stream().filter(status -> status.state() == CampaignState.RUNNING).count();
@@ -49,7 +47,7 @@ public final class PageRoutes {
                               (CampaignStatus status) -> status.state() != CampaignState.RUNNING)
                           .thenComparingLong(CampaignStatus::ageMillis))
                   .limit(runningCount + MAX_STOPPED_CAMPAIGN_COUNT)
-                  .flatMap(status -> loadView(status, workerCounts).stream())
+                  .map(CampaignView::new)
                   .toList();
           return Map.of(
               "views",
@@ -57,7 +55,7 @@ public final class PageRoutes {
               "omittedCount",
               campaigns.size() - views.size(),
               "workerCount",
-              workerCounts.values().stream().mapToInt(Integer::intValue).sum());
+              ledger.campaigns().countWorkers());
         });
   }
 
@@ -72,7 +70,7 @@ public final class PageRoutes {
                 ledger
                     .campaigns()
                     .findCampaign(campaignId)
-                    .flatMap(status -> loadView(status, ledger.members().countWorkers()))
+                    .map(CampaignView::new)
                     .orElseThrow(
                         () ->
                             new NotFoundResponse(
@@ -81,23 +79,32 @@ public final class PageRoutes {
                                     + ". If one had, it was pruned."))));
   }
 
-  /** The report is a submitter's file, so it gets an origin of its own. */
-  public void sendReport(Context context) {
-    byte[] html =
+  /**
+   * An output file comes from a submitter's code, so it gets an origin of its own, and runs no
+   * script.
+   */
+  public void sendFile(Context context, String path) {
+    byte[] content =
         ledger
-            .pages()
-            .findReport(context.pathParam("id"))
-            .orElseThrow(() -> new NotFoundResponse("the ledger has no report of this campaign"));
-    context.header(POLICY_HEADER, "sandbox; default-src 'none'; style-src 'unsafe-inline'");
-    context.contentType("text/html; charset=utf-8").result(html);
-  }
-
-  private Optional<CampaignView> loadView(
-      CampaignStatus status, Map<String, Integer> workerCounts) {
-    return ledger
-        .pages()
-        .findEntry(status.id())
-        .map(entry -> new CampaignView(status, entry, workerCounts));
+            .campaigns()
+            .findCampaign(context.pathParam("id"))
+            .map(CampaignStatus::outcome)
+            .map(outcome -> outcome.files().get(path))
+            .flatMap(ledger.artifacts()::findArtifact)
+            .orElseThrow(
+                () -> new NotFoundResponse("the ledger has no such file of this campaign"));
+    context
+        .header(
+            POLICY_HEADER, "sandbox allow-downloads; default-src 'none'; style-src 'unsafe-inline'")
+        .header("X-Content-Type-Options", "nosniff");
+    context
+        .contentType(
+            switch (path.substring(path.lastIndexOf('.') + 1)) {
+              case "html" -> "text/html; charset=utf-8";
+              case "json", "ndjson", "yaml", "txt", "md", "xml" -> "text/plain; charset=utf-8";
+              default -> "application/octet-stream";
+            })
+        .result(content);
   }
 
   private void sendPage(

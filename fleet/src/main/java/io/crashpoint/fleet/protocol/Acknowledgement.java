@@ -1,10 +1,11 @@
 package io.crashpoint.fleet.protocol;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import io.crashpoint.ledger.Batch;
-import io.crashpoint.ledger.Completion;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crashpoint.ledger.CompletionOutcome;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
@@ -14,50 +15,66 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
- * A worker's own record of the ledger's answer to one batch: a line of its acknowledgement log.
+ * A worker's own record of one attempt and of the ledger's answer: a line of its acknowledgement
+ * log.
  *
- * @param digest see {@link Completion#computeDigest}
- * @param startedAtMillis when the worker started to execute the batch, on its own clock
+ * @param digest that of the result; 0 for a merge or a failure
+ * @param startedAtMillis when the worker started to execute the task, on its own clock
  * @param elapsedMillis how long that took
+ * @param cpuMillis the executor JVM's CPU time since it finished the previous task
  */
 public record Acknowledgement(
     int version,
     String campaignId,
-    long firstRunId,
-    int runCount,
+    long taskId,
     long digest,
     CompletionOutcome outcome,
     long startedAtMillis,
     long elapsedMillis,
+    long cpuMillis,
     long answeredAtMillis) {
-  private static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
+
   private static final ObjectMapper MAPPER =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
-  public static Acknowledgement createEntry(
-      Completion completed, CompletionOutcome outcome, long startedAtMillis, long elapsedMillis) {
-    Batch batch = completed.batch();
-    return new Acknowledgement(
-        FORMAT_VERSION,
-        batch.campaignId(),
-        batch.firstRunId(),
-        batch.runCount(),
-        completed.digest(),
-        outcome,
-        startedAtMillis,
-        elapsedMillis,
-        System.currentTimeMillis());
+  /**
+   * Passes each line of {@code file} to {@code consumer}; throws {@link IllegalArgumentException}
+   * for a malformed one.
+   */
+  public static void readLog(Path file, Consumer<Acknowledgement> consumer) throws IOException {
+    try (BufferedReader reader = Files.newBufferedReader(file)) {
+      long lineNumber = 1;
+      for (String line = reader.readLine(); line != null; line = reader.readLine(), lineNumber++) {
+        String text = line.replace("\uFEFF", "");
+        try {
+          if (!text.isBlank()) {
+            consumer.accept(parseLine(text));
+          }
+        } catch (IOException exception) {
+          throw new IllegalArgumentException(
+              file + ":" + lineNumber + ": not an acknowledgement: " + exception.getMessage(),
+              exception);
+        }
+      }
+    }
   }
 
-  public static Acknowledgement parseLine(String line) throws IOException {
-    Acknowledgement acknowledgement = MAPPER.readValue(line, Acknowledgement.class);
-    if (acknowledgement.version() != FORMAT_VERSION) {
+  private static Acknowledgement parseLine(String line) throws IOException {
+    JsonNode json = MAPPER.readTree(line);
+    int version = json.path("version").asInt();
+    if (version == 1 && json instanceof ObjectNode batch) {
+      // In a migrated ledger, a batch is the task that has its first run's id.
+      batch.set("task_id", batch.remove("first_run_id"));
+      batch.remove("run_count");
+    } else if (version != FORMAT_VERSION) {
       throw new IOException(
-          "the line has version " + acknowledgement.version() + ", expected " + FORMAT_VERSION);
+          "the line has version " + version + ", expected 1 or " + FORMAT_VERSION);
     }
-    return acknowledgement;
+    return MAPPER.treeToValue(json, Acknowledgement.class);
   }
 
   public void appendLine(Path file) throws IOException {

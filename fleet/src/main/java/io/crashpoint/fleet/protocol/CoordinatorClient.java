@@ -1,11 +1,15 @@
 package io.crashpoint.fleet.protocol;
 
 import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.ledger.ArtifactTable;
 import io.crashpoint.ledger.CampaignStatus;
+import io.crashpoint.ledger.CampaignTable;
 import io.crashpoint.ledger.Codec;
-import io.crashpoint.ledger.Completion;
-import io.crashpoint.ledger.CompletionOutcome;
-import io.crashpoint.ledger.ResultTable;
+import io.crashpoint.ledger.Exchange;
+import io.crashpoint.ledger.TaskKey;
+import io.crashpoint.ledger.TaskTable;
+import io.crashpoint.task.StoredTask;
+import io.crashpoint.task.Submission;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -15,11 +19,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -36,6 +42,8 @@ public final class CoordinatorClient {
     T sendRequest() throws IOException, InterruptedException;
   }
 
+  public static final int MAX_REQUEST_BYTES = 64 << 20;
+
   private static final Duration EXCHANGE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(60);
@@ -46,6 +54,7 @@ public final class CoordinatorClient {
   private final HttpClient httpClient;
   private final AtomicInteger urlIndex;
   private final Set<URI> refusingUrls;
+  private final Map<CompletableFuture<?>, URI> pendingRequests = new ConcurrentHashMap<>();
 
   /**
    * Creates a client that starts at a random one of {@code urls}.
@@ -109,63 +118,69 @@ public final class CoordinatorClient {
         .resolve("/" + formatCampaignPath(campaignId));
   }
 
-  /** Sends the following requests to the next coordinator. */
-  public void switchCoordinator() {
-    urlIndex.incrementAndGet();
-  }
-
-  public Messages.LeaseResponse leaseBatches(Messages.LeaseRequest request)
+  /**
+   * Returns the scheduler's answer, once it is durable. A large request gets a second more for each
+   * MiB.
+   */
+  public Exchange.Response exchangeTasks(Exchange.Request request)
       throws IOException, InterruptedException {
+    byte[] body = Codec.encodeValue(request);
     return Codec.decodeValue(
-        sendRequest("POST", "work/leases", Codec.encodeValue(request), EXCHANGE_TIMEOUT),
-        Messages.LeaseResponse.class);
+        sendRequest("POST", "work/exchange", body, EXCHANGE_TIMEOUT.plusSeconds(body.length >> 20)),
+        Exchange.Response.class);
   }
 
-  /** Returns the ledger's answer to each of {@code batches}, once it is durable. */
-  public List<CompletionOutcome> completeBatches(List<Completion> batches)
-      throws IOException, InterruptedException {
-    byte[] body = Codec.encodeValue(batches.toArray(Completion[]::new));
-    return List.of(
-        Codec.decodeValue(
-            sendRequest("POST", "work/results", body, EXCHANGE_TIMEOUT),
-            CompletionOutcome[].class));
+  public byte[] fetchSpecification(String campaignId) throws IOException, InterruptedException {
+    return sendRequest("GET", "work/" + formatCampaignPath(campaignId), new byte[0], READ_TIMEOUT);
   }
 
-  public void releaseBatches(Messages.Departure departure)
-      throws IOException, InterruptedException {
-    sendRequest("POST", "work/departures", Codec.encodeValue(departure), EXCHANGE_TIMEOUT);
-  }
-
-  public CampaignSpecification fetchSpecification(String campaignId)
-      throws IOException, InterruptedException {
-    return fetchValue("work/campaigns/" + campaignId, CampaignSpecification.class);
-  }
-
-  /** Returns the keys of one or more rounds from {@code firstRoundIndex}. */
-  public Messages.KeyDelta fetchKeys(String campaignId, int firstRoundIndex)
-      throws IOException, InterruptedException {
-    return fetchValue(
-        "work/campaigns/" + campaignId + "/keys/" + firstRoundIndex, Messages.KeyDelta.class);
+  /** Returns the encoded input of the merge {@code key}. */
+  public byte[] fetchMergeInput(TaskKey key) throws IOException, InterruptedException {
+    return sendRequest("GET", "work/" + formatTaskPath("merges", key), new byte[0], READ_TIMEOUT);
   }
 
   public byte[] fetchArtifact(String hash) throws IOException, InterruptedException {
-    return sendRequest("GET", "work/artifacts/" + hash, new byte[0], TRANSFER_TIMEOUT);
+    if (!hash.matches("[0-9a-f]{64}")) {
+      throw new IllegalArgumentException(
+          "artifact hash '" + hash + "' is not 64 lowercase hexadecimal digits");
+    }
+    byte[] content = sendRequest("GET", "work/artifacts/" + hash, new byte[0], TRANSFER_TIMEOUT);
+    if (!ArtifactTable.computeHash(content).equals(hash)) {
+      throw new IOException("the content of artifact " + hash + " does not have that hash");
+    }
+    return content;
   }
 
-  /** Returns the content hash. */
+  /** Returns the content hash. The ledger keeps the artifact only if a submission names it. */
   public String uploadArtifact(byte[] content) throws IOException, InterruptedException {
     return Codec.decodeValue(
         sendRequest("POST", "artifacts", content, TRANSFER_TIMEOUT), String.class);
   }
 
-  /**
-   * Returns the id of the campaign, which is that of an earlier one if the submission attaches to
-   * it.
-   */
-  public String submitCampaign(Messages.Submission submission)
+  /** Returns the content hash. The ledger keeps the artifact as long as the campaign. */
+  public String uploadArtifact(String campaignId, byte[] content)
       throws IOException, InterruptedException {
     return Codec.decodeValue(
-        sendRequest("POST", "campaigns", Codec.encodeValue(submission), READ_TIMEOUT),
+        sendRequest(
+            "POST",
+            "work/" + formatCampaignPath(campaignId) + "/artifacts",
+            content,
+            TRANSFER_TIMEOUT),
+        String.class);
+  }
+
+  /**
+   * Returns {@code newId}, or the id of an earlier campaign if the submission attaches to it. The
+   * client chooses the id, so that a repeated request creates no second campaign.
+   */
+  public String submitCampaign(String newId, Submission submission)
+      throws IOException, InterruptedException {
+    return Codec.decodeValue(
+        sendRequest(
+            "POST",
+            "campaigns?id=" + CampaignTable.checkId(newId),
+            Codec.encodeValue(submission),
+            READ_TIMEOUT),
         String.class);
   }
 
@@ -173,25 +188,29 @@ public final class CoordinatorClient {
     return List.of(fetchValue("campaigns", CampaignStatus[].class));
   }
 
-  public Messages.CampaignProgress fetchProgress(
-      String campaignId, int firstRoundIndex, int maxRoundCount)
-      throws IOException, InterruptedException {
-    return fetchValue(
-        formatCampaignPath(campaignId) + "/rounds/" + firstRoundIndex + "?count=" + maxRoundCount,
-        Messages.CampaignProgress.class);
+  public CampaignStatus fetchStatus(String campaignId) throws IOException, InterruptedException {
+    return fetchValue(formatCampaignPath(campaignId), CampaignStatus.class);
   }
 
-  /** Returns the stored results of a round that may still be open, in run id order. */
-  public ResultTable.StoredRound fetchRound(String campaignId, int roundIndex)
-      throws IOException, InterruptedException {
-    return fetchValue(
-        formatCampaignPath(campaignId) + "/rounds/" + roundIndex + "/results",
-        ResultTable.StoredRound.class);
+  public StoredTask fetchTask(TaskKey key) throws IOException, InterruptedException {
+    return fetchValue(formatTaskPath("tasks", key), StoredTask.class);
   }
 
-  /**
-   * Sends {@code action}, one of cancel, expire, report and delete, and returns {@code campaignId}.
-   */
+  /** See {@link TaskTable#listAttachments}. */
+  public List<TaskTable.Attachment> listAttachments(TaskKey previous)
+      throws IOException, InterruptedException {
+    return List.of(
+        fetchValue(formatTaskPath("attachments-after", previous), TaskTable.Attachment[].class));
+  }
+
+  /** See {@link TaskTable#listDigests}. */
+  public List<TaskTable.TaskDigest> listDigests(TaskKey previous)
+      throws IOException, InterruptedException {
+    return List.of(
+        fetchValue(formatTaskPath("digests-after", previous), TaskTable.TaskDigest[].class));
+  }
+
+  /** Sends {@code action}, one of cancel, report and delete, and returns {@code campaignId}. */
   public String changeCampaign(String campaignId, String action)
       throws IOException, InterruptedException {
     sendRequest(
@@ -199,28 +218,12 @@ public final class CoordinatorClient {
     return campaignId;
   }
 
-  /** Stores the report that the campaign's page shows, and returns {@code campaignId}. */
-  public String uploadReport(String campaignId, Messages.ReportUpload upload)
-      throws IOException, InterruptedException {
-    sendRequest(
-        "POST",
-        formatCampaignPath(campaignId) + "/page",
-        Codec.encodeValue(upload),
-        TRANSFER_TIMEOUT);
-    return campaignId;
-  }
-
-  /** Throws {@link IllegalArgumentException} unless {@code campaignId} is safe in a path. */
-  public static String checkCampaignId(String campaignId) {
-    if (!campaignId.matches("[0-9a-f]{12}")) {
-      throw new IllegalArgumentException(
-          "campaign id '" + campaignId + "' is not 12 lowercase hexadecimal digits");
-    }
-    return campaignId;
-  }
-
   private static String formatCampaignPath(String campaignId) {
-    return "campaigns/" + checkCampaignId(campaignId);
+    return "campaigns/" + CampaignTable.checkId(campaignId);
+  }
+
+  private static String formatTaskPath(String resource, TaskKey key) {
+    return formatCampaignPath(key.campaignId()) + "/" + resource + "/" + key.taskId();
   }
 
   private <T> T fetchValue(String path, Class<T> type) throws IOException, InterruptedException {
@@ -230,22 +233,40 @@ public final class CoordinatorClient {
   /** Throws {@link IllegalArgumentException} for a request that repeating cannot fix. */
   private byte[] sendRequest(String method, String path, byte[] body, Duration timeout)
       throws IOException, InterruptedException {
+    if (body.length > MAX_REQUEST_BYTES) {
+      throw new IllegalArgumentException(
+          "cannot upload "
+              + body.length
+              + " bytes: the fleet's limit for one jar or other file is "
+              + MAX_REQUEST_BYTES);
+    }
     int index = urlIndex.get();
     URI url = urls.get(Math.floorMod(index, urls.size()));
     HttpRequest request =
         HttpRequest.newBuilder(url.resolve("/v1/" + path))
             .header("Authorization", token.formatHeader())
-            .header(Messages.CHECKER_HEADER, checkerId)
+            .header(CheckerId.HEADER, checkerId)
             .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
             .build();
     // HttpRequest.timeout ends with the headers, and would miss a coordinator that stops in the
     // body.
-    Future<HttpResponse<byte[]>> future =
+    CompletableFuture<HttpResponse<byte[]>> future =
         httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
     HttpResponse<byte[]> response;
     try {
+      pendingRequests.put(future, url);
       response = future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (ExecutionException | TimeoutException exception) {
+    } catch (ExecutionException | TimeoutException | CancellationException exception) {
+      // A transfer from a coordinator that has lost power would otherwise wait for its own, longer
+      // timeout.
+      if (urls.size() > 1 && exception instanceof TimeoutException) {
+        pendingRequests.forEach(
+            (other, otherUrl) -> {
+              if (otherUrl.equals(url)) {
+                other.cancel(true);
+              }
+            });
+      }
       urlIndex.compareAndSet(index, index + 1);
       throw new IOException(
           "coordinator "
@@ -254,6 +275,7 @@ public final class CoordinatorClient {
               + Objects.requireNonNullElse(exception.getCause(), exception),
           exception);
     } finally {
+      pendingRequests.remove(future);
       future.cancel(true);
     }
     int status = response.statusCode();

@@ -1,142 +1,234 @@
 package io.crashpoint.fleet.worker;
 
-import io.crashpoint.explorer.CoverageMap;
-import io.crashpoint.explorer.RunResult;
-import io.crashpoint.explorer.RunTask;
-import io.crashpoint.explorer.WatchedTask;
-import io.crashpoint.explorer.execution.RunExecutor;
-import io.crashpoint.fleet.protocol.CampaignSpecification;
-import io.crashpoint.fleet.protocol.Messages;
+import com.sun.management.OperatingSystemMXBean;
 import io.crashpoint.ledger.Codec;
-import io.crashpoint.sandbox.LoadedTarget;
-import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.ledger.Completion;
+import io.crashpoint.ledger.Lease;
+import io.crashpoint.ledger.TaskKey;
+import io.crashpoint.task.ArtifactStore;
+import io.crashpoint.task.MergeInput;
+import io.crashpoint.task.TaskContext;
+import io.crashpoint.task.TaskRunner;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.ServiceLoader;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The child JVM in which a worker runs targets, so that one that hangs, exits or exhausts memory
- * costs only this process. It writes its heap size, then answers the requests on standard input,
- * and ends when that closes.
+ * The child JVM in which a worker executes tasks, so that one that hangs, exits or exhausts memory
+ * costs only this process. It ends when its standard input closes.
  */
 public final class ExecutorMain {
-  /**
-   * @param specification set in a campaign's first request
-   * @param keys those that this process lacks for the task's round
-   */
-  record Request(
-      long id,
-      @Nullable CampaignSpecification specification,
-      Messages.KeyDelta keys,
-      RunTask task) {}
+  private static final Logger LOG = LoggerFactory.getLogger(ExecutorMain.class);
 
-  record Response(long id, RunResult result) {}
-
-  private record LoadedCampaign(RunExecutor executor, CoverageMap coverage) {}
-
-  private final Path artifactDirectory;
+  private final TaskRunner.Factory factory =
+      ServiceLoader.load(TaskRunner.Factory.class)
+          .findFirst()
+          .orElseThrow(() -> new IllegalStateException("the class path has no TaskRunner.Factory"));
   private final DataOutputStream output =
       new DataOutputStream(new BufferedOutputStream(new FileOutputStream(FileDescriptor.out)));
-  private final Map<String, LoadedCampaign> campaigns = new HashMap<>();
-  private final Map<TargetBundle, LoadedTarget> targets = new HashMap<>();
+  private final Map<String, OpenCampaign> campaigns = new HashMap<>();
+  private final Map<TaskKey, Execution> executions = new ConcurrentHashMap<>();
+  private final Map<Long, CompletableFuture<ExecutorMessage.Reply>> calls =
+      new ConcurrentHashMap<>();
+  private final AtomicLong callCount = new AtomicLong();
+  private long reportedCpuMillis;
 
-  private ExecutorMain(Path artifactDirectory) {
-    this.artifactDirectory = artifactDirectory;
-  }
+  private ExecutorMain() {}
 
-  /** The only argument is the directory of the cached jars. */
   public static void main(String[] arguments) {
     System.setOut(System.err);
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) -> {
           try {
-            LoggerFactory.getLogger(ExecutorMain.class).error("the executor failed", failure);
+            LOG.error("the executor failed", failure);
           } finally {
             Runtime.getRuntime().halt(3);
           }
         });
     try {
-      new ExecutorMain(Path.of(arguments[0])).serveRequests();
+      new ExecutorMain().serveMessages();
     } catch (IOException inputClosed) {
       Runtime.getRuntime().halt(0);
     }
   }
 
-  static void writeFrame(DataOutputStream output, Object value) throws IOException {
-    byte[] bytes = Codec.encodeValue(value);
-    output.writeInt(bytes.length);
-    output.write(bytes);
-    output.flush();
-  }
-
-  static <T> T readFrame(DataInputStream input, Class<T> type) throws IOException {
-    return Codec.decodeValue(input.readNBytes(input.readInt()), type);
-  }
-
-  private void serveRequests() throws IOException {
-    output.writeLong(Runtime.getRuntime().maxMemory());
-    output.flush();
+  private void serveMessages() throws IOException {
+    sendMessage(new ExecutorMessage.Ready(Runtime.getRuntime().maxMemory()));
+    takeCpuMillis();
     DataInputStream input = new DataInputStream(System.in);
-    Executor pool = Executors.newCachedThreadPool(WatchedTask::createThread);
+    Executor pool = Executors.newCachedThreadPool();
     while (true) {
-      Request request = readFrame(input, Request.class);
-      if (request.specification() != null) {
-        campaigns.put(request.keys().campaignId(), loadCampaign(request.specification()));
+      ExecutorMessage message = ExecutorMessage.readMessage(input);
+      if (message instanceof ExecutorMessage.Start start) {
+        Execution execution =
+            new Execution(
+                start.lease(),
+                campaigns.computeIfAbsent(start.lease().campaignId(), OpenCampaign::new));
+        executions.put(start.lease().getKey(), execution);
+        pool.execute(execution::executeTask);
+      } else if (message instanceof ExecutorMessage.Stop stop) {
+        Optional.ofNullable(executions.get(stop.key()))
+            .ifPresent(execution -> execution.stopRequested = true);
+      } else if (message instanceof ExecutorMessage.Close close) {
+        Optional.ofNullable(campaigns.remove(close.campaignId()))
+            .ifPresent(campaign -> pool.execute(campaign::closeRunner));
+      } else if (message instanceof ExecutorMessage.Reply reply) {
+        Objects.requireNonNull(calls.remove(reply.callId())).complete(reply);
       }
-      LoadedCampaign campaign = Objects.requireNonNull(campaigns.get(request.keys().campaignId()));
-      request.keys().addToCoverage(campaign.coverage());
-      pool.execute(
-          () ->
-              sendResponse(
-                  new Response(
-                      request.id(),
-                      campaign
-                          .executor()
-                          .executeWatchedRun(request.task(), campaign.coverage(), pool))));
     }
   }
 
-  private LoadedCampaign loadCampaign(CampaignSpecification specification) {
-    TargetBundle bundle =
-        new TargetBundle(
-            specification.target(),
-            locateJars(specification.adapterHashes()),
-            locateJars(specification.libraryHashes()),
-            locateJars(specification.dependencyHashes()),
-            locateJars(specification.earlierHashes()));
-    String buildId = bundle.computeBuildId();
-    if (!buildId.equals(specification.buildId())) {
-      throw new IllegalStateException(
-          "the jars have build id " + buildId + ", expected " + specification.buildId());
-    }
-    return new LoadedCampaign(
-        new RunExecutor(
-            specification.createCampaign(), targets.computeIfAbsent(bundle, LoadedTarget::load)),
-        new CoverageMap());
-  }
-
-  private List<Path> locateJars(List<String> hashes) {
-    return hashes.stream().map(hash -> CampaignCache.locateJar(artifactDirectory, hash)).toList();
-  }
-
-  private synchronized void sendResponse(Response response) {
+  private void sendMessage(ExecutorMessage message) {
     try {
-      writeFrame(output, response);
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
+      message.writeMessage(output);
+    } catch (IOException workerEnded) {
+      Runtime.getRuntime().halt(0);
+    }
+  }
+
+  /** Returns this process's CPU time since the last call. */
+  private synchronized long takeCpuMillis() {
+    long previousMillis = reportedCpuMillis;
+    reportedCpuMillis =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime()
+            / 1_000_000;
+    return reportedCpuMillis - previousMillis;
+  }
+
+  private final class Execution implements TaskContext {
+    private final Lease lease;
+    private final OpenCampaign campaign;
+    private volatile boolean stopRequested;
+    private volatile String step = "";
+
+    Execution(Lease lease, OpenCampaign campaign) {
+      this.lease = lease;
+      this.campaign = campaign;
+    }
+
+    void executeTask() {
+      Completion completion;
+      try {
+        TaskRunner runner = campaign.openRunner();
+        completion =
+            lease.getKey().isMerge()
+                ? new Completion(
+                    lease,
+                    null,
+                    runner.mergeOutcomes(campaign.readMergeInput(lease.task().id())),
+                    null)
+                : new Completion(lease, runner.runTask(lease.task(), this), null, null);
+      } catch (IOException
+          | InterruptedException
+          | RuntimeException
+          | LinkageError
+          | AssertionError
+          | StackOverflowError failure) {
+        LOG.warn("{} threw an exception", lease.getKey(), failure);
+        completion = Completion.createFailure(lease, failure.toString(), step);
+      }
+      executions.remove(lease.getKey());
+      sendMessage(new ExecutorMessage.Finish(completion, takeCpuMillis()));
+    }
+
+    @Override
+    public boolean isStopRequested() {
+      return stopRequested;
+    }
+
+    @Override
+    public void startStep(String description) {
+      step = description;
+      sendMessage(new ExecutorMessage.Step(lease.getKey(), description));
+    }
+  }
+
+  private final class OpenCampaign implements ArtifactStore {
+    private final String id;
+    private @Nullable TaskRunner runner;
+
+    OpenCampaign(String id) {
+      this.id = id;
+    }
+
+    synchronized TaskRunner openRunner() throws IOException {
+      if (runner == null) {
+        runner =
+            factory.openCampaign(
+                callWorker(ExecutorMessage.Operation.READ_SPECIFICATION, ""), this);
+      }
+      return runner;
+    }
+
+    synchronized void closeRunner() {
+      try {
+        if (runner != null) {
+          runner.close();
+        }
+      } catch (IOException exception) {
+        LOG.warn("cannot close campaign {}", id, exception);
+      }
+    }
+
+    MergeInput readMergeInput(long taskId) throws IOException {
+      return Codec.decodeValue(
+          callWorker(ExecutorMessage.Operation.READ_MERGE_INPUT, Long.toString(taskId)),
+          MergeInput.class);
+    }
+
+    @Override
+    public byte[] readArtifact(String hash) throws IOException {
+      return callWorker(ExecutorMessage.Operation.READ_ARTIFACT, hash);
+    }
+
+    @Override
+    public String writeArtifact(byte[] content) throws IOException {
+      return new String(
+          callWorker(ExecutorMessage.Operation.WRITE_ARTIFACT, content), StandardCharsets.UTF_8);
+    }
+
+    @Override
+    public Path locateArtifact(String hash) throws IOException {
+      return Path.of(
+          new String(
+              callWorker(ExecutorMessage.Operation.LOCATE_ARTIFACT, hash), StandardCharsets.UTF_8));
+    }
+
+    private byte[] callWorker(ExecutorMessage.Operation operation, String argument)
+        throws IOException {
+      return callWorker(operation, argument.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private byte[] callWorker(ExecutorMessage.Operation operation, byte[] argument)
+        throws IOException {
+      long callId = callCount.incrementAndGet();
+      CompletableFuture<ExecutorMessage.Reply> future = new CompletableFuture<>();
+      calls.put(callId, future);
+      sendMessage(new ExecutorMessage.Call(callId, id, operation, argument));
+      ExecutorMessage.Reply reply = future.join();
+      if (reply.failed()) {
+        throw new IOException(new String(reply.content(), StandardCharsets.UTF_8));
+      }
+      return reply.content();
     }
   }
 }

@@ -1,14 +1,12 @@
 package io.crashpoint.fleet.worker;
 
-import io.crashpoint.explorer.RunResult;
-import io.crashpoint.explorer.RunTask;
-import io.crashpoint.fleet.protocol.Messages;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.launcher.ProcessSupervisor;
+import io.crashpoint.ledger.TaskKey;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,23 +19,26 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** One child JVM that runs {@link ExecutorMain}, seen from the worker. */
 final class ExecutorProcess implements AutoCloseable {
-  private final Process process;
-  private final DataOutputStream requests;
-  private final Map<Long, CompletableFuture<RunResult>> pending = new ConcurrentHashMap<>();
-  private final Map<String, Integer> sentRoundCounts = new ConcurrentHashMap<>();
-  private final CompletableFuture<Long> heapBytes = new CompletableFuture<>();
-  private volatile boolean ended;
-  private final AtomicLong requestCount = new AtomicLong();
+  private static final long WATCH_INTERVAL_MILLIS = 500;
 
-  /** Writes off the caller's thread, so that the timeout also covers a child that stops reading. */
+  private final Process process;
+  private final CampaignTransfers transfers;
+  private final DataOutputStream output;
+  private final Map<TaskKey, RunningTask> tasks = new ConcurrentHashMap<>();
+  private final CompletableFuture<Long> heapBytes = new CompletableFuture<>();
+  private final ExecutorService callPool = Executors.newCachedThreadPool();
+
+  /** Writes off the caller's thread, so that a child that stops reading blocks no heartbeat. */
   private final ExecutorService writer = Executors.newSingleThreadExecutor();
 
-  ExecutorProcess(List<String> jvmOptions, Path artifactDirectory) throws IOException {
-    // Standard output carries the responses, so the JVM's own messages go to standard error.
+  private boolean ended;
+
+  ExecutorProcess(List<String> jvmOptions, CampaignTransfers transfers) throws IOException {
+    this.transfers = transfers;
+    // Standard output carries the messages, so the JVM's own output goes to standard error.
     List<String> options =
         new ArrayList<>(
             List.of(
@@ -50,106 +51,123 @@ final class ExecutorProcess implements AutoCloseable {
     ProcessBuilder builder =
         new ProcessBuilder(
                 ProcessSupervisor.createJavaCommand(
-                    options, ExecutorMain.class.getName(), List.of(artifactDirectory.toString())))
+                    options, ExecutorMain.class.getName(), List.of()))
             .redirectError(ProcessBuilder.Redirect.INHERIT);
     builder.environment().remove(AccessToken.ENVIRONMENT_VARIABLE);
     process = builder.start();
-    requests = new DataOutputStream(process.getOutputStream());
-    Thread reader = new Thread(this::readResponses, "executor-responses");
+    output = new DataOutputStream(process.getOutputStream());
+    Thread reader = new Thread(this::readMessages, "executor-messages");
     reader.setDaemon(true);
     reader.start();
   }
 
-  boolean isAlive() {
+  synchronized boolean isAlive() {
     return !ended;
   }
 
-  int getCampaignCount() {
-    return sentRoundCounts.size();
-  }
-
-  /** Returns the child's maximum heap size. Throws as {@link #executeRun} does. */
+  /** Returns the child's maximum heap size, once it has started. */
   long awaitHeapBytes(Duration timeout) throws IOException, InterruptedException {
-    return awaitResponse(heapBytes, timeout, "its start");
+    try {
+      return heapBytes.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException exception) {
+      close();
+      throw new IOException(
+          "the executor JVM did not start; its exit status is " + process.waitFor(), exception);
+    }
   }
 
   /**
-   * Throws {@link IOException} if the process ends first, or after ending it when {@code timeout}
-   * passes.
+   * Ends the process if a step of {@code task} exceeds {@code stepTimeout}, or if it only runs
+   * cancelled tasks that do not return.
    */
-  RunResult executeRun(CampaignCache.Entry campaign, RunTask task, Duration timeout)
-      throws IOException, InterruptedException {
-    long requestId = requestCount.incrementAndGet();
-    CompletableFuture<RunResult> response = new CompletableFuture<>();
-    pending.put(requestId, response);
+  @SuppressWarnings("FutureReturnValueIgnored") // Sending a message does not throw.
+  ExecutorMessage.Finish executeTask(RunningTask task, Duration stepTimeout)
+      throws InterruptedException {
+    TaskKey key = task.lease.getKey();
+    tasks.put(key, task);
     try {
-      synchronized (this) {
-        if (isAlive()) {
-          writer.execute(() -> sendRequest(requestId, campaign, task));
-        } else {
-          close();
+      task.startStep("");
+      sendMessage(new ExecutorMessage.Start(task.lease));
+      task.stopRequest.thenRun(() -> sendMessage(new ExecutorMessage.Stop(key)));
+      while (true) {
+        if (!isAlive()) {
+          task.failTask(describeExit());
+        }
+        try {
+          return task.finish.get(WATCH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        } catch (ExecutionException | TimeoutException unfinished) {
+          if (task.hasStepExceeded(stepTimeout)) {
+            task.failTask(
+                "the executor JVM did not finish the run within " + stepTimeout.toSeconds() + " s");
+            close();
+          } else if (tasks.values().stream().allMatch(RunningTask::hasIgnoredCancellation)) {
+            task.failTask("the task was cancelled");
+            close();
+          }
         }
       }
-      return awaitResponse(response, timeout, "the run");
     } finally {
-      pending.remove(requestId);
+      tasks.remove(key);
     }
   }
 
-  private <T> T awaitResponse(CompletableFuture<T> response, Duration timeout, String activity)
-      throws IOException, InterruptedException {
-    try {
-      return response.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (TimeoutException exception) {
-      close();
-      throw new IOException(
-          "the executor JVM did not finish " + activity + " within " + timeout.toSeconds() + " s",
-          exception);
-    } catch (ExecutionException exception) {
-      throw new IOException(
-          "the executor JVM ended during "
-              + activity
-              + " with exit status "
-              + process.waitFor()
-              + " (3 also means out of memory); see the worker's log",
-          exception);
+  synchronized void sendMessage(ExecutorMessage message) {
+    if (!ended) {
+      writer.execute(
+          () -> {
+            try {
+              message.writeMessage(output);
+            } catch (IOException inputClosed) {
+              close();
+            }
+          });
     }
   }
 
-  private void sendRequest(long requestId, CampaignCache.Entry campaign, RunTask task) {
-    Integer sentCount = sentRoundCounts.get(campaign.id());
-    Messages.KeyDelta keys = campaign.getKeys(sentCount == null ? 0 : sentCount);
-    sentRoundCounts.put(campaign.id(), keys.firstRoundIndex() + keys.rounds().size());
-    try {
-      ExecutorMain.writeFrame(
-          requests,
-          new ExecutorMain.Request(
-              requestId, sentCount == null ? campaign.specification() : null, keys, task));
-    } catch (IOException exception) {
-      close();
-    }
-  }
-
-  private void readResponses() {
+  private void readMessages() {
     try (DataInputStream input = new DataInputStream(process.getInputStream())) {
-      heapBytes.complete(input.readLong());
       while (true) {
-        ExecutorMain.Response response = ExecutorMain.readFrame(input, ExecutorMain.Response.class);
-        Optional.ofNullable(pending.get(response.id()))
-            .ifPresent(future -> future.complete(response.result()));
+        ExecutorMessage message = ExecutorMessage.readMessage(input);
+        if (message instanceof ExecutorMessage.Step step) {
+          Optional.ofNullable(tasks.get(step.key()))
+              .ifPresent(task -> task.startStep(step.description()));
+        } else if (message instanceof ExecutorMessage.Finish finish) {
+          Optional.ofNullable(tasks.get(finish.completion().lease().getKey()))
+              .ifPresent(task -> task.finish.complete(finish));
+        } else if (message instanceof ExecutorMessage.Call call) {
+          callPool.execute(() -> answerCall(call));
+        } else if (message instanceof ExecutorMessage.Ready ready) {
+          heapBytes.complete(ready.heapBytes());
+        }
       }
-    } catch (IOException | IllegalArgumentException outputEnded) {
+    } catch (IOException | RuntimeException outputEnded) {
       close();
+      heapBytes.completeExceptionally(outputEnded);
+      tasks.values().forEach(task -> task.failTask(describeExit()));
+    }
+  }
+
+  private String describeExit() {
+    return "the executor JVM ended with exit status "
+        + process.onExit().join().exitValue()
+        + " (3 also means out of memory); see the worker's log";
+  }
+
+  private void answerCall(ExecutorMessage.Call call) {
+    try {
+      sendMessage(new ExecutorMessage.Reply(call.callId(), false, transfers.answerCall(call)));
+    } catch (IOException | InterruptedException | RuntimeException exception) {
+      sendMessage(
+          new ExecutorMessage.Reply(
+              call.callId(), true, exception.toString().getBytes(StandardCharsets.UTF_8)));
     }
   }
 
   @Override
   public synchronized void close() {
     ended = true;
-    IOException failure = new IOException("the executor has ended");
-    heapBytes.completeExceptionally(failure);
-    pending.values().forEach(response -> response.completeExceptionally(failure));
     process.toHandle().destroyForcibly();
     writer.shutdown();
+    callPool.shutdownNow();
   }
 }

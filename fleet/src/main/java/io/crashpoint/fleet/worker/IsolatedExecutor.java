@@ -1,25 +1,22 @@
 package io.crashpoint.fleet.worker;
 
-import io.crashpoint.explorer.RunResult;
-import io.crashpoint.explorer.RunTask;
-import io.crashpoint.model.Verdict;
+import io.crashpoint.ledger.Completion;
+import io.crashpoint.ledger.Lease;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Runs tasks in a child JVM that it replaces when it ends. A JVM that ends takes all its runs with
- * it, so each is tried once more alone; only a run that fails alone gets an error result. Runs wait
- * until the heap has room for them.
+ * Executes tasks in a child JVM that it replaces when it ends. A task waits until the heap has room
+ * for it.
  */
 final class IsolatedExecutor implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(IsolatedExecutor.class);
-
-  /** A child never unloads a campaign, so it is replaced when it holds more than this many. */
-  private static final int MAX_CAMPAIGN_COUNT = 2 * CampaignCache.MAX_ENTRY_COUNT;
+  /**
+   * A target may leave threads and classes behind, so a JVM that has closed this many campaigns is
+   * replaced.
+   */
+  private static final int MAX_CLOSED_CAMPAIGN_COUNT = 32;
 
   /** The permits that stand for the whole heap. */
   private static final int HEAP_PERMIT_COUNT = 1 << 30;
@@ -27,61 +24,74 @@ final class IsolatedExecutor implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
 
   private final WorkerSettings settings;
-  private final Path artifactDirectory;
+  private final CampaignTransfers transfers;
   private final long heapBytes;
 
-  /** Fair, so that small runs do not starve one that needs the whole heap. */
+  /** Fair, so that small tasks do not starve one that needs the whole heap. */
   private final Semaphore heapPermits = new Semaphore(HEAP_PERMIT_COUNT, true);
 
   private ExecutorProcess process;
+  private int closedCampaignCount;
   private boolean closed;
 
-  IsolatedExecutor(WorkerSettings settings, Path artifactDirectory)
+  IsolatedExecutor(WorkerSettings settings, CampaignTransfers transfers)
       throws IOException, InterruptedException {
     this.settings = settings;
-    this.artifactDirectory = artifactDirectory;
-    process = new ExecutorProcess(settings.jvmOptions(), artifactDirectory);
+    this.transfers = transfers;
+    process = new ExecutorProcess(settings.jvmOptions(), transfers);
     heapBytes = process.awaitHeapBytes(START_TIMEOUT);
   }
 
-  /** Returns how many runs of {@code campaign} execute at once. */
-  int getThreadCount(CampaignCache.Entry campaign) {
-    return campaign.heapEstimate().limitThreadCount(settings.threadCount(), heapBytes);
+  /** Returns how many tasks like that of {@code lease} execute at once. */
+  int getThreadCount(Lease lease) {
+    return (int)
+        Math.max(1, Math.min(settings.threadCount(), heapBytes / Math.max(1, lease.heapBytes())));
   }
 
-  RunResult executeRun(CampaignCache.Entry campaign, RunTask task) throws InterruptedException {
-    RunResult result = attemptRun(campaign, task, HEAP_PERMIT_COUNT / getThreadCount(campaign));
-    return result.verdict() == Verdict.ERROR
-        ? attemptRun(campaign, task, HEAP_PERMIT_COUNT)
-        : result;
-  }
-
-  private RunResult attemptRun(CampaignCache.Entry campaign, RunTask task, int permitCount)
-      throws InterruptedException {
+  ExecutedTask executeTask(RunningTask task) throws InterruptedException {
+    int permitCount = HEAP_PERMIT_COUNT / getThreadCount(task.lease);
     heapPermits.acquire(permitCount);
+    long startedAtMillis = System.currentTimeMillis();
+    long startNanos = System.nanoTime();
+    ExecutorMessage.Finish finish;
     try {
-      return getProcess().executeRun(campaign, task, settings.runTimeout());
+      finish = getProcess().executeTask(task, settings.runTimeout());
     } catch (IOException exception) {
-      String seed = campaign.specification().formatSeed(task.schedule());
-      LOG.warn(
-          "run {} of campaign {} with seed {}: {}",
-          task.runId(),
-          campaign.id(),
-          seed,
-          exception.getMessage());
-      return RunResult.createError(task.runId(), seed, String.valueOf(exception.getMessage()));
+      finish =
+          new ExecutorMessage.Finish(
+              Completion.createFailure(
+                  task.lease, "cannot start the executor JVM: " + exception, ""),
+              0);
     } finally {
       heapPermits.release(permitCount);
     }
+    return new ExecutedTask(
+        finish.completion(),
+        startedAtMillis,
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+        finish.cpuMillis());
+  }
+
+  /**
+   * No task of {@code campaignId} may be running; {@code idle} says that no other task is either.
+   */
+  synchronized void closeCampaign(String campaignId, boolean idle)
+      throws IOException, InterruptedException {
+    process.sendMessage(new ExecutorMessage.Close(campaignId));
+    transfers.closeCampaign(campaignId);
+    if (++closedCampaignCount >= MAX_CLOSED_CAMPAIGN_COUNT && idle) {
+      process.close();
+    }
+    getProcess();
   }
 
   private synchronized ExecutorProcess getProcess() throws IOException, InterruptedException {
     if (closed) {
       throw new InterruptedException("the worker is stopping");
     }
-    if (!process.isAlive() || process.getCampaignCount() > MAX_CAMPAIGN_COUNT) {
-      process.close();
-      process = new ExecutorProcess(settings.jvmOptions(), artifactDirectory);
+    if (!process.isAlive()) {
+      process = new ExecutorProcess(settings.jvmOptions(), transfers);
+      closedCampaignCount = 0;
     }
     return process;
   }

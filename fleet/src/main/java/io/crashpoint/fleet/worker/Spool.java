@@ -1,16 +1,17 @@
 package io.crashpoint.fleet.worker;
 
 import io.crashpoint.fleet.protocol.CoordinatorClient;
-import io.crashpoint.ledger.Batch;
 import io.crashpoint.ledger.Codec;
+import io.crashpoint.ledger.Completion;
+import io.crashpoint.ledger.TaskKey;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
@@ -19,41 +20,61 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps executed batches on disk until the ledger has answered, so that a restart need not repeat
- * them. They can be recomputed: files are not synced, a damaged one fails its checksum and is
- * dropped, and a full disk only turns the spool off.
+ * The completions that the ledger has not answered, oldest first. Results are also kept on disk, so
+ * that a restart need not repeat their tasks. They can be recomputed: files are not synced, a
+ * damaged one fails its checksum and is dropped, and a full disk leaves them in memory only.
  */
 final class Spool {
   private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
+  private static final int MAX_COMPLETION_BYTES = CoordinatorClient.MAX_REQUEST_BYTES / 2;
+  private static final int BYTES_PER_REQUEST = 4 << 20;
+
+  private record Entry(ExecutedTask executed, int byteCount) {}
 
   private final Path directory;
-  private final AtomicBoolean failing = new AtomicBoolean();
+  private final Map<TaskKey, Entry> entries = new LinkedHashMap<>();
+  private boolean failing;
 
+  /** Loads the results that an earlier process has left in {@code directory}. */
   Spool(Path directory) throws IOException {
     this.directory = Files.createDirectories(directory);
-  }
-
-  List<ExecutedBatch> loadBatches() throws IOException {
-    List<ExecutedBatch> batches = new ArrayList<>();
     try (Stream<Path> files = Files.list(directory)) {
       for (Path file : files.sorted().toList()) {
         try (InputStream input = new InflaterInputStream(Files.newInputStream(file))) {
-          batches.add(Codec.decodeValue(input.readAllBytes(), ExecutedBatch.class));
+          byte[] encoded = input.readAllBytes();
+          ExecutedTask executed = Codec.decodeValue(encoded, ExecutedTask.class);
+          entries.put(executed.getKey(), new Entry(executed, encoded.length));
         } catch (IOException | IllegalArgumentException exception) {
           LOG.warn("dropping the damaged spool file {}: {}", file, exception.toString());
           Files.delete(file);
         }
       }
     }
-    return batches;
   }
 
-  void saveBatch(ExecutedBatch executed) {
+  /** A completion that is too large for a request becomes a failure. */
+  void addTask(ExecutedTask executed) {
+    byte[] encoded = Codec.encodeValue(executed);
+    if (encoded.length > MAX_COMPLETION_BYTES) {
+      String message =
+          "the result has "
+              + encoded.length
+              + " bytes, but a fleet accepts at most "
+              + MAX_COMPLETION_BYTES;
+      addTask(
+          new ExecutedTask(
+              Completion.createFailure(executed.completion().lease(), message, ""),
+              executed.startedAtMillis(),
+              executed.elapsedMillis(),
+              executed.cpuMillis()));
+      return;
+    }
+    entries.put(executed.getKey(), new Entry(executed, encoded.length));
     Deflater checksumOnly = new Deflater(Deflater.NO_COMPRESSION);
     try (OutputStream output =
         new DeflaterOutputStream(
-            Files.newOutputStream(locateFile(executed.getBatch())), checksumOnly, 1 << 16)) {
-      output.write(Codec.encodeValue(executed));
+            Files.newOutputStream(locateFile(executed.getKey())), checksumOnly, 1 << 16)) {
+      output.write(encoded);
     } catch (IOException exception) {
       reportFailure(exception);
     } finally {
@@ -61,16 +82,37 @@ final class Spool {
     }
   }
 
-  void deleteBatch(Batch batch) {
+  boolean containsTask(TaskKey key) {
+    return entries.containsKey(key);
+  }
+
+  List<ExecutedTask> listTasks() {
+    return entries.values().stream().map(Entry::executed).toList();
+  }
+
+  /** Returns how many of {@link #listTasks} the next request carries. */
+  int countSendableTasks() {
+    int count = 0;
+    long byteCount = 0;
+    for (Entry entry : entries.values()) {
+      count += byteCount < BYTES_PER_REQUEST ? 1 : 0;
+      byteCount += entry.byteCount();
+    }
+    return count;
+  }
+
+  void removeTask(TaskKey key) {
+    entries.remove(key);
     try {
-      Files.deleteIfExists(locateFile(batch));
+      Files.deleteIfExists(locateFile(key));
     } catch (IOException exception) {
       reportFailure(exception);
     }
   }
 
   private void reportFailure(IOException exception) {
-    if (!failing.getAndSet(true)) {
+    if (!failing) {
+      failing = true;
       LOG.warn(
           "cannot write to {}, so results are kept in memory only: {}",
           directory,
@@ -78,8 +120,7 @@ final class Spool {
     }
   }
 
-  private Path locateFile(Batch batch) {
-    return directory.resolve(
-        CoordinatorClient.checkCampaignId(batch.campaignId()) + "-" + batch.firstRunId());
+  private Path locateFile(TaskKey key) {
+    return directory.resolve(key.campaignId() + "-" + key.taskId());
   }
 }

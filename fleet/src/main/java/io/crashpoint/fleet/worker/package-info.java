@@ -1,5 +1,5 @@
 /**
- * The worker: leases batches, runs them in a child JVM, and keeps results until they are
+ * The worker: leases tasks, runs them in a child JVM, and keeps results until they are
  * acknowledged.
  */
 @NullMarked

@@ -3,24 +3,24 @@ package io.crashpoint.fleet.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.fleet.SyntheticCampaign;
 import io.crashpoint.fleet.client.LedgerAudit;
-import io.crashpoint.fleet.client.RemoteRunner;
-import io.crashpoint.fleet.load.SmallResults;
 import io.crashpoint.fleet.protocol.Acknowledgement;
-import io.crashpoint.fleet.protocol.CampaignSpecification;
+import io.crashpoint.fleet.protocol.CheckerId;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
-import io.crashpoint.fleet.protocol.Messages;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.ledger.ArtifactTable;
-import io.crashpoint.ledger.Batch;
-import io.crashpoint.ledger.CampaignState;
 import io.crashpoint.ledger.Codec;
 import io.crashpoint.ledger.Completion;
 import io.crashpoint.ledger.CompletionOutcome;
+import io.crashpoint.ledger.Exchange;
+import io.crashpoint.ledger.Lease;
 import io.crashpoint.ledger.Ledger;
-import io.crashpoint.ledger.PageTable;
-import io.crashpoint.scenario.seed.Schedule;
-import io.crashpoint.scenario.seed.SeedToken;
+import io.crashpoint.task.CampaignOutcome;
+import io.crashpoint.task.CampaignProgress;
+import io.crashpoint.task.MergeResult;
+import io.crashpoint.task.Submission;
+import io.crashpoint.task.TaskResult;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -31,10 +31,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HexFormat;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
@@ -48,7 +50,7 @@ import org.junit.jupiter.api.io.TempDir;
 final class CoordinatorTest {
   private static final String CHECKER_ID = "checker";
   private static final int MAX_EXCHANGE_COUNT = 2;
-  private static final String SEED = new SeedToken(1, 2, Schedule.createFresh(0, 0)).toString();
+  private static final Duration RETENTION = Duration.ofDays(1);
 
   @TempDir private Path directory;
   private CoordinatorSettings settings;
@@ -70,7 +72,7 @@ final class CoordinatorTest {
     settings =
         CoordinatorSettings.readDirectory(directory.resolve("config/coordinator"), "127.0.0.1", 0);
     ledger = Ledger.openUrl(Ledger.createSqliteUrl(directory));
-    coordinator = new Coordinator(settings, ledger, CHECKER_ID);
+    coordinator = new Coordinator(settings, ledger, CHECKER_ID, RETENTION);
   }
 
   @AfterEach
@@ -82,12 +84,12 @@ final class CoordinatorTest {
   @Test
   void refusesWrongTokenRoleAndBuild() throws Exception {
     AccessToken wrongToken = AccessToken.readOrCreateFile(directory.resolve("wrong.token"));
-    assertThatThrownBy(() -> leaseBatches(createClient(wrongToken, CHECKER_ID), 1))
+    assertThatThrownBy(() -> leaseTask(createClient(wrongToken, CHECKER_ID)))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("401");
-    assertThatThrownBy(() -> submitCampaign(createClient(settings.workerToken(), CHECKER_ID), 1, 0))
+    assertThatThrownBy(() -> submitCampaign(createClient(settings.workerToken(), CHECKER_ID), 1))
         .hasMessageContaining("403");
-    assertThatThrownBy(() -> leaseBatches(createClient(settings.workerToken(), "other"), 1))
+    assertThatThrownBy(() -> leaseTask(createClient(settings.workerToken(), "other")))
         .hasMessageContaining("use one build everywhere");
   }
 
@@ -116,20 +118,24 @@ final class CoordinatorTest {
   }
 
   @Test
-  void refusesOversizedAndMismatchedRequests() {
-    CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
-    assertThatThrownBy(() -> leaseBatches(client, Messages.MAX_BATCH_COUNT + 1))
-        .hasMessageContaining("at most");
+  void refusesOversizedAndMalformedRequests() throws Exception {
+    restartWithoutTls();
+    byte[] oversized = new byte[CoordinatorClient.MAX_REQUEST_BYTES + 1];
     assertThatThrownBy(
-            () ->
-                client.completeBatches(
-                    List.of(
-                        new Completion(
-                            new Batch("a", 0, 0, 1), 0, false, Codec.compressValue(List.of())))))
-        .hasMessageContaining("are not those of");
-    byte[] oversized = new byte[Messages.MAX_REQUEST_BYTES + 1];
-    assertThatThrownBy(() -> client.uploadArtifact(oversized));
+            () -> createClient(settings.submitterToken(), CHECKER_ID).uploadArtifact(oversized))
+        .hasMessageContaining("the fleet's limit");
+    // The coordinator may close the connection before the whole body is sent.
+    assertThat(
+            postBody("work/campaigns/0/artifacts", oversized)
+                .handle((response, failure) -> failure != null || response.statusCode() == 413)
+                .get())
+        .isTrue();
     assertThat(ledger.artifacts().findArtifact(ArtifactTable.computeHash(oversized))).isEmpty();
+    assertThat(
+            postBody("work/exchange", Codec.encodeValue(Map.of("workerId", "a")))
+                .get()
+                .statusCode())
+        .isEqualTo(400);
   }
 
   @Test
@@ -142,8 +148,8 @@ final class CoordinatorTest {
             "crashpoint_campaigns_running",
             "crashpoint_workers",
             "crashpoint_results_total{outcome=\"conflict\"} 0.0");
-    String campaignId = submitCampaign(createClient(settings.submitterToken(), CHECKER_ID), 100, 0);
-    leaseAssignment(createClient(settings.workerToken(), CHECKER_ID));
+    String campaignId = submitCampaign(createClient(settings.submitterToken(), CHECKER_ID), 100);
+    leaseTask(createClient(settings.workerToken(), CHECKER_ID));
     assertThat(
             fetchPage("/campaigns/" + campaignId, settings.workerToken().formatHeader())
                 .statusCode())
@@ -158,7 +164,11 @@ final class CoordinatorTest {
                                     .getBytes(StandardCharsets.UTF_8)))
                 .body())
         .contains("<html");
-    for (String path : List.of("/", "/campaigns/" + campaignId + "/report")) {
+    for (String path :
+        List.of(
+            "/",
+            "/campaigns/" + campaignId + "/report",
+            "/campaigns/" + campaignId + "/summary.json")) {
       assertThat(fetchPage(path, settings.workerToken().formatHeader()).statusCode())
           .isEqualTo(401);
     }
@@ -169,36 +179,15 @@ final class CoordinatorTest {
   }
 
   @Test
-  void leasesMergeCheckBeforeRunningNight() throws Exception {
-    restartWithoutTls();
-    CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
-    submitCampaign(client, 100_000, 0);
-    leaseAssignment(client);
-    String mergeCheckId = submitCampaign(client, 200_000, 1);
-    while (ledger
-        .database()
-        .runTransaction(
-            transaction ->
-                transaction.queryFirst(
-                    "SELECT 1 FROM pending_batch WHERE campaign_id = ?", row -> 1, mergeCheckId))
-        .isEmpty()) {
-      Thread.sleep(20);
-    }
-    // The plan queues its first rounds just before it joins the order of campaigns.
-    waitForMetric("crashpoint_campaigns_running 2");
-    assertThat(leaseAssignment(client).batch().campaignId()).isEqualTo(mergeCheckId);
-  }
-
-  @Test
   void refusesExchangesBeyondCapacityUntilCommitsFinish() throws Exception {
     restartWithoutTls();
     CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
-    submitCampaign(client, 100, 0);
+    submitCampaign(client, 100);
     List<Completion> accepted = new ArrayList<>();
     while (accepted.size() < MAX_EXCHANGE_COUNT) {
-      accepted.add(createResults(leaseAssignment(client)));
+      accepted.add(createResults(leaseTask(client)));
     }
-    List<Completion> refused = List.of(createResults(leaseAssignment(client)));
+    List<Completion> refused = List.of(createResults(leaseTask(client)));
     waitForPendingExchanges(0);
 
     FutureTask<List<Future<HttpResponse<byte[]>>>> overload =
@@ -208,7 +197,7 @@ final class CoordinatorTest {
                   accepted.stream().map(this::startExchange).toList();
               waitForPendingExchanges(MAX_EXCHANGE_COUNT);
               // An IOException, unlike an IllegalArgumentException, makes a worker retry.
-              assertThatThrownBy(() -> client.completeBatches(refused))
+              assertThatThrownBy(() -> completeTasks(client, refused))
                   .isInstanceOf(IOException.class)
                   .hasMessageContaining("503: too many exchanges");
               assertThat(responses).noneMatch(Future::isDone);
@@ -224,64 +213,22 @@ final class CoordinatorTest {
             });
 
     for (Future<HttpResponse<byte[]>> response : overload.get()) {
-      assertThat(Codec.decodeValue(response.get().body(), CompletionOutcome[].class))
+      assertThat(Codec.decodeValue(response.get().body(), Exchange.Response.class).outcomes())
           .containsExactly(CompletionOutcome.STORED);
     }
-    assertThat(client.completeBatches(refused)).containsExactly(CompletionOutcome.STORED);
+    assertThat(completeTasks(client, refused)).containsExactly(CompletionOutcome.STORED);
     waitForPendingExchanges(0);
-  }
-
-  @Test
-  void leasesEachBatchOnceWhileLedgerIsBlocked() throws Exception {
-    CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
-    String campaignId = submitCampaign(client, 8, 0);
-    List<Batch> batches = new ArrayList<>(List.of(leaseAssignment(client).batch()));
-    // The plan copies the unleased batches just after each snapshot.
-    client.completeBatches(List.of(createResults(leaseAssignment(client))));
-    while (ledger
-        .pages()
-        .findEntry(campaignId)
-        .map(PageTable.Entry::snapshot)
-        .filter(snapshot -> snapshot.runCount() > 0)
-        .isEmpty()) {
-      Thread.sleep(20);
-    }
-    FutureTask<Batch> blockedLease = new FutureTask<>(() -> leaseAssignment(client).batch());
-    ledger
-        .database()
-        .runTransaction(
-            transaction -> {
-              blockedLease.run();
-              return blockedLease;
-            });
-    batches.add(blockedLease.get());
-    batches.add(leaseAssignment(client).batch());
-    batches.add(leaseAssignment(client).batch());
-
-    assertThat(batches).doesNotHaveDuplicates();
-  }
-
-  @Test
-  void leasesReleasedBatchAgainWithoutCountingRetry() throws Exception {
-    CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
-    submitCampaign(client, 100, 0);
-    Batch batch = leaseAssignment(client).batch();
-
-    client.releaseBatches(new Messages.Departure("worker", List.of(batch)));
-
-    assertThat(leaseAssignment(client).batch()).isEqualTo(batch);
-    assertThat(client.listCampaigns().get(0).retriedRunCount()).isZero();
   }
 
   @Test
   void releasesCapacityWhenCommitFails() throws Exception {
     restartWithoutTls();
     CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
-    submitCampaign(client, 100, 0);
-    List<Completion> completed = List.of(createResults(leaseAssignment(client)));
+    submitCampaign(client, 100);
+    List<Completion> completed = List.of(createResults(leaseTask(client)));
     ledger.close();
     for (int index = 0; index <= MAX_EXCHANGE_COUNT; index++) {
-      assertThatThrownBy(() -> client.completeBatches(completed))
+      assertThatThrownBy(() -> completeTasks(client, completed))
           .hasMessageContaining("503")
           .hasMessageNotContaining("too many exchanges");
     }
@@ -291,102 +238,89 @@ final class CoordinatorTest {
   @Test
   void auditFindsLostAndDoubleCountedResults() throws Exception {
     CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
-    String campaignId = submitCampaign(client, 1, 0);
-    Completion completed = createResults(leaseAssignment(client));
+    String campaignId = submitCampaign(client, 1);
+    Completion completed = createResults(leaseTask(client));
     Path log = directory.resolve("log");
     Acknowledgement stored =
-        Acknowledgement.createEntry(
-            completed, client.completeBatches(List.of(completed)).get(0), 0, 0);
+        new Acknowledgement(
+            Acknowledgement.FORMAT_VERSION,
+            campaignId,
+            0,
+            7,
+            completeTasks(client, List.of(completed)).get(0),
+            0,
+            0,
+            0,
+            0);
     stored.appendLine(log);
-    while (client.listCampaigns().get(0).state() == CampaignState.RUNNING) {
-      Thread.sleep(20);
-    }
+    assertThatThrownBy(
+            () -> LedgerAudit.auditCampaign(client, campaignId, List.of(log), Duration.ZERO))
+        .hasMessageContaining("is running");
+    client.changeCampaign(campaignId, "cancel");
     assertThat(LedgerAudit.auditCampaign(client, campaignId, List.of(log), Duration.ZERO))
         .isEqualTo(new LedgerAudit(1, 1, 0, 0, 0, 0));
     stored.appendLine(log);
-    Acknowledgement.createEntry(
-            new Completion(
-                new Batch(campaignId, 0, 1, 1),
-                completed.digest(),
-                false,
-                completed.encodedResults()),
-            CompletionOutcome.STORED,
-            0,
-            0)
+    new Acknowledgement(
+            Acknowledgement.FORMAT_VERSION, campaignId, 1, 7, CompletionOutcome.STORED, 0, 0, 0, 0)
         .appendLine(log);
     assertThat(LedgerAudit.auditCampaign(client, campaignId, List.of(log), Duration.ZERO))
         .isEqualTo(new LedgerAudit(1, 2, 1, 1, 0, 0));
   }
 
   @Test
-  void publishesOpenRoundsAgainAfterLedgerLostThem() throws Exception {
-    CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
-    submitCampaign(client, 1, 0);
-    Batch batch = leaseAssignment(client).batch();
-    ledger
-        .database()
-        .runTransaction(
-            transaction ->
-                transaction.executeUpdate("DELETE FROM pending_batch")
-                    + transaction.executeUpdate("UPDATE campaign SET planned_round_count = 0"));
-    assertThat(leaseAssignment(client).batch()).isEqualTo(batch);
-  }
-
-  @Test
-  void refusesCampaignWhoseJarLedgerLacks() {
-    CampaignSpecification specification =
-        new CampaignSpecification(
-            "raft",
-            "build",
-            "runs: 1",
-            new TreeMap<>(),
-            List.of(SEED),
+  void refusesCampaignWhoseArtifactLedgerLacks() {
+    Submission submission =
+        new Submission(
+            "key",
+            new byte[0],
             List.of("0".repeat(64)),
-            List.of(),
-            List.of(),
-            List.of(),
-            List.of());
+            Map.of(),
+            0,
+            null,
+            1,
+            SyntheticCampaign.listTasks().plan());
     assertThatThrownBy(
             () ->
                 createClient(settings.submitterToken(), CHECKER_ID)
-                    .submitCampaign(new Messages.Submission("0".repeat(12), specification, 0, 0)))
-        .hasMessageContaining("the ledger lacks the jar");
+                    .submitCampaign("0".repeat(12), submission))
+        .hasMessageContaining("the ledger lacks the artifact");
+    assertThat(ledger.campaigns().listCampaigns()).isEmpty();
   }
 
   @Test
-  void countsResultsOfOpenRoundsAtTimeLimit() throws Exception {
+  void servesOutputFilesAtTheirRelativePaths() throws Exception {
+    restartWithoutTls();
     CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
-    String campaignId = submitCampaign(client, 100, 0);
-    // The first batch is never completed, so no round closes.
-    leaseAssignment(client);
-    Completion completed = createResults(leaseAssignment(client));
-    Path log = directory.resolve("log");
-    Acknowledgement.createEntry(completed, client.completeBatches(List.of(completed)).get(0), 0, 0)
-        .appendLine(log);
-    assertThatThrownBy(
-            () -> LedgerAudit.auditCampaign(client, campaignId, List.of(log), Duration.ZERO))
-        .hasMessageContaining("is running");
-    client.changeCampaign(campaignId, "expire");
-    assertThat(LedgerAudit.auditCampaign(client, campaignId, List.of(log), Duration.ZERO))
-        .isEqualTo(new LedgerAudit(1, 1, 0, 0, 0, 0));
-    List<Long> reportedRunIds = new ArrayList<>();
-    RemoteRunner runner =
-        new RemoteRunner(
-            client,
-            new RemoteRunner.Settings(campaignId, null, Duration.ofSeconds(30), line -> {}),
-            client.fetchSpecification(campaignId).createCampaign(),
-            null,
-            null);
-    assertThat(
-            runner
-                .runCampaign(
+    String campaignId = submitCampaign(client, 0);
+    String hash = client.uploadArtifact(campaignId, "content".getBytes(StandardCharsets.UTF_8));
+    CampaignOutcome outcome =
+        new CampaignOutcome(
+            "pass",
+            "",
+            List.of(),
+            new TreeMap<>(Map.of("report.html", hash, "findings/a b.yaml", hash)));
+    completeTasks(
+        client,
+        List.of(
+            new Completion(
+                leaseTask(client),
+                null,
+                new MergeResult(
+                    new byte[0],
+                    List.of(),
                     null,
-                    (totals, round, results) ->
-                        reportedRunIds.addAll(
-                            results.stream().map(result -> result.runId()).toList()))
-                .getCompletedCount())
-        .isEqualTo(completed.batch().runCount());
-    assertThat(reportedRunIds).startsWith(completed.batch().firstRunId());
+                    false,
+                    new CampaignProgress(0, 0, 0, 0, 0, 0, List.of()),
+                    outcome),
+                null)));
+    String page = "/campaigns/" + campaignId;
+    String authorization = settings.submitterToken().formatHeader();
+    assertThat(fetchPage(page, authorization).body())
+        .contains(page + "/findings/a%20b.yaml", "&lt;1&gt;");
+    for (String path : List.of("/report", "/report.html", "/findings/a%20b.yaml")) {
+      assertThat(fetchPage(page + path, authorization).body()).isEqualTo("content");
+    }
+    assertThat(fetchPage(page + "/absent", authorization).statusCode()).isEqualTo(404);
   }
 
   private void restartWithoutTls() {
@@ -397,6 +331,7 @@ final class CoordinatorTest {
                 "127.0.0.1", 0, null, settings.submitterToken(), settings.workerToken()),
             ledger,
             CHECKER_ID,
+            RETENTION,
             MAX_EXCHANGE_COUNT * WorkRoutes.MIN_EXCHANGE_KIB);
   }
 
@@ -414,23 +349,22 @@ final class CoordinatorTest {
 
   /** Unlike a {@link CoordinatorClient}'s, this exchange has no timeout. */
   private Future<HttpResponse<byte[]>> startExchange(Completion completed) {
-    byte[] body = Codec.encodeValue(new Completion[] {completed});
+    return postBody("work/exchange", Codec.encodeValue(createRequest(List.of(completed), 0)));
+  }
+
+  private CompletableFuture<HttpResponse<byte[]>> postBody(String path, byte[] body) {
     return HttpClient.newHttpClient()
         .sendAsync(
-            HttpRequest.newBuilder(coordinator.getUrl().resolve("/v1/work/results"))
+            HttpRequest.newBuilder(coordinator.getUrl().resolve("/v1/" + path))
                 .header("Authorization", settings.workerToken().formatHeader())
-                .header(Messages.CHECKER_HEADER, CHECKER_ID)
+                .header(CheckerId.HEADER, CHECKER_ID)
                 .POST(HttpRequest.BodyPublishers.ofByteArray(body))
                 .build(),
             HttpResponse.BodyHandlers.ofByteArray());
   }
 
-  private static Completion createResults(Messages.Assignment assignment) {
-    return Completion.packResults(
-        assignment.batch(),
-        assignment.tasks().stream()
-            .map(task -> SmallResults.createResult(task, SEED, 200_000_000))
-            .toList());
+  private static Completion createResults(Lease lease) {
+    return new Completion(lease, new TaskResult(new byte[0], new byte[0], 7, false), null, null);
   }
 
   private HttpResponse<String> fetchPage(String path, String authorization) throws Exception {
@@ -450,38 +384,30 @@ final class CoordinatorTest {
         checkerId);
   }
 
-  private static String submitCampaign(CoordinatorClient client, long runCount, int priority)
-      throws Exception {
-    CampaignSpecification specification =
-        new CampaignSpecification(
-            "raft",
-            "build",
-            "full_size: true",
-            new TreeMap<>(Map.of("RUNS", runCount)),
-            List.of(SEED),
-            List.of(),
-            List.of(),
-            List.of(),
-            List.of(),
-            List.of());
+  private static String submitCampaign(CoordinatorClient client, int taskCount) throws Exception {
     return client.submitCampaign(
-        new Messages.Submission(
-            HexFormat.of().toHexDigits(runCount, 12), specification, priority, 0));
+        "0".repeat(12),
+        SyntheticCampaign.listTasks(Collections.nCopies(taskCount, "0").toArray(String[]::new)));
   }
 
-  private static Messages.Assignment leaseAssignment(CoordinatorClient client) throws Exception {
-    List<Messages.Assignment> assignments = List.of();
-    while (assignments.isEmpty()) {
-      assignments = leaseBatches(client, 1);
-    }
-    return assignments.get(0);
+  private static Lease leaseTask(CoordinatorClient client) throws Exception {
+    return client.exchangeTasks(createRequest(List.of(), 1)).leases().get(0);
   }
 
-  private static List<Messages.Assignment> leaseBatches(CoordinatorClient client, int batchCount)
-      throws Exception {
-    return client
-        .leaseBatches(
-            new Messages.LeaseRequest("worker", "", batchCount, batchCount, true, Map.of()))
-        .assignments();
+  private static List<CompletionOutcome> completeTasks(
+      CoordinatorClient client, List<Completion> completions) throws Exception {
+    return client.exchangeTasks(createRequest(completions, 0)).outcomes();
+  }
+
+  private static Exchange.Request createRequest(List<Completion> completions, int freeThreadCount) {
+    return new Exchange.Request(
+        UUID.randomUUID().toString(),
+        1,
+        completions,
+        List.of(),
+        freeThreadCount,
+        0,
+        Map.of(),
+        false);
   }
 }

@@ -2,33 +2,38 @@ package io.crashpoint.fleet.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.explorer.RunResult;
-import io.crashpoint.explorer.RunTask;
-import io.crashpoint.fleet.load.SmallResults;
-import io.crashpoint.ledger.Batch;
+import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.ledger.Completion;
-import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.ledger.Lease;
+import io.crashpoint.task.Task;
+import io.crashpoint.task.TaskResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class SpoolTest {
+  @TempDir private Path directory;
+
+  private static ExecutedTask createTask(long id, int summaryBytes) {
+    return new ExecutedTask(
+        new Completion(
+            new Lease("0123456789ab", new Task(id, new byte[0]), 1, 1),
+            new TaskResult(new byte[summaryBytes], new byte[0], 0, false),
+            null,
+            null),
+        0,
+        0,
+        0);
+  }
+
   @Test
-  void restoresIntactBatchesAndDropsDamagedOnes(@TempDir Path directory) throws IOException {
+  void restoresIntactResultsAndDropsDamagedOnes() throws IOException {
     Spool spool = new Spool(directory);
-    for (int runId = 0; runId < 3; runId++) {
-      RunResult result =
-          SmallResults.createResult(
-              new RunTask(runId, 0, Schedule.createFresh(0, 0), 0), "seed", 1);
-      spool.saveBatch(
-          new ExecutedBatch(
-              Completion.packResults(new Batch("0123456789ab", 0, runId, 1), List.of(result)),
-              0,
-              0));
+    for (int id = 0; id < 3; id++) {
+      spool.addTask(createTask(id, 1_000));
     }
     Path truncated = directory.resolve("0123456789ab-0");
     Files.write(truncated, Arrays.copyOf(Files.readAllBytes(truncated), 100));
@@ -36,8 +41,16 @@ final class SpoolTest {
     byte[] content = Files.readAllBytes(altered);
     content[content.length / 2] ^= 1;
     Files.write(altered, content);
-    assertThat(spool.loadBatches())
-        .extracting(executed -> executed.getBatch().firstRunId())
+    assertThat(new Spool(directory).listTasks())
+        .extracting(executed -> executed.getKey().taskId())
         .containsExactly(2L);
+  }
+
+  @Test
+  void turnsResultThatNoCoordinatorAcceptsIntoFailure() throws IOException {
+    Spool spool = new Spool(directory);
+    spool.addTask(createTask(0, CoordinatorClient.MAX_REQUEST_BYTES / 2));
+    assertThat(spool.listTasks().get(0).completion().failure().message())
+        .contains("accepts at most");
   }
 }

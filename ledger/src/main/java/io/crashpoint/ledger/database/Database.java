@@ -13,12 +13,9 @@ public interface Database extends AutoCloseable {
    * The SQL fragments of one kind of database.
    *
    * @param currentMillis an expression for the database's clock, in Unix milliseconds
-   * @param skipLocked the clause that makes a query lock its rows and skip those locked already
    * @param exclusiveLock a query that locks the ledger until the end of the transaction
-   * @param sharedLock a query that excludes only {@code exclusiveLock}
    */
-  record Dialect(
-      String currentMillis, String skipLocked, String exclusiveLock, String sharedLock) {}
+  record Dialect(String currentMillis, String exclusiveLock) {}
 
   /** Opens a {@code jdbc:sqlite:FILE} or {@code jdbc:postgresql://HOSTS/DATABASE} URL. */
   static Database openUrl(String url) {
@@ -36,6 +33,15 @@ public interface Database extends AutoCloseable {
 
   /** Returns only after a durable commit; otherwise throws {@link LedgerException}. */
   <T> T runTransaction(Work<T> work);
+
+  /** Like {@link #runTransaction}, but never at the same time as another such transaction. */
+  default <T> T runLockedTransaction(Work<T> work) {
+    return runTransaction(
+        transaction -> {
+          transaction.executeUpdate(getDialect().exclusiveLock());
+          return work.runStatements(transaction);
+        });
+  }
 
   /** Aborts the transactions of other processes that hold locks and have stopped sending. */
   default void abortStalledTransactions() {}

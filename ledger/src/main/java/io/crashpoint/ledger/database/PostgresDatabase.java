@@ -19,11 +19,16 @@ final class PostgresDatabase implements Database {
   private static final Dialect DIALECT =
       new Dialect(
           "CAST(extract(epoch FROM statement_timestamp()) * 1000 AS BIGINT)",
-          "FOR UPDATE SKIP LOCKED",
-          "SELECT pg_advisory_xact_lock(hashtext('crashpoint'))",
-          "SELECT pg_advisory_xact_lock_shared(hashtext('crashpoint'))");
+          "SELECT pg_advisory_xact_lock(hashtext('crashpoint'))");
   private static final String CONNECTION_ERROR_CLASS = "08";
   private static final String NOT_DURABLE = "commits are not durable";
+
+  /**
+   * A campaign's rows grow from none to millions between two updates of the statistics. A cached
+   * plan would keep scanning the table, and a sort would read all rows for each page of them.
+   */
+  private static final String PLANNER_SETTINGS =
+      "SET plan_cache_mode = force_custom_plan; SET enable_sort = off; SET jit = off; ";
 
   /** Runs on every new connection, so that it also covers the primary after a failover. */
   private static final String DURABILITY_CHECK =
@@ -52,7 +57,8 @@ final class PostgresDatabase implements Database {
     config.setConnectionTimeout(3_000);
     config.setValidationTimeout(1_000);
     config.setInitializationFailTimeout(-1);
-    config.setConnectionInitSql(DURABILITY_CHECK.formatted(url.getHosts().size() > 1, NOT_DURABLE));
+    config.setConnectionInitSql(
+        PLANNER_SETTINGS + DURABILITY_CHECK.formatted(url.getHosts().size() > 1, NOT_DURABLE));
     config.setIsolateInternalQueries(true);
     config.setTransactionIsolation("TRANSACTION_READ_COMMITTED");
     pool = new HikariDataSource(config);

@@ -15,7 +15,7 @@ import org.sqlite.SQLiteConfig;
 final class SqliteDatabase implements Database {
   static final String URL_PREFIX = "jdbc:sqlite:";
   private static final Dialect DIALECT =
-      new Dialect("CAST(unixepoch('subsec') * 1000 AS BIGINT)", "", "SELECT 1", "SELECT 1");
+      new Dialect("CAST(unixepoch('subsec') * 1000 AS BIGINT)", "SELECT 1");
 
   private final String location;
   private final Connection connection;

@@ -5,6 +5,8 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
@@ -14,6 +16,8 @@ public final class Transaction {
   public interface RowMapper<T> {
     T mapRow(ResultSet row) throws SQLException;
   }
+
+  private static final int KEYS_PER_QUERY = 1_000;
 
   private final Connection connection;
 
@@ -34,6 +38,9 @@ public final class Transaction {
    * Runs {@code sql} for each of {@code rows}, in order, and returns each number of changed rows.
    */
   public int[] executeBatch(String sql, List<Object[]> rows) throws SQLException {
+    if (rows.isEmpty()) {
+      return new int[0];
+    }
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       for (Object[] parameters : rows) {
         bindParameters(statement, parameters);
@@ -60,6 +67,35 @@ public final class Transaction {
   public <T> Optional<T> queryFirst(String sql, RowMapper<T> mapper, Object... parameters)
       throws SQLException {
     return queryRows(sql, mapper, parameters).stream().findFirst();
+  }
+
+  /**
+   * Returns the rows of {@code table} that meet {@code condition} for one of {@code keys}, whose
+   * parts it names column1, column2 and so on.
+   */
+  public <T> List<T> queryByKeys(
+      String columns, String table, String condition, RowMapper<T> mapper, List<Object[]> keys)
+      throws SQLException {
+    List<T> values = new ArrayList<>();
+    for (int start = 0; start < keys.size(); start += KEYS_PER_QUERY) {
+      List<Object[]> page = keys.subList(start, Math.min(keys.size(), start + KEYS_PER_QUERY));
+      String placeholders =
+          String.join(
+              ", ",
+              Collections.nCopies(page.size(), "(?" + ", ?".repeat(page.get(0).length - 1) + ")"));
+      values.addAll(
+          queryRows(
+              "SELECT %s FROM (VALUES %s) AS sought CROSS JOIN %s WHERE %s"
+                  .formatted(columns, placeholders, table, condition),
+              mapper,
+              page.stream().flatMap(Arrays::stream).toArray()));
+    }
+    return values;
+  }
+
+  /** Replaces the character that PostgreSQL refuses in text. */
+  public static String sanitizeText(String text) {
+    return text.replace('\0', '?');
   }
 
   private static void bindParameters(PreparedStatement statement, Object[] parameters)

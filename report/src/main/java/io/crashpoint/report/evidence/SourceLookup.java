@@ -1,6 +1,7 @@
 package io.crashpoint.report.evidence;
 
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.simulator.node.FailureCause;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,9 +28,7 @@ final class SourceLookup {
     this.target = target;
     jars =
         libraryJars.stream()
-            .flatMap(
-                jar ->
-                    Stream.of(jar, Path.of(jar.toString().replaceFirst("\\.jar$", "-sources.jar"))))
+            .flatMap(jar -> Stream.of(jar, TargetBundle.locateSources(jar)))
             .filter(Files::isRegularFile)
             .toList();
   }

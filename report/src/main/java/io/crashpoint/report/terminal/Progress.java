@@ -1,10 +1,8 @@
 package io.crashpoint.report.terminal;
 
-import io.crashpoint.explorer.plan.CampaignTotals;
-import io.crashpoint.model.Verdict;
 import io.crashpoint.report.Formats;
-import io.crashpoint.scenario.config.CampaignConfig;
-import io.crashpoint.scenario.config.Option;
+import io.crashpoint.task.CampaignProgress;
+import io.crashpoint.task.FindingProgress;
 import me.tongfei.progressbar.ConsoleProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
@@ -17,16 +15,15 @@ public final class Progress implements AutoCloseable {
   private static final int BAR_INTERVAL_MILLIS = 250;
   private static final long LINE_INTERVAL_NANOS = 30_000_000_000L;
 
-  private final CampaignConfig config;
   private final @Nullable ProgressBar bar;
+
   private long lastLineNanos = System.nanoTime();
 
-  public Progress(CampaignConfig config, boolean isTerminal) {
-    this.config = config;
+  public Progress(boolean isTerminal) {
     bar =
         isTerminal
             ? new ProgressBarBuilder()
-                .setInitialMax(isTotalKnown() ? config.getLong(Option.RUNS) : -1)
+                .setInitialMax(-1)
                 .setStyle(ProgressBarStyle.ASCII)
                 .setUpdateIntervalMillis(BAR_INTERVAL_MILLIS)
                 .setConsumer(new ConsoleProgressBarConsumer(System.err, BAR_WIDTH))
@@ -36,34 +33,24 @@ public final class Progress implements AutoCloseable {
             : null;
   }
 
-  public void showTotals(CampaignTotals totals) {
-    String violated = Formats.formatNumber(totals.getRunCount(Verdict.VIOLATION)) + " violated";
+  public void showProgress(CampaignProgress progress) {
+    String violated = Formats.formatNumber(progress.violatingRunCount()) + " violated";
+    long plannedCount = progress.plannedRunCount();
     if (bar != null) {
-      bar.stepTo(totals.getCompletedCount()).setExtraMessage(violated);
+      boolean shrinking = !progress.findings().stream().allMatch(FindingProgress::confirmed);
+      bar.maxHint(plannedCount == 0 ? -1 : plannedCount)
+          .stepTo(progress.runCount())
+          .setExtraMessage(violated + (shrinking ? ", shrinking" : ""));
     } else if (System.nanoTime() - lastLineNanos >= LINE_INTERVAL_NANOS) {
       lastLineNanos = System.nanoTime();
       System.err.println(
-          Formats.formatNumber(totals.getCompletedCount())
-              + (isTotalKnown() ? " of " + Formats.formatNumber(config.getLong(Option.RUNS)) : "")
+          Formats.formatNumber(progress.runCount())
+              + (plannedCount == 0 ? "" : " of " + Formats.formatNumber(plannedCount))
               + " runs, "
               + violated
               + ", "
-              + Formats.formatCount(totals.getRecoveredStateCount(), "recovered state"));
+              + Formats.formatCount(progress.recoveredStateCount(), "recovered state"));
     }
-  }
-
-  /** Announces the shrinking, which can take longer than the search. */
-  public void showSearchEnd(CampaignTotals totals) {
-    if (!totals.getFindingGroups().isEmpty()) {
-      close();
-      System.err.println(
-          "shrinking and confirming the findings of "
-              + Formats.formatCount(totals.getCompletedCount(), "run"));
-    }
-  }
-
-  private boolean isTotalKnown() {
-    return !config.isSweep() && !config.isOpenEnded();
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,7 @@ public record CampaignConfig(
   public static final int FORMAT_VERSION = 1;
 
   /** The largest run count, which stands for no limit. */
-  static final long OPEN_END_RUN_COUNT = 1_000_000_000;
+  static final long OPEN_END_RUN_COUNT = 1_000_000_000_000L;
 
   @SuppressWarnings("unchecked") // See options.
   public <T> T getValue(Option<T> option) {
@@ -70,6 +71,21 @@ public record CampaignConfig(
     return getLong(Option.RUNS) == OPEN_END_RUN_COUNT && !isSweep();
   }
 
+  /** Returns the runs that a pass needs. */
+  public long getRequiredRunCount() {
+    return isOpenEnded() ? Math.max(1, getLong(Option.MIN_RUNS)) : getLong(Option.RUNS);
+  }
+
+  /**
+   * Returns the full-size runs that a pass needs. A share does not apply to runs beyond min_runs.
+   */
+  public long computeRequiredFullSizeCount(long runCount) {
+    long minRunCount = getLong(Option.MIN_RUNS);
+    return policy
+        .fullSizeRuns()
+        .computeRunCount(isOpenEnded() && minRunCount > 0 ? minRunCount : runCount);
+  }
+
   /** Returns whether the file scripts one run, as a finding file does. */
   public boolean isSingleScenario() {
     return profiles.size() == 1 && !isSweep() && profiles.get(0).steps() != null;
@@ -96,6 +112,24 @@ public record CampaignConfig(
 
   public CampaignConfig withOption(Option<Long> option, long value) {
     return withOption(option, Long.valueOf(value));
+  }
+
+  /**
+   * Returns this configuration with {@code option} overridden, unless {@code valueText} is null.
+   */
+  public <T> CampaignConfig withParsedOption(Option<T> option, @Nullable String valueText) {
+    return valueText == null ? this : withOption(option, option.getType().parse(valueText));
+  }
+
+  /** Returns the text of each of {@link #options}, by its key. */
+  public SortedMap<String, String> formatOptions() {
+    SortedMap<String, String> texts = new TreeMap<>();
+    options.keySet().forEach(option -> texts.put(option.getKey(), formatOption(option)));
+    return texts;
+  }
+
+  private <T> String formatOption(Option<T> option) {
+    return option.getType().format(getValue(option));
   }
 
   /**

@@ -18,11 +18,20 @@ import java.util.stream.Collectors;
  * file says.
  */
 final class IneffectiveKeys {
+  private static final String NO_ROUNDS =
+      "was removed, because a campaign has no rounds; delete the key";
+
   /** The message for each key that a release had. */
   static final Map<String, String> REMOVED_KEYS =
       Map.of(
           "search.signature",
-          "was removed, because logical found no bug sooner; delete the key, and the search uses the full signature");
+          "was removed, because logical found no bug sooner; delete the key, and the search uses the full signature",
+          "search.min_round_size",
+          NO_ROUNDS,
+          "search.max_round_size",
+          NO_ROUNDS,
+          "search.round_lag",
+          NO_ROUNDS);
 
   /** The options that only the recovered-state strategy reads. */
   private static final Set<Option<?>> SEARCH_OPTIONS =

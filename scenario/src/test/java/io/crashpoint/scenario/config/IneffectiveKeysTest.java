@@ -47,7 +47,6 @@ class IneffectiveKeysTest {
     assertThatThrownBy(() -> ConfigReader.parse("test.yaml", text))
         .isInstanceOf(ConfigException.class)
         .hasMessageStartingWith("test.yaml:1: " + message);
-    assertThat(ConfigReader.parseStored("ledger", text).profiles()).isNotEmpty();
   }
 
   @ParameterizedTest

@@ -51,6 +51,11 @@ public record FindingGroup(
     return example().violation();
   }
 
+  /** Returns only the counts, which are of use to {@link #mergeGroup} alone. */
+  public FindingGroup withoutExamples() {
+    return new FindingGroup(List.of(), firstRunId, runCount, profiles, symptomIds);
+  }
+
   /** Returns the runs of both groups. The order of merges does not change the result. */
   public FindingGroup mergeGroup(FindingGroup other) {
     return new FindingGroup(

@@ -1,0 +1,111 @@
+package io.crashpoint.campaign;
+
+import io.crashpoint.campaign.corpus.CorpusFile;
+import io.crashpoint.campaign.finding.Baseline;
+import io.crashpoint.campaign.finding.FindingFile;
+import io.crashpoint.campaign.library.Build;
+import io.crashpoint.campaign.library.SavedBuilds;
+import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.report.Provenance;
+import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.ConfigException;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.config.Policy;
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.trace.ClaimLevel;
+import io.crashpoint.triage.finding.FindingId;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Reads the {@link CampaignInputs} of a request. */
+public final class InputReader {
+  private InputReader() {}
+
+  /**
+   * Reads every file that {@code request} refers to, and writes none.
+   *
+   * @throws IllegalArgumentException if one of them is missing or invalid
+   */
+  public static CampaignInputs readInputs(Build build, CampaignRequest request) throws IOException {
+    LibrarySettingTrial.checkValues(request.config(), build.target());
+    Policy policy = request.config().policy();
+    policy.mutes().forEach(FindingId::checkMute);
+    Path baseline = request.baselineDirectory();
+    Path directory = request.getConfigDirectory();
+    Map<String, CampaignConfig> includes = new LinkedHashMap<>();
+    for (String name : policy.includes()) {
+      CampaignConfig included = ConfigReader.read(directory.resolve(name));
+      Policy own = included.policy();
+      if (own.canary() != null
+          || !own.includes().isEmpty()
+          || !own.savedFindings().isEmpty()
+          || !own.mutes().isEmpty()) {
+        throw new ConfigException(
+            name
+                + ": an included file cannot set require.canary, include, saved_findings or muted");
+      }
+      checkFile(build, request, name, included);
+      LibrarySettingTrial.checkValues(included, build.target());
+      includes.put(name, included);
+    }
+
+    List<FindingFile> saved = new ArrayList<>();
+    for (String name : policy.savedFindings()) {
+      for (FindingFile file : FindingFile.readSaved(directory.resolve(name))) {
+        checkFile(build, request, file.path(), file.parseConfig());
+        saved.add(file);
+      }
+    }
+
+    CampaignConfig config = request.config();
+    ScenarioFactory factory =
+        new RunExecutor(build.createCampaign(config), build.target()).getScenarioFactory();
+    return new CampaignInputs(
+        baseline == null ? config : CorpusFile.addCorpus(config, baseline, build.bundle(), factory),
+        policy.canary() == null ? null : Canary.locateCanary(policy.canary(), request),
+        includes,
+        baseline == null && policy.savedFindings().isEmpty()
+            ? null
+            : Baseline.readBaseline(build.bundle(), baseline, saved),
+        build.target().getTarget().getProtocolProfile().claimLevel().includes(ClaimLevel.VOTERS)
+            ? List.of()
+            : List.of(Situation.VOTERS_CHANGED),
+        request.failFast(),
+        System.currentTimeMillis(),
+        request.commands(),
+        new Provenance(
+            build.bundle().libraryJars().stream()
+                .map(jar -> String.valueOf(jar.getFileName()))
+                .toList(),
+            baseline,
+            SavedBuilds.createReplayCommands(build.bundle(), request.home())),
+        request.findingsDirectory());
+  }
+
+  /** Refuses a file for another target, or with library settings that the target rejects. */
+  private static void checkFile(
+      Build build, CampaignRequest request, String fileName, CampaignConfig config) {
+    if (request.home() != null
+        && config.target() != null
+        && !TargetBundle.isSameTarget(config.target(), build.bundle().name())) {
+      throw new ConfigException(
+          fileName
+              + ": the file is for target '"
+              + config.target()
+              + "', not '"
+              + build.bundle().name()
+              + "'");
+    }
+    try {
+      var unused = new RunExecutor(build.createCampaign(config), build.target());
+    } catch (IllegalArgumentException exception) {
+      throw new ConfigException(fileName + ": " + exception.getMessage());
+    }
+  }
+}

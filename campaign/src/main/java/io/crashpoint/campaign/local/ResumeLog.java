@@ -1,0 +1,152 @@
+package io.crashpoint.campaign.local;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.crashpoint.campaign.task.CampaignTaskExecutor;
+import io.crashpoint.campaign.task.TaskCodec;
+import io.crashpoint.campaign.task.TaskOutput;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.plan.SearchPlan;
+import io.crashpoint.explorer.plan.SearchSummary;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.target.Target;
+import io.crashpoint.trace.Event;
+import io.crashpoint.triage.finding.RunFinding;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The finished search tasks of a local campaign, in the order in which they were merged. Merging
+ * them again restores an interrupted campaign. Each record is a length and a checksummed value, so
+ * a torn tail only repeats tasks.
+ */
+public final class ResumeLog implements Closeable {
+  /** Starting the codec costs more than repeating a shorter campaign would. */
+  private static final Duration FIRST_WRITE_DELAY = Duration.ofSeconds(5);
+
+  /** One class of each module whose code determines a result. */
+  private static final List<Class<?>> CHECKER_CLASSES =
+      List.of(
+          Event.class,
+          Verdict.class,
+          Loss.class,
+          Target.class,
+          Schedule.class,
+          TargetBundle.class,
+          Simulation.class,
+          RunFinding.class,
+          SearchPlan.class,
+          ResumeLog.class);
+
+  private final Path file;
+  private final long firstWriteNanos = System.nanoTime() + FIRST_WRITE_DELAY.toNanos();
+  private final List<CampaignTaskExecutor.Execution> unwritten = new ArrayList<>();
+  private @Nullable TaskCodec codec;
+  private @Nullable RandomAccessFile access;
+  private boolean sealed;
+
+  /** Another build of the checker, or another {@code campaignKey}, has another file. */
+  public ResumeLog(Path directory, String campaignKey) throws IOException {
+    HashStream64 hash = Hashing.komihash5_0().hashStream().putString(campaignKey);
+    for (Class<?> type : CHECKER_CLASSES) {
+      URI location =
+          URI.create(type.getProtectionDomain().getCodeSource().getLocation().toString());
+      try (Stream<Path> paths = Files.walk(Path.of(location))) {
+        for (Path path : paths.filter(Files::isRegularFile).sorted().toList()) {
+          hash.putByteArray(Files.readAllBytes(path));
+        }
+      }
+    }
+    file = directory.resolve("resume-" + RunResult.formatDigest(hash.getAsLong()) + ".log");
+  }
+
+  /** Returns the next stored task, or null once all are read. */
+  CampaignTaskExecutor.@Nullable Execution readNext() throws IOException {
+    if (!Files.exists(file)) {
+      return null;
+    }
+    RandomAccessFile input = openFile();
+    long start = input.getFilePointer();
+    try {
+      int length = input.readInt();
+      byte[] bytes = new byte[(int) Math.max(0, Math.min(length, input.length() - start))];
+      input.readFully(bytes);
+      return getCodec().decodeValue(bytes, CampaignTaskExecutor.Execution.class);
+    } catch (IOException tornTail) {
+      input.setLength(start);
+      return null;
+    }
+  }
+
+  /**
+   * Stores nothing from the first task that was cut short or had an error, so that it runs again.
+   */
+  void appendTask(CampaignTaskExecutor.Execution execution) throws IOException {
+    sealed |=
+        !(execution.output() instanceof TaskOutput.Searched searched)
+            || searched.summary().end() == SearchSummary.End.STOPPED
+            || searched.summary().totals().getRunCount(Verdict.ERROR) > 0;
+    if (!sealed) {
+      unwritten.add(execution);
+    }
+    if (System.nanoTime() - firstWriteNanos >= 0) {
+      writeTasks();
+    }
+  }
+
+  /** Deletes the log, so that the same campaign next starts at its first run. */
+  public void deleteLog() throws IOException {
+    unwritten.clear();
+    close();
+    Files.deleteIfExists(file);
+  }
+
+  private void writeTasks() throws IOException {
+    for (CampaignTaskExecutor.Execution execution : unwritten) {
+      byte[] bytes = getCodec().encodeValue(execution);
+      openFile()
+          .write(
+              ByteBuffer.allocate(Integer.BYTES + bytes.length)
+                  .putInt(bytes.length)
+                  .put(bytes)
+                  .array());
+    }
+    unwritten.clear();
+  }
+
+  private RandomAccessFile openFile() throws IOException {
+    if (access == null) {
+      access = new RandomAccessFile(file.toFile(), "rw");
+    }
+    return access;
+  }
+
+  private TaskCodec getCodec() {
+    if (codec == null) {
+      codec = new TaskCodec();
+    }
+    return codec;
+  }
+
+  @Override
+  public void close() throws IOException {
+    writeTasks();
+    if (access != null) {
+      access.close();
+    }
+  }
+}

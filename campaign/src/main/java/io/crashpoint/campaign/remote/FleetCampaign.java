@@ -1,0 +1,158 @@
+package io.crashpoint.campaign.remote;
+
+import io.crashpoint.campaign.CampaignInputs;
+import io.crashpoint.campaign.OutputDirectory;
+import io.crashpoint.campaign.library.Build;
+import io.crashpoint.campaign.task.CampaignState;
+import io.crashpoint.campaign.task.TaskCodec;
+import io.crashpoint.explorer.execution.HeapEstimate;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.task.CampaignHost;
+import io.crashpoint.task.CampaignOutcome;
+import io.crashpoint.task.CampaignProgress;
+import io.crashpoint.task.MergeResult;
+import io.crashpoint.task.Submission;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** The client's side of a campaign on a fleet: it submits, follows and downloads. */
+public final class FleetCampaign {
+  /** The outcome's file that a client prints. */
+  static final String TERMINAL_REPORT = "report.txt";
+
+  /** The outcome's file with the path by which its reports name the directory of findings. */
+  static final String FINDINGS_PATH = "findings-path.txt";
+
+  private static final long MAX_MERGE_CHECK_RUN_COUNT = 50_000;
+  private static final Duration MAX_MERGE_CHECK_TIME = Duration.ofHours(1);
+
+  /** The verdict, and the report for a terminal. */
+  public record Result(Verdict verdict, String terminalReport) {}
+
+  private FleetCampaign() {}
+
+  /** Returns the campaign's id. Without a {@code priority}, a merge check gets 1, and a night 0. */
+  public static String submitCampaign(
+      CampaignHost host,
+      Build build,
+      CampaignInputs inputs,
+      @Nullable Duration timeLimit,
+      @Nullable Integer priority)
+      throws IOException, InterruptedException {
+    CampaignConfig config = inputs.config();
+    boolean mergeCheck =
+        config.isOpenEnded() && timeLimit != null
+            ? timeLimit.compareTo(MAX_MERGE_CHECK_TIME) <= 0
+            : config.isSweep() || config.getRequiredRunCount() <= MAX_MERGE_CHECK_RUN_COUNT;
+    CampaignSpecification specification =
+        CampaignSpecification.uploadJars(build.bundle(), inputs, host);
+    SnapshotArtifacts snapshots = new SnapshotArtifacts(host);
+    TaskCodec codec = snapshots.createCodec();
+    CampaignState state = new CampaignState();
+    MergeResult plan =
+        MergeResults.createResult(codec, inputs, state, state.startCampaign(inputs), null);
+    Map<String, String> labels = new LinkedHashMap<>();
+    labels.put("jar", String.join(", ", inputs.provenance().libraryJarNames()));
+    labels.put("configuration", Objects.toString(inputs.commands().configFile(), "built-in"));
+    labels.put("seed", Long.toString(config.getLong(Option.SEED)));
+    return host.submitCampaign(
+        new Submission(
+            inputs.computeKey(build.id()),
+            codec.encodeValue(specification),
+            Stream.concat(
+                    specification.hashesByPath().values().stream(),
+                    snapshots.listCachedHashes().stream())
+                .distinct()
+                .toList(),
+            labels,
+            Objects.requireNonNullElse(priority, mergeCheck ? 1 : 0),
+            timeLimit,
+            IntStream.rangeClosed(0, inputs.includes().size())
+                .mapToLong(
+                    index -> HeapEstimate.estimateRun(inputs.getSearchConfig(index)).runBytes())
+                .max()
+                .orElseThrow(),
+            plan));
+  }
+
+  /** Waits for the campaign's end, and writes its files to {@code output}. */
+  public static Result downloadCampaign(
+      CampaignHost host,
+      String campaignId,
+      OutputDirectory output,
+      Consumer<CampaignProgress> listener)
+      throws IOException, InterruptedException {
+    AtomicLong runCount = new AtomicLong();
+    CampaignOutcome outcome =
+        host.followCampaign(
+            campaignId, listener.andThen(progress -> runCount.set(progress.runCount())));
+    downloadRuns(host, campaignId, output, runCount.get());
+    Map<String, byte[]> files = new TreeMap<>();
+    for (Map.Entry<String, String> file : outcome.files().entrySet()) {
+      files.put(file.getKey(), host.readArtifact(file.getValue()));
+    }
+    Path findings = OutputDirectory.locateFindings(output.getPath());
+    // The campaign of an earlier release has neither file.
+    String report =
+        removeText(files, TERMINAL_REPORT, outcome.verdict() + ": " + outcome.headline() + "\n");
+    Path submitted = Path.of(removeText(files, FINDINGS_PATH, findings.toString()));
+    output.writeFiles(files);
+    host.markReported(campaignId);
+    return new Result(
+        ValueType.createEnum(Verdict.values()).parse(outcome.verdict()),
+        report
+            .replace(submitted + "/", findings + "/")
+            .replace(
+                submitted.resolveSibling(OutputDirectory.HTML).toString(),
+                findings.resolveSibling(OutputDirectory.HTML).toString()));
+  }
+
+  private static String removeText(Map<String, byte[]> files, String name, String defaultText) {
+    byte[] bytes = files.remove(name);
+    return bytes == null ? defaultText : new String(bytes, StandardCharsets.UTF_8);
+  }
+
+  /**
+   * {@code runCount} bounds the lines, since a campaign ignores the tasks after a final finding.
+   */
+  private static void downloadRuns(
+      CampaignHost host, String campaignId, OutputDirectory output, long runCount)
+      throws IOException, InterruptedException {
+    Path file = output.getPath().resolve("runs.ndjson.gz.partial");
+    try {
+      try (OutputStream stream = Files.newOutputStream(file)) {
+        host.copyAttachments(campaignId, stream);
+      }
+      if (Files.size(file) > 0) {
+        try (BufferedReader reader =
+            new BufferedReader(
+                new InputStreamReader(
+                    new GZIPInputStream(Files.newInputStream(file), 1 << 16),
+                    StandardCharsets.UTF_8))) {
+          output.appendRuns(reader.lines().limit(runCount).iterator());
+        }
+      }
+    } finally {
+      Files.deleteIfExists(file);
+    }
+  }
+}

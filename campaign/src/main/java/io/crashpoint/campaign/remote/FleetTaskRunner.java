@@ -1,0 +1,231 @@
+package io.crashpoint.campaign.remote;
+
+import io.crashpoint.campaign.CampaignInputs;
+import io.crashpoint.campaign.OutputDirectory;
+import io.crashpoint.campaign.ReportFiles;
+import io.crashpoint.campaign.library.Build;
+import io.crashpoint.campaign.library.SavedBuilds;
+import io.crashpoint.campaign.task.CampaignState;
+import io.crashpoint.campaign.task.CampaignTask;
+import io.crashpoint.campaign.task.CampaignTaskExecutor;
+import io.crashpoint.campaign.task.NumberedTask;
+import io.crashpoint.campaign.task.StateReports;
+import io.crashpoint.campaign.task.TaskCodec;
+import io.crashpoint.campaign.task.TaskOutput;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.SearchSnapshot;
+import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.execution.SearchTaskRunner;
+import io.crashpoint.explorer.plan.CampaignTotals;
+import io.crashpoint.explorer.plan.SearchSummary;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.report.CampaignReport;
+import io.crashpoint.report.SummaryWriter;
+import io.crashpoint.report.Usage;
+import io.crashpoint.report.terminal.TerminalReport;
+import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.task.ArtifactStore;
+import io.crashpoint.task.CampaignOutcome;
+import io.crashpoint.task.MergeInput;
+import io.crashpoint.task.MergeResult;
+import io.crashpoint.task.StoredTask;
+import io.crashpoint.task.Task;
+import io.crashpoint.task.TaskContext;
+import io.crashpoint.task.TaskOutcome;
+import io.crashpoint.task.TaskResult;
+import io.crashpoint.task.TaskRunner;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+
+/** Executes the tasks and merges of one campaign on a worker. */
+public final class FleetTaskRunner implements TaskRunner {
+  /** The service that workers load. */
+  public static final class Provider implements TaskRunner.Factory {
+    @Override
+    public TaskRunner openCampaign(byte[] specification, ArtifactStore artifacts)
+        throws IOException {
+      return new FleetTaskRunner(specification, artifacts);
+    }
+  }
+
+  private final ArtifactStore artifacts;
+  private final TaskCodec codec;
+
+  /** A merge does not read the snapshots that its tasks had. */
+  private final TaskCodec mergeCodec =
+      new TaskCodec(snapshot -> "", hash -> SearchSnapshot.createEmpty());
+
+  private final Path jarDirectory;
+  private final CampaignInputs inputs;
+  private final Build build;
+  private final CampaignTaskExecutor executor;
+
+  public FleetTaskRunner(byte[] specification, ArtifactStore artifacts) throws IOException {
+    this.artifacts = artifacts;
+    codec = new SnapshotArtifacts(artifacts).createCodec();
+    jarDirectory = Files.createTempDirectory("crashpoint-jars");
+    CampaignSpecification linked =
+        codec
+            .decodeValue(specification, CampaignSpecification.class)
+            .linkJars(jarDirectory, artifacts);
+    inputs = linked.inputs();
+    build = Build.loadBuild(linked.bundle());
+    executor = new CampaignTaskExecutor(build, inputs);
+  }
+
+  @Override
+  public TaskResult runTask(Task task, TaskContext context)
+      throws IOException, InterruptedException {
+    // The worker ends a run that outlasts the time limit, together with its JVM.
+    CampaignTaskExecutor.Execution execution =
+        executor.executeTask(decodeTask(task), context, () -> false);
+    byte[] output = codec.encodeValue(execution.output());
+    if (!(execution.output() instanceof TaskOutput.Searched searched)) {
+      return new TaskResult(output, new byte[0], 0, false);
+    }
+    return new TaskResult(
+        output,
+        compressLines(execution.runLines()),
+        searched.summary().totals().getCampaignDigest(),
+        searched.summary().end() == SearchSummary.End.STOPPED);
+  }
+
+  /**
+   * Executes the runs of {@code stored} again, and returns their lines of runs.ndjson.
+   *
+   * @throws IllegalArgumentException if it is no task of the campaign's own search
+   * @throws IllegalStateException if its digest differs from the stored one
+   */
+  public List<String> repeatTask(StoredTask stored) throws IOException {
+    if (!(decodeTask(stored.task()) instanceof CampaignTask.Search search)
+        || !search.isMainSearch()) {
+      throw new IllegalArgumentException(
+          "task " + stored.task().id() + " is no task of the campaign's own search");
+    }
+    CampaignTotals totals =
+        ((TaskOutput.Searched) codec.decodeValue(stored.result().summary(), TaskOutput.class))
+            .summary()
+            .totals();
+    List<String> lines = new ArrayList<>();
+    SearchSummary repeated =
+        new SearchTaskRunner(
+                inputs.config(),
+                new RunExecutor(build.createCampaign(inputs.config()), build.target()))
+            .runTask(
+                search.task().listFirstRuns((int) totals.getCompletedCount()),
+                new SearchTaskRunner.Host() {
+                  @Override
+                  public void onRunListed(RunResult result) {
+                    lines.add(SummaryWriter.formatRun(result));
+                  }
+                });
+    if (repeated.totals().getCampaignDigest() != totals.getCampaignDigest()) {
+      throw new IllegalStateException(
+          "task "
+              + stored.task().id()
+              + " gave another digest than the stored one; the target is not deterministic");
+    }
+    return lines;
+  }
+
+  @Override
+  public MergeResult mergeOutcomes(MergeInput input) throws IOException {
+    CampaignState state = codec.decodeValue(input.state(), CampaignState.class);
+    List<NumberedTask> tasks = new ArrayList<>();
+    for (TaskOutcome outcome : input.outcomes()) {
+      NumberedTask task =
+          new NumberedTask(
+              outcome.task().id(),
+              mergeCodec.decodeValue(outcome.task().input(), CampaignTask.class),
+              null);
+      if (outcome instanceof TaskOutcome.Completed completed) {
+        tasks.addAll(
+            state.addOutput(
+                inputs, task, codec.decodeValue(completed.summary(), TaskOutput.class)));
+      } else if (outcome instanceof TaskOutcome.Failed failed) {
+        String message = "task " + task.id() + " failed: " + failed.message();
+        tasks.addAll(
+            state.addOutput(inputs, task, new TaskOutput.Failed(message, failed.lastStep())));
+      } else {
+        state.addDifference("two executions of task " + task.id() + " had different digests");
+      }
+    }
+    if (input.drained()
+        && tasks.stream().allMatch(task -> input.searchEnded() && task.task().isMainSearch())) {
+      tasks = state.finishSearches(inputs);
+    }
+    return MergeResults.createResult(
+        codec, inputs, state, tasks, state.isDone(inputs) ? createOutcome(state, input) : null);
+  }
+
+  private CampaignTask decodeTask(Task task) throws IOException {
+    CampaignTask decoded = codec.decodeValue(task.input(), CampaignTask.class);
+    return task.id() >= Task.FIRST_SERIES_ID && decoded instanceof CampaignTask.Search search
+        ? new CampaignTask.Search(
+            0, search.task().selectSeriesTask(task.id() - Task.FIRST_SERIES_ID))
+        : decoded;
+  }
+
+  private CampaignOutcome createOutcome(CampaignState state, MergeInput input) throws IOException {
+    Usage usage =
+        new Usage(
+            input.elapsedMillis() / 1e3,
+            state.getTaskCpuSeconds() + state.getChildCpuSeconds(),
+            state.getMainSearch().getTotals().getRunCpuNanos() / 1e9,
+            input.retriedTaskCount());
+    CampaignReport report = StateReports.createReport(build, inputs, state, () -> usage);
+    SortedMap<String, String> files = ReportFiles.formatFiles(report, build);
+    files.put(
+        FleetCampaign.TERMINAL_REPORT,
+        TerminalReport.formatCampaign(
+            report, inputs.findingsDirectory().resolveSibling(OutputDirectory.HTML)));
+    files.put(FleetCampaign.FINDINGS_PATH, inputs.findingsDirectory().toString());
+    for (Map.Entry<String, String> file : files.entrySet()) {
+      file.setValue(artifacts.writeArtifact(file.getValue().getBytes(StandardCharsets.UTF_8)));
+    }
+    if (!report.findings().isEmpty()) {
+      SavedBuilds.listJars(build.bundle())
+          .forEach((path, jar) -> files.put(path, CampaignSpecification.getHash(jar)));
+    }
+    return new CampaignOutcome(
+        ValueType.formatName(report.getVerdict()),
+        report.formatHeadline(),
+        report.checks().stream()
+            .filter(check -> check.verdict() != Verdict.PASS)
+            .map(check -> check.name() + ": " + check.detail())
+            .toList(),
+        files);
+  }
+
+  /** Returns a gzip member, or nothing for no lines. A sequence of members is one gzip file. */
+  private static byte[] compressLines(List<String> lines) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    if (!lines.isEmpty()) {
+      try (OutputStream output = new GZIPOutputStream(bytes)) {
+        output.write((String.join("\n", lines) + "\n").getBytes(StandardCharsets.UTF_8));
+      }
+    }
+    return bytes.toByteArray();
+  }
+
+  @Override
+  public void close() throws IOException {
+    build.close();
+    try (Stream<Path> paths = Files.walk(jarDirectory)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    }
+  }
+}

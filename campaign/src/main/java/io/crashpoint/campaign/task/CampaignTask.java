@@ -1,0 +1,40 @@
+package io.crashpoint.campaign.task;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.crashpoint.campaign.CampaignInputs;
+import io.crashpoint.campaign.finding.ShrunkFinding;
+import io.crashpoint.explorer.plan.RunSample;
+import io.crashpoint.explorer.plan.SearchTask;
+import io.crashpoint.triage.finding.FindingGroup;
+import java.util.List;
+
+/** One unit of a campaign's work. It runs on one thread, and shares nothing with the others. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface CampaignTask {
+  /** Some runs of {@link CampaignInputs#getSearchConfig}. */
+  record Search(int searchIndex, SearchTask task) implements CampaignTask {}
+
+  /** The rerun of one of {@link CampaignInputs#listEarlierFindings}. */
+  record Rerun(int findingIndex) implements CampaignTask {}
+
+  /**
+   * Shrinks and locates one signature.
+   *
+   * @param fromRerun whether {@code sourceIndex} is that of a {@link Rerun}, or of a {@link Search}
+   */
+  record Shrink(boolean fromRerun, int sourceIndex, FindingGroup group) implements CampaignTask {}
+
+  /** Replays a shrunk finding in another JVM. */
+  record Confirm(String findingId, ShrunkFinding finding) implements CampaignTask {}
+
+  /** Repeats runs from their seeds, and compares the trace digests. */
+  record Repeat(List<RunSample.Run> runs) implements CampaignTask {}
+
+  /** Searches the canary until its first violation. */
+  record CheckCanary() implements CampaignTask {}
+
+  /** Returns whether this makes runs of the campaign's own file, which the time limit bounds. */
+  default boolean isMainSearch() {
+    return this instanceof Search search && search.searchIndex() == 0;
+  }
+}

@@ -1,0 +1,151 @@
+package io.crashpoint.campaign.task;
+
+import io.crashpoint.campaign.CampaignInputs;
+import io.crashpoint.campaign.finding.ShrunkFinding;
+import io.crashpoint.campaign.library.Build;
+import io.crashpoint.explorer.feedback.CoverageGaps;
+import io.crashpoint.explorer.plan.CampaignTotals;
+import io.crashpoint.explorer.plan.SearchPlan;
+import io.crashpoint.model.RuleCoverage;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.report.CampaignReport;
+import io.crashpoint.report.Check;
+import io.crashpoint.report.EarlierFinding;
+import io.crashpoint.report.Formats;
+import io.crashpoint.report.ReportedFinding;
+import io.crashpoint.report.TotalsChecks;
+import io.crashpoint.report.Usage;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.task.CampaignProgress;
+import io.crashpoint.task.FindingProgress;
+import io.crashpoint.triage.finding.FindingGroup;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Turns a {@link CampaignState} into its progress, or its report. */
+public final class StateReports {
+  private StateReports() {}
+
+  public static CampaignProgress createProgress(CampaignInputs inputs, CampaignState state) {
+    CampaignConfig config = inputs.config();
+    CampaignTotals totals = state.getMainSearch().getTotals();
+    return new CampaignProgress(
+        totals.getCompletedCount(),
+        config.isSweep() || config.isOpenEnded() ? 0 : config.getRequiredRunCount(),
+        totals.getFullSizeCount(),
+        totals.getRunCount(Verdict.VIOLATION),
+        totals.getRunCount(Verdict.ERROR) + totals.getRunCount(Verdict.INCONCLUSIVE),
+        totals.getRecoveredStateCount(),
+        state.getTriage().listGroups(totals).stream()
+            .sorted(Comparator.comparing(group -> group.violation().rule().getSeverity()))
+            .map(
+                group ->
+                    new FindingProgress(
+                        group.id(),
+                        ValueType.formatName(group.violation().rule().getSeverity()),
+                        group.violation().message(),
+                        group.example().seed(),
+                        group.runCount(),
+                        inputs.isMuted(group.example()),
+                        state.getTriage().findConfirmed(group.id()) != null))
+            .toList());
+  }
+
+  /** Replays each confirmed finding once more for its evidence, and then reads {@code usage}. */
+  public static CampaignReport createReport(
+      Build build, CampaignInputs inputs, CampaignState state, Supplier<Usage> usage) {
+    SearchPlan search = state.getMainSearch();
+    List<Check> checks =
+        new ArrayList<>(TotalsChecks.listChecks(inputs.config(), search.getTotals()));
+    RuleCoverage.describeDisabledRules(build.target().getTarget().getProtocolProfile())
+        .forEach(reason -> checks.add(new Check("rules off", Verdict.PASS, reason)));
+    List<EarlierFinding> earlierFindings = collectReruns(state, checks);
+    for (int index = 1; index < state.listSearches().size(); index++) {
+      String name = List.copyOf(inputs.includes().keySet()).get(index - 1);
+      for (Check check :
+          TotalsChecks.listChecks(
+              inputs.getSearchConfig(index), state.listSearches().get(index).getTotals())) {
+        checks.add(new Check(check.name() + " of " + name, check.verdict(), check.detail()));
+      }
+    }
+    checkDeterminism(state).ifPresent(checks::add);
+    Optional.ofNullable(state.getCanaryCheck()).ifPresent(checks::add);
+    List<ReportedFinding> findings = collectFindings(build, inputs, state, checks);
+    Usage finalUsage = usage.get();
+    return new CampaignReport(
+        build.createCampaign(inputs.config()),
+        search.getTotals(),
+        findings,
+        inputs.baseline() == null ? null : earlierFindings,
+        checks,
+        inputs.commands(),
+        inputs.provenance(),
+        finalUsage,
+        Instant.ofEpochMilli(inputs.startTimeMillis()),
+        state.hasFailedFast()
+            ? null
+            : CoverageGaps.findGaps(build.target().listLibrarySites(), search::hasFeature));
+  }
+
+  private static List<EarlierFinding> collectReruns(CampaignState state, List<Check> checks) {
+    List<EarlierFinding> earlierFindings = new ArrayList<>();
+    for (TaskOutput output : state.listRerunOutputs()) {
+      if (output instanceof TaskOutput.Reran reran) {
+        checks.addAll(reran.result().checks());
+        earlierFindings.add(reran.result().earlier());
+      } else {
+        checks.add(
+            new Check(
+                "earlier findings",
+                Verdict.ERROR,
+                "a rerun failed: " + ((TaskOutput.Failed) output).message()));
+      }
+    }
+    return earlierFindings;
+  }
+
+  private static List<ReportedFinding> collectFindings(
+      Build build, CampaignInputs inputs, CampaignState state, List<Check> checks) {
+    checks.addAll(state.getTriage().listFailures());
+    List<ReportedFinding> findings = new ArrayList<>();
+    for (FindingGroup group : state.getTriage().listGroups(state.getMainSearch().getTotals())) {
+      ShrunkFinding shrunk = state.getTriage().findConfirmed(group.id());
+      try {
+        if (shrunk != null) {
+          findings.add(
+              shrunk.createReportedFinding(
+                  build, group, inputs.commands(), inputs.findingsDirectory()));
+        }
+      } catch (RuntimeException exception) {
+        checks.add(ShrunkFinding.createFailure(group, exception.toString()));
+      }
+    }
+    return findings;
+  }
+
+  private static Optional<Check> checkDeterminism(CampaignState state) {
+    List<String> differences = state.listDifferences();
+    if (!differences.isEmpty()) {
+      return Optional.of(
+          new Check(
+              "determinism",
+              Verdict.ERROR,
+              Formats.formatCount(differences.size(), "repetition")
+                  + " differed: "
+                  + differences.get(0)));
+    }
+    int runCount = state.getMainSearch().getTotals().listSampledRuns().size();
+    return runCount == 0 || state.hasFailedFast()
+        ? Optional.empty()
+        : Optional.of(
+            new Check(
+                "determinism",
+                Verdict.PASS,
+                Formats.formatCount(runCount, "repeated run") + " gave the same trace"));
+  }
+}

@@ -1,0 +1,33 @@
+package io.crashpoint.campaign.task;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.crashpoint.campaign.finding.FindingRerun;
+import io.crashpoint.campaign.finding.ShrunkFinding;
+import io.crashpoint.explorer.plan.SearchSummary;
+import io.crashpoint.report.Check;
+import java.util.List;
+
+/** What a {@link CampaignTask} returns. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface TaskOutput {
+  /** The output of a search. */
+  record Searched(SearchSummary summary) implements TaskOutput {}
+
+  /** The output of a rerun. */
+  record Reran(FindingRerun.Result result) implements TaskOutput {}
+
+  /** The output of shrinking. */
+  record Shrunk(ShrunkFinding finding) implements TaskOutput {}
+
+  /** The finding replayed, in a JVM that took {@code cpuSeconds}. */
+  record Confirmed(double cpuSeconds) implements TaskOutput {}
+
+  /** Has a message for each repeated run that differed. */
+  record Repeated(List<String> differences) implements TaskOutput {}
+
+  /** The output of the canary's search. */
+  record Checked(Check check) implements TaskOutput {}
+
+  /** Any task without a result; {@code seed} is that of the run in progress, or empty. */
+  record Failed(String message, String seed) implements TaskOutput {}
+}

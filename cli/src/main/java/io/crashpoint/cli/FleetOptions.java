@@ -1,0 +1,54 @@
+package io.crashpoint.cli;
+
+import io.crashpoint.fleet.client.FleetHost;
+import io.crashpoint.task.CampaignHost;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that choose whether {@code check} runs here or on a fleet. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class FleetOptions {
+  @Mixin private CoordinatorOptions coordinators;
+
+  @Option(
+      names = "--attach",
+      paramLabel = "ID",
+      description =
+          "On a fleet: reports this campaign instead of submitting one. It needs no file or jar.")
+  private @Nullable String attachId;
+
+  @Option(
+      names = "--priority",
+      paramLabel = "N",
+      description =
+          "On a fleet: a higher one gets workers first (default: 1 for a merge check, 0 for a night).")
+  private @Nullable Integer priority;
+
+  @Option(
+      names = "--contact-timeout",
+      paramLabel = "DURATION",
+      defaultValue = "2m",
+      description =
+          "On a fleet: gives up after this time without a coordinator or a worker (default: ${DEFAULT-VALUE}).")
+  private String contactTimeout;
+
+  boolean isPresent() {
+    return coordinators.isPresent() || priority != null;
+  }
+
+  @Nullable String getAttachId() {
+    return attachId;
+  }
+
+  @Nullable Integer getPriority() {
+    return priority;
+  }
+
+  CampaignHost createHost() {
+    return new FleetHost(
+        coordinators.createClient(),
+        CoordinatorOptions.parseDuration("--contact-timeout", contactTimeout),
+        System.err::println);
+  }
+}

@@ -1,0 +1,200 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.campaign.CampaignInputs;
+import io.crashpoint.campaign.CampaignRequest;
+import io.crashpoint.campaign.InputReader;
+import io.crashpoint.campaign.OutputDirectory;
+import io.crashpoint.campaign.library.Build;
+import io.crashpoint.campaign.remote.FleetCampaign;
+import io.crashpoint.campaign.remote.FleetTaskRunner;
+import io.crashpoint.campaign.task.CampaignTask;
+import io.crashpoint.campaign.task.CampaignTaskExecutor;
+import io.crashpoint.campaign.task.TaskOutput;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.SearchState;
+import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.plan.RunSample;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.report.ReplayCommands;
+import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.config.Strategy;
+import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.task.Task;
+import io.crashpoint.task.TaskOutcome;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A campaign's tasks, as a fleet would execute them. */
+class CampaignTasksIT {
+  private static final String SHORT_RUNS = "steps: [{write: 3}, {crash: B}, {restart: B}]\n";
+
+  @TempDir Path directory;
+
+  private static Build loadBuild(Path... libraries) {
+    return Build.loadBuild(
+        TargetBundle.locate(
+            Path.of(System.getProperty("crashpoint.home")), "raft", List.of(libraries)));
+  }
+
+  private CampaignInputs readInputs(Build build, CampaignConfig config) throws IOException {
+    return InputReader.readInputs(
+        build,
+        new CampaignRequest(
+            config,
+            new ReplayCommands("crashpoint", null, List.of()),
+            null,
+            null,
+            Path.of("fleet/findings"),
+            1,
+            null,
+            false));
+  }
+
+  private FleetCampaign.Result runCampaign(
+      ShuffledHost host, CampaignConfig config, Path... libraries) throws Exception {
+    try (Build build = loadBuild(libraries);
+        OutputDirectory output = new OutputDirectory(directory.resolve("fleet"), null)) {
+      String id = FleetCampaign.submitCampaign(host, build, readInputs(build, config), null, null);
+      return FleetCampaign.downloadCampaign(host, id, output, progress -> {});
+    }
+  }
+
+  private ShuffledHost createHost() {
+    return new ShuffledHost(directory.resolve("artifacts"), 1);
+  }
+
+  @Test
+  void anyOrderOfTasksGivesTheRunsAndFindingsOfOneProcess() throws Exception {
+    Launcher launcher = new Launcher(directory);
+    Path config = launcher.writeFile("campaign.yaml", SHORT_RUNS + "runs: 150\n");
+    Path mutant = Launcher.buildMutant("ack-before-log-sync");
+    launcher
+        .runCommand("check", config, "--library", mutant, "--threads", 3, "--output", "local")
+        .assertStatus(1);
+
+    FleetCampaign.Result result = runCampaign(createHost(), ConfigReader.read(config), mutant);
+
+    assertThat(result.verdict()).isEqualTo(Verdict.VIOLATION);
+    assertThat(result.terminalReport()).contains(directory.resolve("fleet/report.html").toString());
+    for (String field :
+        List.of("campaign_digest", "recovered_state_count", "trace_digest", "run_count")) {
+      assertThat(launcher.readSummary("fleet").findValues(field))
+          .isNotEmpty()
+          .isEqualTo(launcher.readSummary("local").findValues(field));
+    }
+    assertThat(directory.resolve("fleet/runs.ndjson"))
+        .hasSameTextualContentAs(directory.resolve("local/runs.ndjson"));
+  }
+
+  @Test
+  void aTaskOfATimeLimitedCampaignCanBeRepeated() throws Exception {
+    ShuffledHost host = createHost();
+    host.maxSearchTaskCount = 4;
+
+    assertThat(runCampaign(host, ConfigReader.parse("test", SHORT_RUNS).withOpenEnd()).verdict())
+        .isEqualTo(Verdict.PASS);
+
+    try (FleetTaskRunner runner = new FleetTaskRunner(host.getLastTask().specification(), host)) {
+      assertThat(runner.repeatTask(host.getLastTask()))
+          .isEqualTo(Files.readAllLines(directory.resolve("fleet/runs.ndjson")).subList(24, 32));
+    }
+  }
+
+  @Test
+  void aTimeLimitThatLeavesTasksIsNoPass() throws Exception {
+    ShuffledHost host = createHost();
+    host.maxSearchTaskCount = 4;
+
+    FleetCampaign.Result result =
+        runCampaign(host, ConfigReader.parse("test", SHORT_RUNS + "runs: 40"));
+
+    assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(result.terminalReport()).contains("only 32 of 40 runs");
+  }
+
+  @Test
+  void aTaskWithoutAResultIsAnErrorWithItsSeed() throws Exception {
+    ShuffledHost host = createHost();
+    host.maxSearchTaskCount = 2;
+    host.outcomeMapper =
+        outcome ->
+            List.of(
+                outcome.task().id() == Task.FIRST_SERIES_ID
+                    ? new TaskOutcome.Failed(outcome.task(), "out of memory", "s3seed")
+                    : outcome);
+
+    FleetCampaign.Result result =
+        runCampaign(host, ConfigReader.parse("test", SHORT_RUNS).withOpenEnd());
+
+    assertThat(result.verdict()).isEqualTo(Verdict.ERROR);
+    assertThat(result.terminalReport()).contains("out of memory", "replay s3seed");
+  }
+
+  @Test
+  void aTaskWithTwoDigestsIsAnError() throws Exception {
+    ShuffledHost host = createHost();
+    host.outcomeMapper = outcome -> List.of(outcome, new TaskOutcome.Conflict(outcome.task()));
+
+    FleetCampaign.Result result =
+        runCampaign(host, ConfigReader.parse("test", SHORT_RUNS + "runs: 1"));
+
+    assertThat(result.verdict()).isEqualTo(Verdict.ERROR);
+    assertThat(result.terminalReport()).contains("two executions of task 0");
+  }
+
+  @Test
+  void theKeyCoversTheBuildTheFileAndEachOption() throws Exception {
+    CampaignConfig config = ConfigReader.parse("test", SHORT_RUNS);
+    try (Build build = loadBuild()) {
+      List<String> keys =
+          new ArrayList<>(List.of(readInputs(build, config).computeKey("other build")));
+      for (CampaignConfig variant :
+          List.of(
+              config,
+              config.withOption(Option.SEED, 2),
+              config.withOption(Option.RUNS, 2),
+              config.withOption(Option.STRATEGY, Strategy.RANDOM),
+              ConfigReader.createDefault())) {
+        keys.add(readInputs(build, variant).computeKey(build.id()));
+      }
+
+      assertThat(keys)
+          .doesNotHaveDuplicates()
+          .contains(readInputs(build, config).computeKey(build.id()));
+    }
+  }
+
+  @Test
+  void aRunThatDoesNotRepeatIsNamed() throws Exception {
+    try (Build build = loadBuild()) {
+      CampaignInputs inputs = readInputs(build, ConfigReader.parse("test", SHORT_RUNS));
+      RunResult result =
+          new RunExecutor(build.createCampaign(inputs.config()), build.target())
+              .executeRun(new RunTask(0, Schedule.createFresh(0, 1), 0), new SearchState());
+      CampaignTask task =
+          new CampaignTask.Repeat(
+              List.of(
+                  new RunSample.Run(result.seed(), result.traceDigest()),
+                  new RunSample.Run(result.seed(), result.traceDigest() + 1)));
+
+      assertThat(
+              new CampaignTaskExecutor(build, inputs)
+                  .executeTask(task, createHost(), () -> false)
+                  .output())
+          .isEqualTo(
+              new TaskOutput.Repeated(
+                  List.of("seed " + result.seed() + " gave another trace digest")));
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package io.crashpoint.cli;
+
+import io.crashpoint.campaign.remote.FleetTaskRunner;
+import io.crashpoint.task.CampaignHost;
+import io.crashpoint.task.CampaignOutcome;
+import io.crashpoint.task.CampaignProgress;
+import io.crashpoint.task.ListedTask;
+import io.crashpoint.task.MergeInput;
+import io.crashpoint.task.MergeResult;
+import io.crashpoint.task.StoredTask;
+import io.crashpoint.task.Submission;
+import io.crashpoint.task.Task;
+import io.crashpoint.task.TaskContext;
+import io.crashpoint.task.TaskOutcome;
+import io.crashpoint.task.TaskResult;
+import io.crashpoint.task.TaskRunner;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * A fleet in this process. It executes tasks in a random order, and passes only bytes between them.
+ */
+final class ShuffledHost implements CampaignHost, TaskContext {
+  private final Path directory;
+  private final Random random;
+  private final TreeMap<Long, StoredTask> storedTasks = new TreeMap<>();
+  private Submission submission;
+
+  /** The time limit passes once this many search tasks have run. */
+  int maxSearchTaskCount = Integer.MAX_VALUE;
+
+  Function<TaskOutcome.Completed, List<TaskOutcome>> outcomeMapper = List::of;
+
+  ShuffledHost(Path directory, long seed) {
+    this.directory = directory;
+    random = new Random(seed);
+  }
+
+  StoredTask getLastTask() {
+    return storedTasks.lastEntry().getValue();
+  }
+
+  @Override
+  public String submitCampaign(Submission newSubmission) {
+    submission = newSubmission;
+    return "campaign";
+  }
+
+  @Override
+  public CampaignOutcome followCampaign(String campaignId, Consumer<CampaignProgress> listener)
+      throws IOException, InterruptedException {
+    try (TaskRunner runner = new FleetTaskRunner(submission.specification(), this)) {
+      List<ListedTask> open = new ArrayList<>();
+      long seriesId = Task.FIRST_SERIES_ID;
+      MergeResult merged = submission.plan();
+      while (merged.outcome() == null) {
+        open.addAll(merged.tasks());
+        boolean ended = merged.endsSearch() || maxSearchTaskCount == 0;
+        open.removeIf(task -> ended && task.search());
+        boolean hasSeries = !ended && merged.seriesInput() != null;
+        if (open.isEmpty() && hasSeries) {
+          open.add(new ListedTask(new Task(seriesId++, merged.seriesInput()), true, null));
+        }
+        List<TaskOutcome> outcomes =
+            open.isEmpty() ? List.of() : runTask(runner, open.remove(random.nextInt(open.size())));
+        merged =
+            runner.mergeOutcomes(
+                new MergeInput(
+                    merged.state(), outcomes, ended, open.isEmpty() && !hasSeries, 0, 0));
+        listener.accept(merged.progress());
+      }
+      return merged.outcome();
+    }
+  }
+
+  private List<TaskOutcome> runTask(TaskRunner runner, ListedTask listed)
+      throws IOException, InterruptedException {
+    maxSearchTaskCount -= listed.search() ? 1 : 0;
+    TaskResult result = runner.runTask(listed.task(), this);
+    storedTasks.put(
+        listed.task().id(), new StoredTask(submission.specification(), listed.task(), result));
+    return outcomeMapper.apply(new TaskOutcome.Completed(listed.task(), result.summary()));
+  }
+
+  @Override
+  public void copyAttachments(String campaignId, OutputStream output) throws IOException {
+    for (StoredTask task : storedTasks.values()) {
+      output.write(task.result().attachment());
+    }
+  }
+
+  @Override
+  public void markReported(String campaignId) {}
+
+  @Override
+  public byte[] readArtifact(String hash) throws IOException {
+    return Files.readAllBytes(locateArtifact(hash));
+  }
+
+  @Override
+  public String writeArtifact(byte[] content) throws IOException {
+    String hash = UUID.nameUUIDFromBytes(content).toString();
+    Files.write(locateArtifact(hash), content);
+    return hash;
+  }
+
+  @Override
+  public Path locateArtifact(String hash) throws IOException {
+    return Files.createDirectories(directory).resolve(hash);
+  }
+
+  @Override
+  public boolean isStopRequested() {
+    return false;
+  }
+
+  @Override
+  public void startStep(String description) {}
+}

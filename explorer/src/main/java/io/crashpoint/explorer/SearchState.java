@@ -1,0 +1,70 @@
+package io.crashpoint.explorer;
+
+import io.crashpoint.triage.finding.FindingGroup;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What a run knows of its campaign: its task's snapshot, and the task's earlier runs. */
+public final class SearchState {
+  private final SearchSnapshot snapshot;
+  private final FeatureCounts ownFeatures = new FeatureCounts();
+  private final Map<String, FindingGroup> groupsById = new LinkedHashMap<>();
+  private long ownRunCount;
+
+  /** Creates the state of a campaign's first run. */
+  public SearchState() {
+    this(SearchSnapshot.createEmpty());
+  }
+
+  public SearchState(SearchSnapshot snapshot) {
+    this.snapshot = snapshot;
+    snapshot.findingGroups().forEach(this::addFindingGroup);
+  }
+
+  /** Returns how often runs reported {@code feature}, up to {@link FeatureCounts#MAX_COUNT}. */
+  public int getCount(Feature feature) {
+    return getCount(feature.toKey());
+  }
+
+  private int getCount(long key) {
+    return Math.min(
+        FeatureCounts.MAX_COUNT, snapshot.features().getCount(key) + ownFeatures.getCount(key));
+  }
+
+  public boolean isKnown(Feature feature) {
+    return getCount(feature) > 0;
+  }
+
+  /** Returns each signature's run count and example, in the order of their first runs. */
+  public List<FindingGroup> listFindingGroups() {
+    return List.copyOf(groupsById.values());
+  }
+
+  /** Returns the number of runs that this state knows. */
+  public long getRunCount() {
+    return snapshot.runCount() + ownRunCount;
+  }
+
+  public void countRun() {
+    ownRunCount++;
+  }
+
+  /** Counts one report of the feature with {@code key}, and returns whether it is the first. */
+  public boolean addKey(long key) {
+    ownFeatures.addCount(key, 1);
+    return getCount(key) == 1;
+  }
+
+  /** Counts the runs of {@code group}, and returns whether they are its signature's first. */
+  public boolean addFindingGroup(FindingGroup group) {
+    boolean first = !groupsById.containsKey(group.id());
+    groupsById.merge(group.id(), group, FindingGroup::mergeGroup);
+    return first;
+  }
+
+  /** Returns what the task's own runs reported. */
+  public FeatureCounts getOwnFeatures() {
+    return ownFeatures;
+  }
+}

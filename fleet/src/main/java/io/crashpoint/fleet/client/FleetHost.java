@@ -1,0 +1,170 @@
+package io.crashpoint.fleet.client;
+
+import io.crashpoint.fleet.protocol.CoordinatorClient;
+import io.crashpoint.ledger.CampaignState;
+import io.crashpoint.ledger.CampaignStatus;
+import io.crashpoint.ledger.TaskKey;
+import io.crashpoint.ledger.TaskTable;
+import io.crashpoint.task.CampaignHost;
+import io.crashpoint.task.CampaignOutcome;
+import io.crashpoint.task.CampaignProgress;
+import io.crashpoint.task.StoredTask;
+import io.crashpoint.task.Submission;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Submits campaigns to a fleet, and follows them. The fleet finishes a campaign with or without
+ * this client.
+ */
+public final class FleetHost implements CampaignHost, AutoCloseable {
+  private static final long MIN_POLL_MILLIS = 50;
+  private static final long MAX_POLL_MILLIS = 1_000;
+
+  private final CoordinatorClient client;
+  private final Duration contactTimeout;
+  private final Consumer<String> notices;
+  private final Map<String, Path> artifactFiles = new HashMap<>();
+
+  /**
+   * @param contactTimeout how long to go on without an answer from a coordinator, or without a
+   *     worker
+   * @param notices receives one-line notes for the user
+   */
+  public FleetHost(CoordinatorClient client, Duration contactTimeout, Consumer<String> notices) {
+    this.client = client;
+    this.contactTimeout = contactTimeout;
+    this.notices = notices;
+  }
+
+  @Override
+  public String submitCampaign(Submission submission) throws IOException, InterruptedException {
+    String newId = HexFormat.of().toHexDigits(new SecureRandom().nextLong(), 12);
+    String campaignId = retryRequest(() -> client.submitCampaign(newId, submission));
+    notices.accept(
+        "campaign "
+            + campaignId
+            + "; interrupting this command leaves it running, and the same command attaches again");
+    notices.accept(
+        "watch it at "
+            + client.locatePage(campaignId)
+            + " (any user name; the token is the password)");
+    return campaignId;
+  }
+
+  @Override
+  public CampaignOutcome followCampaign(String campaignId, Consumer<CampaignProgress> listener)
+      throws IOException, InterruptedException {
+    long contactNanos = System.nanoTime();
+    while (true) {
+      CampaignStatus status = retryRequest(() -> client.fetchStatus(campaignId));
+      listener.accept(status.progress());
+      CampaignOutcome outcome = status.outcome();
+      if (outcome != null) {
+        return outcome;
+      }
+      if (status.state() != CampaignState.RUNNING) {
+        markReported(campaignId);
+        throw new IOException("campaign " + campaignId + " has no verdict: " + status.stopCause());
+      }
+      if (status.activity().fleetSize() > 0) {
+        contactNanos = System.nanoTime();
+      } else if (System.nanoTime() - contactNanos > contactTimeout.toNanos()) {
+        throw new IOException(
+            "no worker contacted a coordinator for "
+                + contactTimeout.toSeconds()
+                + " s; campaign "
+                + campaignId
+                + " stays queued");
+      }
+      // The delay adds at most 1% to the campaign's duration.
+      Thread.sleep(Math.max(MIN_POLL_MILLIS, Math.min(MAX_POLL_MILLIS, status.ageMillis() / 100)));
+    }
+  }
+
+  @Override
+  public void copyAttachments(String campaignId, OutputStream output)
+      throws IOException, InterruptedException {
+    List<TaskTable.Attachment> page;
+    long previousId = Long.MIN_VALUE;
+    do {
+      TaskKey previous = new TaskKey(campaignId, previousId);
+      page = retryRequest(() -> client.listAttachments(previous));
+      for (TaskTable.Attachment attachment : page) {
+        output.write(attachment.content());
+        previousId = attachment.taskId();
+      }
+    } while (!page.isEmpty());
+  }
+
+  /** Throws {@link IllegalArgumentException} if the ledger has no result of the task. */
+  public StoredTask readTask(String campaignId, long taskId)
+      throws IOException, InterruptedException {
+    return retryRequest(() -> client.fetchTask(new TaskKey(campaignId, taskId)));
+  }
+
+  @Override
+  public void markReported(String campaignId) throws InterruptedException {
+    try {
+      retryRequest(() -> client.changeCampaign(campaignId, "report"));
+    } catch (IOException exception) {
+      notices.accept(
+          "the same command will report campaign "
+              + campaignId
+              + " again instead of running afresh: "
+              + exception.getMessage());
+    }
+  }
+
+  @Override
+  public byte[] readArtifact(String hash) throws IOException {
+    return transferArtifact(() -> client.fetchArtifact(hash));
+  }
+
+  @Override
+  public String writeArtifact(byte[] content) throws IOException {
+    return transferArtifact(() -> client.uploadArtifact(content));
+  }
+
+  /** The file stays until {@link #close}. */
+  @Override
+  public synchronized Path locateArtifact(String hash) throws IOException {
+    Path file = artifactFiles.get(hash);
+    if (file == null) {
+      byte[] content = readArtifact(hash);
+      file = Files.write(Files.createTempFile("crashpoint-", ".jar"), content);
+      artifactFiles.put(hash, file);
+    }
+    return file;
+  }
+
+  private <T> T transferArtifact(CoordinatorClient.Request<T> request) throws IOException {
+    try {
+      return retryRequest(request);
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      throw new IOException("the transfer of an artifact was interrupted", exception);
+    }
+  }
+
+  private <T> T retryRequest(CoordinatorClient.Request<T> request)
+      throws IOException, InterruptedException {
+    return CoordinatorClient.retryRequest(contactTimeout, request);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    for (Path file : artifactFiles.values()) {
+      Files.deleteIfExists(file);
+    }
+  }
+}

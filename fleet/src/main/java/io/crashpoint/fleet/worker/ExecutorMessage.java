@@ -1,0 +1,75 @@
+package io.crashpoint.fleet.worker;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.crashpoint.ledger.Codec;
+import io.crashpoint.ledger.Completion;
+import io.crashpoint.ledger.Lease;
+import io.crashpoint.ledger.TaskKey;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+
+/**
+ * What a worker and its executor JVM send each other, over that JVM's standard input and output.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonSubTypes({
+  @JsonSubTypes.Type(ExecutorMessage.Start.class),
+  @JsonSubTypes.Type(ExecutorMessage.Stop.class),
+  @JsonSubTypes.Type(ExecutorMessage.Close.class),
+  @JsonSubTypes.Type(ExecutorMessage.Reply.class),
+  @JsonSubTypes.Type(ExecutorMessage.Ready.class),
+  @JsonSubTypes.Type(ExecutorMessage.Step.class),
+  @JsonSubTypes.Type(ExecutorMessage.Call.class),
+  @JsonSubTypes.Type(ExecutorMessage.Finish.class)
+})
+sealed interface ExecutorMessage {
+  /** From the worker: starts a task. */
+  record Start(Lease lease) implements ExecutorMessage {}
+
+  /** From the worker: asks a task to return what it has. */
+  record Stop(TaskKey key) implements ExecutorMessage {}
+
+  /** From the worker: closes a campaign that has no running task. */
+  record Close(String campaignId) implements ExecutorMessage {}
+
+  /** From the worker: answers a {@link Call}. If {@code failed}, {@code content} is the message. */
+  record Reply(long callId, boolean failed, byte[] content) implements ExecutorMessage {}
+
+  /** The executor's first message. */
+  record Ready(long heapBytes) implements ExecutorMessage {}
+
+  /** From the executor: a task has started a step. */
+  record Step(TaskKey key, String description) implements ExecutorMessage {}
+
+  /** From the executor, which has no token: asks for a transfer from or to a coordinator. */
+  record Call(long callId, String campaignId, Operation operation, byte[] argument)
+      implements ExecutorMessage {}
+
+  /** From the executor: a task has ended. */
+  record Finish(Completion completion, long cpuMillis) implements ExecutorMessage {}
+
+  /** What a {@link Call} asks for. */
+  enum Operation {
+    READ_SPECIFICATION,
+    READ_MERGE_INPUT,
+    READ_ARTIFACT,
+    WRITE_ARTIFACT,
+    LOCATE_ARTIFACT
+  }
+
+  static ExecutorMessage readMessage(DataInputStream input) throws IOException {
+    return Codec.decodeValue(input.readNBytes(input.readInt()), ExecutorMessage.class);
+  }
+
+  /** Many threads may share {@code output}. */
+  default void writeMessage(DataOutputStream output) throws IOException {
+    byte[] bytes = Codec.encodeValue(this);
+    synchronized (output) {
+      output.writeInt(bytes.length);
+      output.write(bytes);
+      output.flush();
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package io.crashpoint.fleet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crashpoint.fleet.client.FleetHost;
+import io.crashpoint.fleet.client.LedgerAudit;
+import io.crashpoint.fleet.coordinator.Coordinator;
+import io.crashpoint.fleet.coordinator.CoordinatorSettings;
+import io.crashpoint.fleet.protocol.CoordinatorClient;
+import io.crashpoint.fleet.worker.Worker;
+import io.crashpoint.fleet.worker.WorkerSettings;
+import io.crashpoint.ledger.Ledger;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A coordinator, workers with their executor JVMs, and a client, on a {@link SyntheticCampaign}.
+ */
+@Timeout(120)
+final class FleetTest {
+  @TempDir private Path directory;
+  private final ExecutorService workers = Executors.newCachedThreadPool();
+  private final List<Path> logs = new ArrayList<>();
+  private volatile boolean stopped;
+  private Ledger ledger;
+  private Coordinator coordinator;
+  private CoordinatorClient client;
+  private FleetHost host;
+
+  @BeforeEach
+  void startCoordinator() throws IOException {
+    CoordinatorSettings settings = CoordinatorSettings.readDirectory(directory, "127.0.0.1", 0);
+    ledger = Ledger.openUrl(Ledger.createSqliteUrl(directory));
+    coordinator = new Coordinator(settings, ledger, "checker", Duration.ofDays(1));
+    client =
+        new CoordinatorClient(
+            List.of(coordinator.getUrl()), settings.submitterToken(), null, "checker");
+    host = new FleetHost(client, Duration.ofMinutes(1), notice -> {});
+  }
+
+  @AfterEach
+  void stopFleet() throws InterruptedException {
+    stopWorkers();
+    coordinator.close();
+    ledger.close();
+  }
+
+  @Test
+  void runsListedTasksAndDeletesCachedArtifacts() throws Exception {
+    startWorker(4, Duration.ofMinutes(1));
+    String[] inputs = Collections.nCopies(100, "0").toArray(String[]::new);
+    inputs[1] = host.writeArtifact(SyntheticCampaign.encodeText("1\n"));
+    String id = host.submitCampaign(SyntheticCampaign.listTasks(inputs));
+    List<String> expected = IntStream.range(0, inputs.length).mapToObj(Integer::toString).toList();
+    assertThat(readOutcomes(id)).containsExactlyInAnyOrderElementsOf(expected);
+    ByteArrayOutputStream attachments = new ByteArrayOutputStream();
+    host.copyAttachments(id, attachments);
+    assertThat(attachments.toString(StandardCharsets.UTF_8).lines()).isEqualTo(expected);
+    assertThat(host.readTask(id, 1).task().input()).asString().isEqualTo(inputs[1]);
+    stopWorkers();
+    assertThat(directory.resolve("worker0/0/artifacts")).isEmptyDirectory();
+    assertThat(LedgerAudit.auditCampaign(client, id, logs, Duration.ZERO))
+        .isEqualTo(new LedgerAudit(100, 100, 0, 0, 0, 0));
+  }
+
+  @Test
+  void failsOnlyTasksThatEndOrHangTheirJvm() throws Exception {
+    startWorker(2, Duration.ofSeconds(4));
+    startWorker(2, Duration.ofSeconds(4));
+    assertThat(
+            readOutcomes(
+                    host.submitCampaign(
+                        SyntheticCampaign.listTasks("300", "300", "exit", "hang", "300")))
+                .stream()
+                .sorted())
+        .containsExactly(
+            "0",
+            "1",
+            "2 in step exit: the executor JVM ended with exit status 42 (3 also means out of memory); see the worker's log",
+            "3 in step hang: the executor JVM did not finish the run within 4 s",
+            "4");
+  }
+
+  @Test
+  void reportsCauseOfFailingMerge() throws Exception {
+    startWorker(1, Duration.ofMinutes(1));
+    String id =
+        host.submitCampaign(SyntheticCampaign.createSubmission("throw", List.of(), null, null));
+    assertThatThrownBy(() -> readOutcomes(id))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("a merge's exception");
+  }
+
+  @Test
+  void stopsSeriesAtTimeLimit() throws Exception {
+    startWorker(1, Duration.ofHours(1));
+    assertThat(
+            readOutcomes(
+                host.submitCampaign(
+                    SyntheticCampaign.createSubmission(
+                        "3600000", List.of(), "3600000", Duration.ofSeconds(1)))))
+        .containsExactly("1000000000");
+  }
+
+  @Test
+  void continuesSeriesWhileLedgerIsBlocked() throws Exception {
+    startWorker(2, Duration.ofMinutes(1));
+    String id =
+        host.submitCampaign(SyntheticCampaign.createSubmission("50", List.of(), "50", null));
+    while (client.fetchStatus(id).progress().runCount() == 0) {
+      Thread.sleep(20);
+    }
+    FutureTask<Boolean> outage =
+        new FutureTask<>(
+            () -> {
+              while (directory.resolve("worker0/0/spool/checker").toFile().list().length < 20) {
+                Thread.sleep(20);
+              }
+              return true;
+            });
+    ledger
+        .database()
+        .runTransaction(
+            transaction -> {
+              outage.run();
+              return outage;
+            })
+        .get();
+    stopWorkers();
+    client.changeCampaign(id, "cancel");
+    LedgerAudit audit = LedgerAudit.auditCampaign(client, id, logs, Duration.ZERO);
+    assertThat(audit.isClean()).as("%s", audit).isTrue();
+    assertThat(audit.ledgerTaskCount())
+        .isGreaterThanOrEqualTo(20)
+        .isEqualTo(audit.acknowledgedTaskCount());
+    assertThat(logs.get(0)).content().doesNotContain("IGNORED");
+  }
+
+  private List<String> readOutcomes(String id) throws Exception {
+    return SyntheticCampaign.decodeText(
+            host.readArtifact(host.followCampaign(id, progress -> {}).files().get("report.html")))
+        .lines()
+        .toList();
+  }
+
+  private void startWorker(int threadCount, Duration runTimeout) {
+    Path workerDirectory = directory.resolve("worker" + logs.size());
+    Path log = workerDirectory.resolve("log");
+    logs.add(log);
+    WorkerSettings settings =
+        new WorkerSettings(
+            workerDirectory,
+            threadCount,
+            runTimeout,
+            List.of("-Xmx64m", "-XX:TieredStopAtLevel=1"),
+            log);
+    workers.execute(
+        () -> {
+          try {
+            Worker.runWorker(settings, client, () -> {}, () -> stopped);
+          } catch (IOException | InterruptedException exception) {
+            throw new IllegalStateException(exception);
+          }
+        });
+  }
+
+  private void stopWorkers() throws InterruptedException {
+    stopped = true;
+    workers.shutdown();
+    assertThat(workers.awaitTermination(1, TimeUnit.MINUTES)).isTrue();
+  }
+}

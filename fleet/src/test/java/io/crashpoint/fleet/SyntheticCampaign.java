@@ -1,0 +1,136 @@
+package io.crashpoint.fleet;
+
+import io.crashpoint.task.ArtifactStore;
+import io.crashpoint.task.CampaignOutcome;
+import io.crashpoint.task.CampaignProgress;
+import io.crashpoint.task.ListedTask;
+import io.crashpoint.task.MergeInput;
+import io.crashpoint.task.MergeResult;
+import io.crashpoint.task.Submission;
+import io.crashpoint.task.Task;
+import io.crashpoint.task.TaskContext;
+import io.crashpoint.task.TaskOutcome;
+import io.crashpoint.task.TaskResult;
+import io.crashpoint.task.TaskRunner;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/**
+ * A campaign whose tasks do what their input says: sleep for a number of milliseconds, "exit",
+ * "hang", or copy the artifact with a given hash. Its state is a line for each outcome.
+ */
+public final class SyntheticCampaign implements TaskRunner.Factory {
+  static Submission createSubmission(
+      String specification, List<String> inputs, String seriesInput, Duration timeLimit) {
+    List<ListedTask> tasks =
+        IntStream.range(0, inputs.size())
+            .mapToObj(
+                index -> new ListedTask(new Task(index, encodeText(inputs.get(index))), true, null))
+            .toList();
+    return new Submission(
+        UUID.randomUUID().toString(),
+        encodeText(specification),
+        List.of(),
+        Map.of("seed", "<1>"),
+        0,
+        timeLimit,
+        1,
+        new MergeResult(
+            new byte[0],
+            tasks,
+            seriesInput == null ? null : encodeText(seriesInput),
+            false,
+            createProgress(0),
+            null));
+  }
+
+  /** Returns a campaign of one listed task for each of {@code inputs}. */
+  public static Submission listTasks(String... inputs) {
+    return createSubmission("", List.of(inputs), null, null);
+  }
+
+  private static CampaignProgress createProgress(long runCount) {
+    return new CampaignProgress(runCount, 0, 0, 0, 0, 0, List.of());
+  }
+
+  static byte[] encodeText(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+
+  static String decodeText(byte[] bytes) {
+    return new String(bytes, StandardCharsets.UTF_8);
+  }
+
+  /** {@code specification} is the input of the series, "throw" for merges that fail, or empty. */
+  @Override
+  public TaskRunner openCampaign(byte[] specification, ArtifactStore artifacts) {
+    return new TaskRunner() {
+      @Override
+      public TaskResult runTask(Task task, TaskContext context)
+          throws IOException, InterruptedException {
+        String input = decodeText(task.input());
+        context.startStep("step " + input);
+        byte[] attachment = encodeText(task.id() + "\n");
+        if (input.equals("exit")) {
+          Runtime.getRuntime().halt(42);
+        } else if (input.equals("hang")) {
+          Thread.sleep(Long.MAX_VALUE);
+        } else if (input.length() == 64) {
+          attachment = Files.readAllBytes(artifacts.locateArtifact(input));
+        } else {
+          for (int millis = 0;
+              millis < Integer.parseInt(input) && !context.isStopRequested();
+              millis += 10) {
+            Thread.sleep(10);
+          }
+        }
+        return new TaskResult(new byte[0], attachment, task.id(), context.isStopRequested());
+      }
+
+      @Override
+      public MergeResult mergeOutcomes(MergeInput input) throws IOException {
+        if (decodeText(specification).equals("throw")) {
+          throw new IllegalStateException("a merge's exception");
+        }
+        StringBuilder lines = new StringBuilder(decodeText(input.state()));
+        for (TaskOutcome outcome : input.outcomes()) {
+          lines
+              .append(outcome.task().id())
+              .append(
+                  outcome instanceof TaskOutcome.Failed failed
+                      ? " in " + failed.lastStep() + ": " + failed.message()
+                      : "")
+              .append('\n');
+        }
+        byte[] state = encodeText(lines.toString());
+        CampaignOutcome outcome = null;
+        if (input.drained()) {
+          String hash = artifacts.writeArtifact(state);
+          outcome =
+              new CampaignOutcome(
+                  "pass",
+                  "headline",
+                  List.of(),
+                  new TreeMap<>(Map.of("report.html", hash, "findings/a b.yaml", hash)));
+        }
+        return new MergeResult(
+            state,
+            List.of(),
+            specification.length == 0 ? null : specification,
+            false,
+            createProgress(lines.toString().lines().count()),
+            outcome);
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+}

@@ -1,0 +1,221 @@
+package io.crashpoint.ledger;
+
+import io.crashpoint.ledger.database.Transaction;
+import io.crashpoint.task.MergeResult;
+import io.crashpoint.task.TaskResult;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records what the requests of one cycle report: completions, running tasks, and leases that never
+ * arrived. The first result of a task wins, whether or not its lease has ended.
+ */
+final class RequestRecorder {
+  private record FinishedTask(
+      TaskKey key, TaskTable.State state, long digest, boolean stopped, byte[] input) {}
+
+  private final Transaction transaction;
+  private final Map<String, RunningCampaign> campaigns;
+  private final Map<TaskKey, OpenTask> openTasks = new HashMap<>();
+  private final Map<TaskKey, FinishedTask> finishedTasks = new HashMap<>();
+  private final Set<OpenTask> changedTasks = new LinkedHashSet<>();
+  private final Set<OpenTask> unreportedTasks = new LinkedHashSet<>();
+  private final Map<OpenTask, MergeResult> merges = new LinkedHashMap<>();
+
+  RequestRecorder(Transaction transaction, Map<String, RunningCampaign> campaigns) {
+    this.transaction = transaction;
+    this.campaigns = campaigns;
+  }
+
+  void recordRequests(List<WorkerSession> sessions) throws SQLException {
+    loadTasks(sessions);
+    for (WorkerSession session : sessions) {
+      for (Completion completion : session.request.completions()) {
+        session.outcomes.add(recordCompletion(session.getWorkerId(), completion));
+      }
+      session.request.heldTasks().forEach(held -> recordHeldTask(session, held));
+    }
+    for (OpenTask task : unreportedTasks) {
+      task.releaseLease();
+      task.attemptCount--;
+      changedTasks.add(task);
+    }
+    changedTasks.removeIf(task -> !openTasks.containsKey(task.key));
+    OpenTask.saveTasks(transaction, changedTasks);
+    for (RunningCampaign campaign : campaigns.values()) {
+      campaign.saveOutcomes();
+    }
+    for (Map.Entry<OpenTask, MergeResult> merge : merges.entrySet()) {
+      getCampaign(merge.getKey()).completeMerge(merge.getKey(), merge.getValue());
+    }
+  }
+
+  private void loadTasks(List<WorkerSession> sessions) throws SQLException {
+    unreportedTasks.addAll(
+        transaction.queryByKeys(
+            OpenTask.COLUMNS,
+            "open_task",
+            "worker_id = column1",
+            OpenTask::readRow,
+            sessions.stream().map(session -> new Object[] {session.getWorkerId()}).toList()));
+    unreportedTasks.forEach(task -> openTasks.put(task.key, task));
+    List<Object[]> otherKeys =
+        sessions.stream()
+            .flatMap(
+                session ->
+                    Stream.concat(
+                        session.request.completions().stream().map(Completion::lease),
+                        session.request.heldTasks().stream().map(Exchange.HeldTask::lease)))
+            .map(Lease::getKey)
+            .filter(key -> !openTasks.containsKey(key))
+            .map(TaskKey::toParameters)
+            .toList();
+    String condition = "campaign_id = column1 AND id = column2";
+    transaction
+        .queryByKeys(OpenTask.COLUMNS, "open_task", condition, OpenTask::readRow, otherKeys)
+        .forEach(task -> openTasks.put(task.key, task));
+    transaction
+        .queryByKeys(
+            "campaign_id, id, state, digest, stopped, input",
+            "finished_task",
+            condition,
+            row ->
+                new FinishedTask(
+                    new TaskKey(row.getString(1), row.getLong(2)),
+                    TaskTable.State.valueOf(row.getString(3)),
+                    row.getLong(4),
+                    row.getBoolean(5),
+                    row.getBytes(6)),
+            otherKeys)
+        .forEach(task -> finishedTasks.put(task.key(), task));
+  }
+
+  private RunningCampaign getCampaign(OpenTask task) {
+    return Objects.requireNonNull(campaigns.get(task.key.campaignId()));
+  }
+
+  /**
+   * Returns the open task of {@code lease}. One that its worker started without the ledger is
+   * added.
+   */
+  private @Nullable OpenTask findOpenTask(Lease lease) {
+    TaskKey key = lease.getKey();
+    RunningCampaign campaign = campaigns.get(key.campaignId());
+    if (campaign == null || finishedTasks.containsKey(key)) {
+      return null;
+    }
+    if (key.isInSeries()
+        && campaign.schedule.acceptsContinuations
+        && key.taskId() < campaign.schedule.nextSeriesId) {
+      openTasks.putIfAbsent(key, new OpenTask(key, lease.task().input(), true));
+    }
+    OpenTask task = openTasks.get(key);
+    return task != null && Arrays.equals(task.input, lease.task().input()) ? task : null;
+  }
+
+  /**
+   * Returns whether {@code lease} is the current one of {@code task}, which it becomes again if no
+   * other followed it.
+   */
+  private boolean confirmLease(OpenTask task, String workerId, Lease lease) {
+    if (task.workerId.isEmpty()
+        && task.attemptCount <= lease.attempt()
+        && !(task.failureCount > 0 && task.avoidedWorkerId.equals(workerId))) {
+      task.workerId = workerId;
+      task.attemptCount = lease.attempt();
+      changedTasks.add(task);
+    }
+    boolean current = task.workerId.equals(workerId) && task.attemptCount == lease.attempt();
+    if (current) {
+      unreportedTasks.remove(task);
+    }
+    return current;
+  }
+
+  private CompletionOutcome recordCompletion(String workerId, Completion completion) {
+    OpenTask task = findOpenTask(completion.lease());
+    TaskResult result = completion.result();
+    Completion.Failure failure = completion.failure();
+    if (task == null) {
+      return result == null ? CompletionOutcome.IGNORED : compareResult(completion.lease(), result);
+    }
+    if (failure != null) {
+      if (!confirmLease(task, workerId, completion.lease())) {
+        return CompletionOutcome.IGNORED;
+      }
+      task.releaseLease();
+      task.avoidedWorkerId = workerId;
+      task.failureCount++;
+      task.failure = failure.message();
+      task.lastStep = failure.lastStep();
+      changedTasks.add(task);
+      return CompletionOutcome.FAILED;
+    }
+    openTasks.remove(task.key);
+    if (result == null) {
+      merges.put(task, Objects.requireNonNull(completion.merge()));
+    } else {
+      getCampaign(task).addResult(task, workerId, result);
+      finishedTasks.put(
+          task.key,
+          new FinishedTask(
+              task.key, TaskTable.State.COMPLETED, result.digest(), result.stopped(), task.input));
+    }
+    return CompletionOutcome.STORED;
+  }
+
+  private CompletionOutcome compareResult(Lease lease, TaskResult result) {
+    FinishedTask stored = finishedTasks.get(lease.getKey());
+    if (stored == null
+        || stored.state() == TaskTable.State.FAILED
+        || !Arrays.equals(stored.input(), lease.task().input())) {
+      return CompletionOutcome.IGNORED;
+    }
+    if (stored.digest() == result.digest()) {
+      return CompletionOutcome.DUPLICATE;
+    }
+    if (stored.stopped() || result.stopped()) {
+      return CompletionOutcome.IGNORED;
+    }
+    RunningCampaign campaign = campaigns.get(lease.campaignId());
+    if (campaign != null && stored.state() == TaskTable.State.COMPLETED) {
+      campaign.addConflict(stored.key());
+      finishedTasks.put(
+          stored.key(),
+          new FinishedTask(
+              stored.key(), TaskTable.State.CONFLICT, stored.digest(), false, stored.input()));
+    }
+    return CompletionOutcome.CONFLICT;
+  }
+
+  private void recordHeldTask(WorkerSession session, Exchange.HeldTask held) {
+    OpenTask task = findOpenTask(held.lease());
+    if (task == null) {
+      session.cancelledTasks.add(held.lease().getKey());
+    } else if (confirmLease(task, session.getWorkerId(), held.lease())) {
+      if (task.failureCount == 0
+          && !held.slowStep().isEmpty()
+          && !held.slowStep().equals(task.lastStep)) {
+        task.lastStep = held.slowStep();
+        changedTasks.add(task);
+      }
+      if (task.stopping
+          || (task.search
+              && task.attemptCount == 1
+              && getCampaign(task).schedule.hasSearchEnded())) {
+        session.stoppedTasks.add(task.key);
+      } else if (held.lease().isPreemptible()) {
+        session.preemptibleTasks.add(task);
+      }
+    }
+  }
+}

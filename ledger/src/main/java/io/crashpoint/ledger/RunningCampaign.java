@@ -1,0 +1,357 @@
+package io.crashpoint.ledger;
+
+import io.crashpoint.ledger.database.Transaction;
+import io.crashpoint.task.CampaignOutcome;
+import io.crashpoint.task.ListedTask;
+import io.crashpoint.task.MergeResult;
+import io.crashpoint.task.TaskResult;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * A running campaign inside a transaction that holds the ledger's lock: its time, outcomes and
+ * merges.
+ */
+final class RunningCampaign {
+  /**
+   * Workers continue a series for this long without the ledger, so such an outage counts as search
+   * time.
+   */
+  private static final long MAX_OUTAGE_MILLIS = 120_000;
+
+  /** After the end of the search, the time that started search tasks get. */
+  private static final long DRAIN_TIMEOUT_MILLIS = 75_000;
+
+  private static final long MERGE_INTERVAL_MILLIS = 1_000;
+  private static final int MAX_MERGED_OUTCOME_COUNT = 5_000;
+  private static final String EXHAUSTED =
+      "worker_id = '' AND (failure_count >= %d OR attempt_count >= %d)"
+          .formatted(OpenTask.MAX_FAILURE_COUNT, OpenTask.MAX_ATTEMPT_COUNT);
+
+  final String id;
+  final int priority;
+  final long heapBytesPerTask;
+  final CampaignSchedule schedule;
+  int leasedCount;
+  int queuedCount;
+  int stoppingCount;
+  boolean mergeQueued;
+
+  private final Transaction transaction;
+  private final long timeLimitMillis;
+  private final byte[] storedSchedule;
+  private final List<Object[]> closedKeys = new ArrayList<>();
+  private final List<Object[]> finishedRows = new ArrayList<>();
+  private final List<Object[]> outcomeRows = new ArrayList<>();
+  private final List<Object[]> conflictKeys = new ArrayList<>();
+  private boolean stopped;
+
+  private RunningCampaign(Transaction transaction, ResultSet row) throws SQLException {
+    this.transaction = transaction;
+    id = row.getString(1);
+    priority = row.getInt(2);
+    heapBytesPerTask = row.getLong(3);
+    timeLimitMillis = row.getLong(4) == 0 ? Long.MAX_VALUE : row.getLong(4);
+    storedSchedule = row.getBytes(5);
+    schedule = Codec.decodeValue(storedSchedule, CampaignSchedule.class);
+  }
+
+  /** Returns the running campaigns of {@code checkerId} by id, oldest first. */
+  static Map<String, RunningCampaign> loadCampaigns(Transaction transaction, String checkerId)
+      throws SQLException {
+    Map<String, RunningCampaign> campaigns = new LinkedHashMap<>();
+    transaction
+        .queryRows(
+            "SELECT id, priority, heap_bytes, time_limit_millis, schedule FROM campaign WHERE state = 'RUNNING' AND checker_id = ? ORDER BY created_at, id",
+            row -> new RunningCampaign(transaction, row),
+            checkerId)
+        .forEach(campaign -> campaigns.put(campaign.id, campaign));
+    return campaigns;
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+
+  boolean hasSeries() {
+    return schedule.seriesInput != null && !schedule.hasSearchEnded();
+  }
+
+  Exchange.CampaignNotice createNotice() {
+    return new Exchange.CampaignNotice(
+        schedule.getRevision(),
+        hasSeries() ? Math.min(MAX_OUTAGE_MILLIS, timeLimitMillis - schedule.servedMillis) : 0);
+  }
+
+  /**
+   * Counts the time since the last cycle: {@code wallMillis} in all, {@code availableMillis}
+   * without an outage.
+   */
+  void advanceTime(long wallMillis, long availableMillis) {
+    if (schedule.served) {
+      schedule.servedMillis +=
+          hasSeries() && wallMillis <= MAX_OUTAGE_MILLIS ? wallMillis : availableMillis;
+    }
+    if (schedule.servedMillis >= timeLimitMillis) {
+      endSearch();
+    }
+  }
+
+  private void endSearch() {
+    if (!schedule.hasSearchEnded()) {
+      schedule.searchEndMillis = schedule.servedMillis;
+      schedule.mergeDue = true;
+    }
+  }
+
+  /** Like the next two methods, takes effect in {@link #saveOutcomes}. */
+  void addResult(OpenTask task, String workerId, TaskResult result) {
+    finishTask(task, workerId, TaskTable.State.COMPLETED, result);
+    addOutcome(task.key, TaskTable.State.COMPLETED, "", "");
+  }
+
+  void addConflict(TaskKey key) {
+    conflictKeys.add(key.toParameters());
+    addOutcome(key, TaskTable.State.CONFLICT, "", "");
+  }
+
+  private void addFailure(OpenTask task, String message) {
+    finishTask(
+        task,
+        task.workerId,
+        TaskTable.State.FAILED,
+        new TaskResult(new byte[0], new byte[0], 0, false));
+    addOutcome(task.key, TaskTable.State.FAILED, message, task.lastStep);
+  }
+
+  private void finishTask(
+      OpenTask task, String workerId, TaskTable.State state, TaskResult result) {
+    closedKeys.add(task.key.toParameters());
+    finishedRows.add(
+        new Object[] {
+          id,
+          task.key.taskId(),
+          state.name(),
+          workerId,
+          result.digest(),
+          result.stopped(),
+          task.input,
+          result.summary(),
+          result.attachment()
+        });
+  }
+
+  private void addOutcome(TaskKey key, TaskTable.State state, String message, String lastStep) {
+    outcomeRows.add(
+        new Object[] {id, schedule.outcomeCount++, key.taskId(), state.name(), message, lastStep});
+    schedule.outcomeMillis = schedule.servedMillis;
+  }
+
+  void saveOutcomes() throws SQLException {
+    transaction.executeBatch("DELETE FROM open_task WHERE campaign_id = ? AND id = ?", closedKeys);
+    transaction.executeBatch(TaskTable.INSERT_SQL, finishedRows);
+    transaction.executeBatch("INSERT INTO waiting_outcome VALUES (?, ?, ?, ?, ?, ?)", outcomeRows);
+    transaction.executeBatch(
+        "UPDATE finished_task SET state = 'CONFLICT' WHERE campaign_id = ? AND id = ?",
+        conflictKeys);
+    conflictKeys.clear();
+    closedKeys.clear();
+    finishedRows.clear();
+    outcomeRows.clear();
+  }
+
+  /**
+   * Consumes the outcomes that the open merge {@code task} read, and applies its {@code result}.
+   */
+  void completeMerge(OpenTask task, MergeResult result) throws SQLException {
+    MergeHeader header = Codec.decodeValue(task.input, MergeHeader.class);
+    closedKeys.add(task.key.toParameters());
+    saveOutcomes();
+    transaction.executeUpdate(
+        "DELETE FROM waiting_outcome WHERE campaign_id = ? AND sequence >= ? AND sequence < ?",
+        id,
+        schedule.mergedOutcomeCount,
+        header.endSequence());
+    schedule.mergedOutcomeCount = header.endSequence();
+    schedule.mergeCount++;
+    schedule.mergeOpen = false;
+    applyMerge(result);
+    if (header.drained()
+        && !stopped
+        && !schedule.mergeDue
+        && !hasSeries()
+        && result.tasks().isEmpty()) {
+      stopCampaign(CampaignState.FAILED, "its last merge returned neither an outcome nor a task");
+    }
+  }
+
+  void applyMerge(MergeResult result) throws SQLException {
+    CampaignOutcome outcome = result.outcome();
+    transaction.executeUpdate(
+        "UPDATE merge_result SET progress = ?, outcome = ?, merge_state = ? WHERE campaign_id = ?",
+        Codec.encodeValue(result.progress()),
+        outcome == null ? new byte[0] : Codec.encodeValue(outcome),
+        result.state(),
+        id);
+    schedule.updateRate(result.progress().runCount());
+    schedule.seriesInput = result.seriesInput();
+    if (result.endsSearch()) {
+      endSearch();
+    }
+    if (outcome != null) {
+      stopCampaign(CampaignState.FINISHED, "");
+    } else {
+      queueTasks(result.tasks());
+    }
+  }
+
+  private void queueTasks(List<ListedTask> tasks) throws SQLException {
+    int[] insertedCounts =
+        transaction.executeBatch(
+            """
+        INSERT INTO open_task (campaign_id, id, input, search, avoided_worker_id)
+        SELECT ?, ?, ?, ?, coalesce((SELECT worker_id FROM finished_task WHERE campaign_id = ? AND id = ?), '')
+        WHERE NOT EXISTS (SELECT 1 FROM finished_task WHERE campaign_id = ? AND id = ?) ON CONFLICT DO NOTHING
+        """,
+            tasks.stream()
+                .map(
+                    listed ->
+                        new Object[] {
+                          id,
+                          listed.task().id(),
+                          listed.task().input(),
+                          listed.search(),
+                          id,
+                          Objects.requireNonNullElse(listed.avoidedTaskId(), listed.task().id()),
+                          id,
+                          listed.task().id()
+                        })
+                .toList());
+    for (int index = 0; index < insertedCounts.length && !stopped; index++) {
+      if (insertedCounts[index] == 0) {
+        stopCampaign(
+            CampaignState.FAILED, "it listed task " + tasks.get(index).task().id() + " twice");
+      }
+    }
+  }
+
+  /**
+   * Counts the open tasks, closes those that will get no result, and queues a merge if one is due.
+   */
+  void reviewTasks() throws SQLException {
+    boolean overdue =
+        schedule.hasSearchEnded()
+            && schedule.servedMillis - schedule.searchEndMillis > DRAIN_TIMEOUT_MILLIS;
+    String droppedCondition = schedule.hasSearchEnded() ? "search AND attempt_count = 0" : "FALSE";
+    String failedCondition = EXHAUSTED + (overdue ? " OR search" : "");
+    if (countTasks(droppedCondition + " OR " + failedCondition) > 0) {
+      transaction.executeUpdate(
+          "DELETE FROM open_task WHERE campaign_id = ? AND " + droppedCondition, id);
+      for (OpenTask task :
+          transaction.queryRows(
+              "SELECT %s FROM open_task WHERE campaign_id = ? AND (%s)"
+                  .formatted(OpenTask.COLUMNS, failedCondition),
+              OpenTask::readRow,
+              id)) {
+        if (task.key.isMerge()) {
+          stopCampaign(CampaignState.FAILED, "a merge failed: " + describeFailure(task));
+          return;
+        }
+        addFailure(task, describeFailure(task));
+      }
+      saveOutcomes();
+      countTasks("FALSE");
+    }
+    queueMerge();
+  }
+
+  private static String describeFailure(OpenTask task) {
+    if (!task.failure.isEmpty()) {
+      return task.failure;
+    }
+    return task.attemptCount >= OpenTask.MAX_ATTEMPT_COUNT
+        ? "the workers of all " + task.attemptCount + " attempts lost contact"
+        : "the task did not finish within "
+            + DRAIN_TIMEOUT_MILLIS / 1_000
+            + " s of the end of the search";
+  }
+
+  /** Sets the task counts, and returns the number of open tasks that meet {@code condition}. */
+  private int countTasks(String condition) throws SQLException {
+    return transaction
+        .queryFirst(
+            """
+        SELECT count(*), count(*) FILTER (WHERE worker_id = ''), count(*) FILTER (WHERE stopping),
+          count(*) FILTER (WHERE worker_id = '' AND id <= ?), count(*) FILTER (WHERE %s)
+        FROM open_task WHERE campaign_id = ?
+        """
+                .formatted(condition),
+            row -> {
+              queuedCount = row.getInt(2);
+              leasedCount = row.getInt(1) - queuedCount;
+              stoppingCount = row.getInt(3);
+              mergeQueued = row.getInt(4) > 0;
+              return row.getInt(5);
+            },
+            TaskKey.LAST_MERGE_ID,
+            id)
+        .orElseThrow();
+  }
+
+  /**
+   * A campaign with tasks left to start merges at intervals. Any other may be waiting for the
+   * merge.
+   */
+  private void queueMerge() throws SQLException {
+    long waitingCount = schedule.outcomeCount - schedule.mergedOutcomeCount;
+    boolean hasWork = queuedCount > 0 || hasSeries();
+    boolean drained = !hasWork && leasedCount == 0 && waitingCount <= MAX_MERGED_OUTCOME_COUNT;
+    boolean delayed =
+        hasWork
+            && waitingCount < MAX_MERGED_OUTCOME_COUNT
+            && schedule.mergeCount > 0
+            && schedule.servedMillis - schedule.mergeStartMillis < MERGE_INTERVAL_MILLIS;
+    if (schedule.mergeOpen || !(schedule.mergeDue || drained || (waitingCount > 0 && !delayed))) {
+      return;
+    }
+    MergeHeader header =
+        new MergeHeader(
+            schedule.mergedOutcomeCount + Math.min(waitingCount, MAX_MERGED_OUTCOME_COUNT),
+            schedule.hasSearchEnded(),
+            drained,
+            schedule.getElapsedMillis(),
+            schedule.retriedTaskCount);
+    OpenTask.saveTasks(
+        transaction,
+        List.of(
+            new OpenTask(
+                new TaskKey(id, TaskKey.FIRST_MERGE_ID + schedule.mergeCount),
+                Codec.encodeValue(header),
+                false)));
+    schedule.mergeOpen = true;
+    schedule.mergeDue = false;
+    schedule.mergeStartMillis = schedule.servedMillis;
+    schedule.acceptsContinuations &= !drained;
+    mergeQueued = true;
+    queuedCount++;
+  }
+
+  void stopCampaign(CampaignState state, String cause) throws SQLException {
+    stopped = true;
+    CampaignTable.stopCampaign(transaction, id, state, cause);
+  }
+
+  void saveSchedule() throws SQLException {
+    schedule.served = leasedCount > 0;
+    byte[] encoded = Codec.encodeValue(schedule);
+    if (!Arrays.equals(encoded, storedSchedule)) {
+      transaction.executeUpdate("UPDATE campaign SET schedule = ? WHERE id = ?", encoded, id);
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package io.crashpoint.ledger;
+
+import io.crashpoint.ledger.database.Database;
+import io.crashpoint.ledger.database.Transaction;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Answers the requests of many workers in one transaction, a cycle. Each cycle holds the ledger's
+ * lock, so all coordinators together act as one scheduler.
+ *
+ * <p>A row can be visible on a primary although no standby has it. Every cycle writes the clock, so
+ * its commit waits until the standby has all that the cycle read.
+ */
+public final class Scheduler {
+  /**
+   * A build's clock advances by at most this between two cycles. So no lease expires because of an
+   * outage of the store or of all coordinators, or because the database's clock jumps.
+   */
+  private static final long MAX_TICK_MILLIS = 2_000;
+
+  private static final long MIN_HEARTBEAT_MILLIS = 250;
+  private static final long MAX_HEARTBEAT_MILLIS = 4_000;
+
+  /**
+   * The result of a cycle.
+   *
+   * @param responses those to the new requests, and then those to the waiting ones
+   */
+  public record Cycle(List<Exchange.Response> responses, int campaignCount, int workerCount) {}
+
+  private record Tick(long clockMillis, long wallMillis) {}
+
+  private final Database database;
+  private final String checkerId;
+
+  /** Schedules the campaigns and workers of the Crashpoint build {@code checkerId}. */
+  public Scheduler(Database database, String checkerId) {
+    this.database = database;
+    this.checkerId = checkerId;
+  }
+
+  /**
+   * {@code waitingRequests} are those that an earlier cycle has recorded, and that still ask for a
+   * task.
+   */
+  public Cycle runCycle(
+      List<Exchange.Request> newRequests, List<Exchange.Request> waitingRequests) {
+    return database.runLockedTransaction(
+        transaction ->
+            serveSessions(
+                transaction,
+                newRequests.stream().map(WorkerSession::new).toList(),
+                waitingRequests.stream().map(WorkerSession::new).toList()));
+  }
+
+  private Cycle serveSessions(
+      Transaction transaction, List<WorkerSession> arrived, List<WorkerSession> waiting)
+      throws SQLException {
+    Tick tick =
+        transaction
+            .queryFirst(
+                "SELECT max(millis), "
+                    + database.getDialect().currentMillis()
+                    + " - coalesce(max(ticked_at), 0) FROM clock WHERE checker_id = ?",
+                row -> new Tick(row.getLong(1), row.getLong(2)),
+                checkerId)
+            .orElseThrow();
+    long wallMillis = Math.max(0, tick.wallMillis());
+    long availableMillis = Math.min(wallMillis, MAX_TICK_MILLIS);
+    long clockMillis = tick.clockMillis() + availableMillis;
+    transaction.executeUpdate(
+        "INSERT INTO clock VALUES (?, ?, ?) ON CONFLICT (checker_id) DO UPDATE SET millis = excluded.millis, ticked_at = clock.ticked_at + excluded.ticked_at",
+        checkerId,
+        clockMillis,
+        tick.wallMillis());
+
+    Map<String, RunningCampaign> campaigns = RunningCampaign.loadCampaigns(transaction, checkerId);
+    List<RunningCampaign> loadedCampaigns = List.copyOf(campaigns.values());
+    loadedCampaigns.forEach(campaign -> campaign.advanceTime(wallMillis, availableMillis));
+    stopRolledBackCampaigns(campaigns, arrived);
+
+    WorkerTable workers = new WorkerTable(transaction, checkerId, clockMillis);
+    List<WorkerSession> sessions = new ArrayList<>(workers.saveContacts(arrived));
+    new RequestRecorder(transaction, campaigns).recordRequests(sessions);
+    List<WorkerSession> leaving =
+        sessions.stream().filter(session -> session.request.leaving()).toList();
+    if (!leaving.isEmpty() || clockMillis / 1_000 != tick.clockMillis() / 1_000) {
+      workers.expireWorkers(leaving);
+    }
+    for (RunningCampaign campaign : loadedCampaigns) {
+      if (!campaign.isStopped()) {
+        campaign.reviewTasks();
+      }
+    }
+    campaigns.values().removeIf(RunningCampaign::isStopped);
+
+    sessions.addAll(waiting);
+    WorkerTable.Totals totals = workers.countWorkers();
+    new LeaseAllocator(transaction, campaigns.values(), totals, clockMillis)
+        .allocateWorkers(sessions);
+    workers.saveFreeThreads(sessions);
+    for (RunningCampaign campaign : loadedCampaigns) {
+      campaign.saveSchedule();
+    }
+    // Between the bounds, the whole fleet sends 1,000 heartbeats a second.
+    long heartbeatMillis =
+        Math.max(MIN_HEARTBEAT_MILLIS, Math.min(MAX_HEARTBEAT_MILLIS, totals.workerCount()));
+    return new Cycle(
+        Stream.concat(arrived.stream(), waiting.stream())
+            .map(session -> session.createResponse(campaigns, heartbeatMillis))
+            .toList(),
+        campaigns.size(),
+        totals.workerCount());
+  }
+
+  /** A deposed primary also lacks revisions, but it cannot commit. */
+  private static void stopRolledBackCampaigns(
+      Map<String, RunningCampaign> campaigns, List<WorkerSession> sessions) throws SQLException {
+    for (WorkerSession session : sessions) {
+      for (Map.Entry<String, Long> revision : session.request.revisions().entrySet()) {
+        RunningCampaign campaign = campaigns.get(revision.getKey());
+        if (campaign != null && campaign.schedule.getRevision() < revision.getValue()) {
+          campaign.stopCampaign(
+              CampaignState.ROLLED_BACK,
+              "the ledger was restored from an older copy; the same command starts the campaign afresh");
+          campaigns.remove(campaign.id);
+        }
+      }
+    }
+  }
+}

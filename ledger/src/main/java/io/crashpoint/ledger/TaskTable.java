@@ -1,0 +1,127 @@
+package io.crashpoint.ledger;
+
+import io.crashpoint.ledger.database.Database;
+import io.crashpoint.task.MergeInput;
+import io.crashpoint.task.StoredTask;
+import io.crashpoint.task.Task;
+import io.crashpoint.task.TaskOutcome;
+import io.crashpoint.task.TaskResult;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+
+/** Reads finished tasks. A task's input and result never change once they are stored. */
+public final class TaskTable {
+  static final String INSERT_SQL =
+      "INSERT INTO finished_task (campaign_id, id, state, worker_id, digest, stopped, input, summary, attachment) VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)";
+  private static final int ATTACHMENTS_PER_PAGE = 64;
+  private static final int DIGESTS_PER_PAGE = 10_000;
+
+  /** How a task ended. One with a conflict keeps its first result. */
+  enum State {
+    COMPLETED,
+    FAILED,
+    CONFLICT
+  }
+
+  public record Attachment(long taskId, byte[] content) {}
+
+  public record TaskDigest(long taskId, long digest, boolean conflict) {}
+
+  private final Database database;
+
+  TaskTable(Database database) {
+    this.database = database;
+  }
+
+  /** Returns what the merge {@code key} reads, unless it is not open. */
+  public Optional<MergeInput> findMergeInput(TaskKey key) {
+    return database.runTransaction(
+        transaction -> {
+          // If the merge completes between these statements, the result of this attempt is ignored.
+          MergeHeader header =
+              transaction
+                  .queryFirst(
+                      "SELECT input FROM open_task WHERE campaign_id = ? AND id = ?",
+                      row -> Codec.decodeValue(row.getBytes(1), MergeHeader.class),
+                      key.toParameters())
+                  .orElse(null);
+          if (header == null) {
+            return Optional.empty();
+          }
+          // With a join, stale statistics can make PostgreSQL scan all tasks of the campaign.
+          List<TaskOutcome> outcomes =
+              transaction.queryRows(
+                  """
+          SELECT task_id, state, failure, last_step,
+            (SELECT input FROM finished_task WHERE campaign_id = waiting.campaign_id AND id = task_id),
+            (SELECT summary FROM finished_task WHERE campaign_id = waiting.campaign_id AND id = task_id)
+          FROM waiting_outcome waiting WHERE campaign_id = ? AND sequence < ? ORDER BY sequence
+          """,
+                  TaskTable::readOutcome,
+                  key.campaignId(),
+                  header.endSequence());
+          return transaction.queryFirst(
+              "SELECT merge_state FROM merge_result WHERE campaign_id = ?",
+              row ->
+                  new MergeInput(
+                      row.getBytes(1),
+                      outcomes,
+                      header.searchEnded(),
+                      header.drained(),
+                      header.elapsedMillis(),
+                      header.retriedTaskCount()),
+              key.campaignId());
+        });
+  }
+
+  private static TaskOutcome readOutcome(ResultSet row) throws SQLException {
+    Task task = new Task(row.getLong(1), row.getBytes(5));
+    return switch (State.valueOf(row.getString(2))) {
+      case COMPLETED -> new TaskOutcome.Completed(task, row.getBytes(6));
+      case FAILED -> new TaskOutcome.Failed(task, row.getString(3), row.getString(4));
+      case CONFLICT -> new TaskOutcome.Conflict(task);
+    };
+  }
+
+  /** Returns the task {@code key} if it has a result. */
+  public Optional<StoredTask> findTask(TaskKey key) {
+    return database.runTransaction(
+        transaction ->
+            transaction.queryFirst(
+                """
+        SELECT content, input, summary, attachment, digest, stopped
+        FROM finished_task JOIN specification USING (campaign_id) WHERE campaign_id = ? AND id = ? AND state <> 'FAILED'
+        """,
+                row ->
+                    new StoredTask(
+                        row.getBytes(1),
+                        new Task(key.taskId(), row.getBytes(2)),
+                        new TaskResult(
+                            row.getBytes(3), row.getBytes(4), row.getLong(5), row.getBoolean(6))),
+                key.toParameters()));
+  }
+
+  /** Returns the next attachments that are not empty, in the order of task ids. */
+  public List<Attachment> listAttachments(TaskKey previous) {
+    return database.runTransaction(
+        transaction ->
+            transaction.queryRows(
+                "SELECT id, attachment FROM finished_task WHERE campaign_id = ? AND id > ? AND length(attachment) > 0 ORDER BY id LIMIT "
+                    + ATTACHMENTS_PER_PAGE,
+                row -> new Attachment(row.getLong(1), row.getBytes(2)),
+                previous.toParameters()));
+  }
+
+  /** Returns the digests of the next tasks with a result, in the order of task ids. */
+  public List<TaskDigest> listDigests(TaskKey previous) {
+    return database.runTransaction(
+        transaction ->
+            transaction.queryRows(
+                "SELECT id, digest, state = 'CONFLICT' FROM finished_task WHERE campaign_id = ? AND id > ? AND state <> 'FAILED' ORDER BY id LIMIT "
+                    + DIGESTS_PER_PAGE,
+                row -> new TaskDigest(row.getLong(1), row.getLong(2), row.getBoolean(3)),
+                previous.toParameters()));
+  }
+}

@@ -1,0 +1,40 @@
+package io.crashpoint.ledger;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** One worker's request in a cycle, and the response that the cycle builds. */
+final class WorkerSession {
+  final Exchange.Request request;
+  final List<CompletionOutcome> outcomes = new ArrayList<>();
+  final List<Lease> leases = new ArrayList<>();
+  final List<TaskKey> stoppedTasks = new ArrayList<>();
+  final List<TaskKey> cancelledTasks = new ArrayList<>();
+  final List<OpenTask> preemptibleTasks = new ArrayList<>();
+
+  WorkerSession(Exchange.Request request) {
+    this.request = request;
+  }
+
+  String getWorkerId() {
+    return request.workerId();
+  }
+
+  int countFreeThreads() {
+    return request.leaving() ? 0 : request.freeThreadCount() - leases.size();
+  }
+
+  Exchange.Response createResponse(Map<String, RunningCampaign> campaigns, long heartbeatMillis) {
+    Map<String, Exchange.CampaignNotice> notices = new HashMap<>();
+    Stream.concat(request.revisions().keySet().stream(), leases.stream().map(Lease::campaignId))
+        .map(campaigns::get)
+        .filter(Objects::nonNull)
+        .forEach(campaign -> notices.put(campaign.id, campaign.createNotice()));
+    return new Exchange.Response(
+        outcomes, leases, stoppedTasks, cancelledTasks, notices, heartbeatMillis);
+  }
+}

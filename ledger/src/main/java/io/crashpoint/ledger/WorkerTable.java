@@ -1,0 +1,92 @@
+package io.crashpoint.ledger;
+
+import io.crashpoint.ledger.database.Transaction;
+import java.sql.SQLException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The workers that are in contact. A lease lasts as long as its worker's row. */
+final class WorkerTable {
+  private static final long CONTACT_TIMEOUT_MILLIS = 15_000;
+
+  /**
+   * After an upgrade, the workers of a build that has had no coordinator for this long are deleted.
+   */
+  private static final long BUILD_TIMEOUT_MILLIS = 300_000;
+
+  /** The workers of one Crashpoint build, on all coordinators. */
+  record Totals(int workerCount, long freeThreadCount) {}
+
+  private final Transaction transaction;
+  private final String checkerId;
+  private final long clockMillis;
+
+  WorkerTable(Transaction transaction, String checkerId, long clockMillis) {
+    this.transaction = transaction;
+    this.checkerId = checkerId;
+    this.clockMillis = clockMillis;
+  }
+
+  /** Returns those of {@code sessions} that are the newest request of their worker. */
+  List<WorkerSession> saveContacts(List<WorkerSession> sessions) throws SQLException {
+    int[] changedCounts =
+        transaction.executeBatch(
+            """
+        INSERT INTO worker VALUES (?, ?, ?, ?, ?) ON CONFLICT (id) DO UPDATE
+        SET sequence = excluded.sequence, free_thread_count = excluded.free_thread_count, seen_at = excluded.seen_at
+        WHERE worker.sequence < excluded.sequence
+        """,
+            sessions.stream()
+                .map(
+                    session ->
+                        new Object[] {
+                          session.getWorkerId(),
+                          checkerId,
+                          session.request.sequence(),
+                          session.countFreeThreads(),
+                          clockMillis
+                        })
+                .toList());
+    Map<String, WorkerSession> newest = new LinkedHashMap<>();
+    for (int index = 0; index < changedCounts.length; index++) {
+      if (changedCounts[index] == 1) {
+        newest.put(sessions.get(index).getWorkerId(), sessions.get(index));
+      }
+    }
+    return List.copyOf(newest.values());
+  }
+
+  /** Deletes the workers that leave or are silent, and queues their tasks again. */
+  void expireWorkers(List<WorkerSession> leaving) throws SQLException {
+    transaction.executeBatch(
+        "DELETE FROM worker WHERE id = ?",
+        leaving.stream().map(session -> new Object[] {session.getWorkerId()}).toList());
+    transaction.executeUpdate(
+        "DELETE FROM worker WHERE (checker_id = ? AND seen_at < ?) OR checker_id IN (SELECT checker_id FROM clock WHERE ticked_at < (SELECT ticked_at FROM clock WHERE checker_id = ?) - ?)",
+        checkerId,
+        clockMillis - CONTACT_TIMEOUT_MILLIS,
+        checkerId,
+        BUILD_TIMEOUT_MILLIS);
+    transaction.executeUpdate(
+        "UPDATE open_task SET worker_id = '', stopping = FALSE WHERE worker_id <> '' AND worker_id NOT IN (SELECT id FROM worker)");
+  }
+
+  Totals countWorkers() throws SQLException {
+    return transaction
+        .queryFirst(
+            "SELECT count(*), sum(free_thread_count) FROM worker WHERE checker_id = ?",
+            row -> new Totals(row.getInt(1), row.getLong(2)),
+            checkerId)
+        .orElseThrow();
+  }
+
+  void saveFreeThreads(List<WorkerSession> sessions) throws SQLException {
+    transaction.executeBatch(
+        "UPDATE worker SET free_thread_count = ? WHERE id = ?",
+        sessions.stream()
+            .filter(session -> !session.leases.isEmpty())
+            .map(session -> new Object[] {session.countFreeThreads(), session.getWorkerId()})
+            .toList());
+  }
+}
