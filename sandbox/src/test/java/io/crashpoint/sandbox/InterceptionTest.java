@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -226,5 +227,16 @@ class InterceptionTest {
     assertThatThrownBy(() -> callMethod("LoopLibrary.recurse", body))
         .isInstanceOf(LoopBudgetError.class);
     assertThat(depth).hasValue(4_096);
+  }
+
+  @Test
+  void formatsWithoutTheHostsLocale() throws Throwable {
+    Locale hostLocale = Locale.getDefault();
+    Locale.setDefault(Locale.forLanguageTag("tr"));
+    try {
+      assertThat(callMethod("NondeterministicLibrary.formatName")).isEqualTo("0.5-index");
+    } finally {
+      Locale.setDefault(hostLocale);
+    }
   }
 }

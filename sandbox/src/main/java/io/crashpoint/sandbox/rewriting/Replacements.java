@@ -17,6 +17,7 @@ import io.crashpoint.sandbox.ordering.SeededIdentityMap;
 import io.crashpoint.sandbox.random.SimulatedRandom;
 import io.crashpoint.sandbox.random.SimulatedSecureRandom;
 import io.crashpoint.sandbox.runtime.Escapes;
+import io.crashpoint.sandbox.runtime.LocaleCalls;
 import io.crashpoint.sandbox.runtime.ProcessCalls;
 import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.time.ClockCalls;
@@ -106,6 +107,7 @@ final class Replacements {
           DateCalls.class,
           FileCalls.class,
           HashCodes.class,
+          LocaleCalls.class,
           SeededCollections.class,
           PathCalls.class,
           PermissionCalls.class,

@@ -60,7 +60,7 @@ public final class CoverageRecorder {
 
   public static void recordLine(long hash) {
     LongConsumer listener = getCurrent().lineListener;
-    if (listener != null && !StaticInitializers.isRunning()) {
+    if (listener != null && isInRun()) {
       listener.accept(hash);
     }
   }
@@ -97,12 +97,17 @@ public final class CoverageRecorder {
 
   private void recordOutcome(int siteIndex, int outcome) {
     int bit = siteIndex * OUTCOME_COUNT + outcome;
-    // A shared static initializer belongs to no run: it executes in whichever comes first.
-    if (listener != null && !seenOutcomes.get(bit) && !StaticInitializers.isRunning()) {
+
+    if (listener != null && !seenOutcomes.get(bit) && isInRun()) {
       if (!reportsEveryHit) {
         seenOutcomes.set(bit);
       }
       listener.onFirstHit(siteIndex, outcome);
     }
+  }
+
+  /** Whether code outside a run executes depends on the earlier runs and on the JDK. */
+  private static boolean isInRun() {
+    return !Sandbox.getCurrent().getRunState().isOutsideRun;
   }
 }

@@ -1,7 +1,6 @@
 package io.crashpoint.sandbox.runtime;
 
 import io.crashpoint.target.NodeEnvironment;
-import java.util.Locale;
 
 /** Replaces the calls that inspect or end the process. */
 public final class ProcessCalls {
@@ -33,15 +32,5 @@ public final class ProcessCalls {
   @Replaces(Runtime.class)
   public static void halt(Runtime runtime, int status) {
     exit(status);
-  }
-
-  @Replaces(Locale.class)
-  public static Locale getDefault() {
-    return Locale.US;
-  }
-
-  @Replaces(Locale.class)
-  public static Locale getDefault(Locale.Category category) {
-    return getDefault();
   }
 }

@@ -23,6 +23,9 @@ public final class RunState {
   /** In a static initializer, the sandbox state to restore at its end; otherwise null. */
   @Nullable Object suspendedState;
 
+  /** Whether this is the state of a static initializer, or of the unwinding of killed threads. */
+  boolean isOutsideRun;
+
   public RunState(long seed) {
     this.seed = seed;
     random = new Random(seed);
