@@ -23,6 +23,9 @@ public final class FileRoles {
   private final Map<String, Role> rolesByPath = new HashMap<>();
   private final Map<String, Role> rolesByName = new HashMap<>();
 
+  /** Addresses compare roles by hash, so roles with one hash must number their calls together. */
+  private final Map<Integer, int[]> callCountsByHash = new HashMap<>();
+
   private final ToLongFunction<String> hashFunction = this::getRoleHash;
 
   public FileRoles(Target target) {
@@ -51,8 +54,17 @@ public final class FileRoles {
   }
 
   public Role getRoleByName(String name) {
-    return rolesByName.computeIfAbsent(
-        name, key -> new Role(key, CallAddress.hashRole(key), new int[KIND_COUNT * PHASE_COUNT]));
+    Role role = rolesByName.get(name);
+    if (role == null) {
+      int hash = CallAddress.hashRole(name);
+      role =
+          new Role(
+              name,
+              hash,
+              callCountsByHash.computeIfAbsent(hash, key -> new int[KIND_COUNT * PHASE_COUNT]));
+      rolesByName.put(name, role);
+    }
+    return role;
   }
 
   /** Counts a call and returns its occurrence. */
