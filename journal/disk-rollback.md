@@ -36,6 +36,7 @@ Version 0.1.0 closes a connection on a message that it cannot decode.
 
 An old leader confirms only lost nodes. Its upgraded followers would stay unconfirmed, and stopping
 that leader, the last step of an upgrade, would be an outage. They therefore count as confirmed.
+That was unsafe beside a removed node of 0.1.0, so [its protocol is now refused](only-voter.md).
 
 ## What the first design missed
 

@@ -6,8 +6,8 @@ public enum StartMode {
   NORMAL,
 
   /**
-   * The directory is an old copy: the node starts {@link StorageStatus#LOST}, unless it is the only
-   * voter.
+   * The directory is an old copy: the node starts {@link StorageStatus#LOST}. That holds even if
+   * the copy names no other voter, because the group may have grown since.
    */
   RESTORED,
 

@@ -266,10 +266,15 @@ class RollbackTest {
   }
 
   @Test
-  void onlyVoterServesFromRestoredDisk() throws IOException {
+  void onlyVoterServesFromRestoredDiskOnceTrusted() throws IOException {
     startCluster(1);
     cluster.stopNode(A);
     cluster.startNode(A, StartMode.RESTORED);
+    cluster.runFor(MANY_ELECTIONS_MILLIS);
+    assertThat(cluster.findLeader()).isEqualTo(RaftNode.NO_NODE);
+
+    cluster.stopNode(A);
+    cluster.startNode(A, StartMode.TRUSTED);
 
     cluster.writeText("b");
 
