@@ -73,6 +73,21 @@ class DiskLossIT {
   }
 
   @Test
+  void rollbackIsSkippedOnlyForACopyOfTheOnlyVoter() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    String script =
+        "steps: [{elect: A}, {write: 2}, %s, {change_voters: [A, D, E]}, {roll_back_disk: A}]";
+    Path copyBefore =
+        launcher.writeFile("before.yaml", script.formatted("{copy_disk: A}, {change_voters: A}"));
+    Path copyAfter =
+        launcher.writeFile("after.yaml", script.formatted("{change_voters: A}, {copy_disk: A}"));
+
+    launcher.runCommand("replay", copyBefore).assertStatus(0);
+    assertThat(launcher.runCommand("replay", copyAfter).assertStatus(3).output())
+        .contains("the disk may be that of the only voter");
+  }
+
+  @Test
   void rollbackThatNeverComesDueIsInconclusive() throws IOException {
     Launcher launcher = new Launcher(directory);
     Path script =
