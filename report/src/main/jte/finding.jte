@@ -14,8 +14,10 @@
 !{VoteComparison votes = VoteComparison.compareVotes(evidence);}
 <details class="card finding" id="${finding.getId()}" open="${!report.isMuted(finding)}">
   <summary>@template.badges(report, finding) <a href="#${finding.getId()}" title="Link to this finding"><code>${finding.getId()}</code></a>
-    <span class="cause">${cause.summary()}</span></summary>
+    <span class="cause">${cause.title()}</span></summary>
   <dl class="facts">
+    <dt>cause</dt><dd>${cause.summary()}</dd>
+    <dt>signature</dt><dd><code>${cause.signature()}</code></dd>
     @if(!finding.suspectedLocations().isEmpty())
       <dt>suspect</dt><dd class="suspects">@for(CodeLocation location : finding.suspectedLocations().stream().limit(3).toList())<div><code>${location.formatFrame()}</code></div>@endfor</dd>
     @endif
@@ -25,7 +27,7 @@
     <dt>seen in</dt><dd>${formatCount(finding.finding().group().runCount(), "run")} of
       @for(String profile : finding.finding().group().profiles())<span class="profile">${profile}</span> @endfor</dd>
     <dt>symptoms</dt><dd><code>${String.join(", ", finding.finding().group().symptomIds())}</code></dd>
-    @if(!evidence.scenario().masks().isEmpty())<dt>masks</dt><dd>Without its masks, the run ends at a muted finding.</dd>@endif
+    @if(!evidence.scenario().masks().isEmpty())<dt>masks</dt><dd>Without its masks, the run ends at a more frequent finding.</dd>@endif
     <dt>disk model</dt><dd>${evidence.describeDiskModel()}</dd>
     @if(report.findEarlier(finding).isPresent())<dt>rerun</dt><dd>${report.findEarlier(finding).get().detail()}</dd>@endif
     @if(!report.describeMute(finding).isEmpty())<dt>mute</dt><dd>${report.describeMute(finding)}</dd>@endif
@@ -70,6 +72,10 @@
     @template.fault(fault)
   @endfor
   @if(evidence.faultCount() > 3)<p class="note">The scenario file lists ${formatCount(evidence.faultCount() - 3, "further fault")}.</p>@endif
+  @if(!report.isMuted(finding))
+    <h3>To mute it, add under <code>muted:</code></h3>
+    <pre class="mute">${report.formatMute(finding)}</pre>
+  @endif
   <h3>Replay, in this output directory or a copy of it</h3>
   <pre class="command">${report.provenance().formatPortableCommand(finding)}</pre>
   <p class="note"><a class="scenario-file" download="${finding.getId()}.yaml" href="data:application/yaml;base64,${HtmlReport.encodeBase64(finding.fileText())}">Download the scenario file</a>

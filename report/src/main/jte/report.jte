@@ -8,6 +8,7 @@
 @param CampaignReport report
 !{CampaignTotals totals = report.totals();}
 !{String verdict = formatName(report.getVerdict());}
+!{java.util.List<ReportedGroup> groups = report.listGroups();}
 <!DOCTYPE html>
 <html lang="en">
 <head>
@@ -22,6 +23,7 @@
   <p class="context">Crashpoint · ${report.time().toString().substring(0, 16).replace('T', ' ')} UTC</p>
   <h1><span id="verdict">${verdict}</span>
     <span class="headline">${report.formatHeadline()}</span></h1>
+  @if(report.hasMutedFinding())<p id="mute-warning">${CampaignReport.MUTE_WARNING} <a href="#mutes">Mutes</a></p>@endif
   <dl class="facts" id="inputs">
     <dt>library</dt><dd><b>${report.campaign().target()}</b>: ${String.join(", ", report.provenance().libraryJarNames())}
       <span class="note">build <code>${report.campaign().buildId()}</code></span></dd>
@@ -47,27 +49,29 @@
   </table>
 </header>
 <main>
-@if(report.findings().size() + report.listAbsentFindings().size() > 0)
-  <h2>Findings</h2>
+@if(!groups.isEmpty())
+  <h2>Findings <span class="note">grouped by probable bug</span></h2>
   @if(report.findings().size() > 1 || !report.listAbsentFindings().isEmpty())
-    <section class="card"><table class="rows" id="index">
-      <tr><th></th><th>finding</th><th>cause</th><th class="number">runs</th></tr>
-      @for(ReportedFinding finding : report.findings())
-        <tr><td class="badges">@template.badges(report, finding)</td>
-          <td class="id"><a href="#${finding.getId()}"><code>${finding.getId()}</code></a></td>
-          <td>${finding.finding().cause().summary()}</td>
-          <td class="number">${formatNumber(finding.finding().group().runCount())}</td></tr>
+    <section class="card" id="index">
+      @for(ReportedGroup group : groups)
+        @template.group(report, group)
       @endfor
-      @for(EarlierFinding earlier : report.listAbsentFindings())
-        <tr><td><span class="badge ${formatName(earlier.status())}">${formatName(earlier.status()).replace('-', ' ')}</span></td>
-          <td class="id"><code>${earlier.id()}</code></td>
-          <td>${earlier.message()}<br><span class="note">${earlier.detail()}</span></td><td></td></tr>
-      @endfor
-    </table></section>
+    </section>
   @endif
-  @for(ReportedFinding finding : report.findings())
-    @template.finding(report, finding)
+  @for(ReportedGroup group : groups)
+    @for(ReportedFinding finding : group.findings())
+      @template.finding(report, finding)
+    @endfor
   @endfor
+@endif
+@if(!report.listMuteMatches().isEmpty())
+  <h2>Mutes</h2>
+  <section class="card" id="mutes">
+    @for(MuteMatch match : report.listMuteMatches())
+      <div class="group"><code>${match.mute().value()}</code> ${match.describeMatch()}
+        <div class="note">Until ${match.mute().until().toString()}: ${match.mute().reason()}</div></div>
+    @endfor
+  </section>
 @endif
 @if(!totals.getUndecidedExamples().isEmpty())
   <h2>Undecided runs</h2>

@@ -16,9 +16,7 @@
 @media (max-width: 900px) { .finding .columns { grid-template-columns: minmax(0, 1fr); } }
 @media (max-width: 600px) {
   body header, body .card { padding: 12px; }
-  #index tr, #checks tr, .answers tr { display: flex; flex-wrap: wrap; }
-  #index tr:first-child { display: none; }
-  #index .id { white-space: normal; }
+  #checks tr, .answers tr { display: flex; flex-wrap: wrap; }
   .finding .facts { display: block; }
   .finding .facts dt { margin-top: 6px; }
   h1 .headline { display: block; }
@@ -54,6 +52,8 @@ th { overflow-wrap: normal; }
 .rows tr + tr { border-top: 1px solid var(--rule); }
 .columns .rows { font-size: 13px; }
 .number, .sweep tr > :nth-child(2), .sweep tr > :last-child { text-align: right; white-space: nowrap; }
+.group + .group { margin-top: 8px; padding-top: 8px; border-top: 1px solid var(--rule); }
+.group ul { margin: 4px 0 0; padding-left: 20px; }
 .id, .badges, .sweep { white-space: nowrap; }
 .changed { background: var(--red-tint); }
 .scroll, .timeline { overflow-x: auto; }
@@ -82,7 +82,7 @@ summary { cursor: pointer; }
 .frames { padding-left: 16px; color: var(--dim); }
 .source { margin: 0 0 2px 16px; padding: 0 6px; border-radius: 3px; background: var(--page); color: var(--text); }
 .loss { color: var(--red); }
-.command { margin: 0; padding: 8px 12px; border-radius: 6px; background: var(--page); white-space: pre-wrap; user-select: all; }
+.command, .mute { margin: 0; padding: 8px 12px; border-radius: 6px; background: var(--page); white-space: pre-wrap; user-select: all; }
 .log { margin-top: 8px; border-collapse: separate; border-spacing: 1px 3px; font-size: 10px; white-space: nowrap; }
 .log th { padding: 2px 6px 0 0; color: var(--dim); font-size: 12px; font-weight: normal; }
 .log td { min-width: 13px; padding: 3px 1px; border-radius: 2px; text-align: center; }

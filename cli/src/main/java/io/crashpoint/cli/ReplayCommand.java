@@ -31,6 +31,7 @@ import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.codec.TraceDirectoryWriter;
 import io.crashpoint.trace.codec.TraceEncoding;
 import io.crashpoint.trace.codec.TraceManifest;
+import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.FindingId;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -212,7 +213,7 @@ final class ReplayCommand implements Callable<Integer> {
           .println(
               json
                   ? formatJson(build, evidence, sameBuild, later)
-                  : formatText(evidence, command, later));
+                  : formatText(build, evidence, command, later));
       if (isFile
           && !json
           && !config.finding().isEmpty()
@@ -271,8 +272,11 @@ final class ReplayCommand implements Callable<Integer> {
             .put("same_build", sameBuild)
             .put("cpu_seconds", ProcessClock.getCpuSeconds());
     if (violation != null) {
+      Cause cause = build.findCauses(evidence).get(0);
       result
-          .put("id", build.findCauses(evidence).get(0).id())
+          .put("id", cause.id())
+          .put("signature", cause.signature())
+          .put("cause", cause.summary())
           .put("symptom", FindingId.compute(outcome))
           .put("rule", violation.rule().getId())
           .put("node", NodeSet.formatNode(violation.node()))
@@ -293,11 +297,12 @@ final class ReplayCommand implements Callable<Integer> {
             ValueType.formatName(violation.voters()));
   }
 
-  private static String formatText(Evidence evidence, String command, List<Violation> later) {
+  private static String formatText(
+      Build build, Evidence evidence, String command, List<Violation> later) {
     RunOutcome outcome = evidence.outcome();
     return (outcome.violation() == null
             ? ""
-            : ViolationText.formatViolation(evidence, command) + "\n")
+            : ViolationText.formatViolation(evidence, build.findCauses(evidence), command) + "\n")
         + later.stream()
             .map(other -> "then " + formatLater(other) + "\n")
             .collect(Collectors.joining())

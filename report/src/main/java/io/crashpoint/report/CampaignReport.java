@@ -40,6 +40,12 @@ public record CampaignReport(
     Usage usage,
     Instant time,
     @Nullable CoverageGaps coverageGaps) {
+  /** Accompanies every report with a muted finding. */
+  public static final String MUTE_WARNING =
+      "Muted runs count as violated, and another bug can share a muted signature. Only a build with the fix can pass.";
+
+  private static final int SUGGESTED_MUTE_DAYS = 30;
+
   /** Sorts {@code findings}, and combines the reruns in {@code earlierFindings} with them. */
   public CampaignReport {
     findings = findings.stream().sorted(Comparator.comparing(ReportedFinding::getRule)).toList();
@@ -75,25 +81,31 @@ public record CampaignReport(
         || totals.getFindingGroups().stream().anyMatch(group -> !confirmedIds.contains(group.id()));
   }
 
-  /** Returns a phrase such as "3 findings (1 new, 2 ongoing), 1 fixed, in 500 runs". */
+  public List<ReportedGroup> listGroups() {
+    return ReportedGroup.listGroups(this);
+  }
+
+  /**
+   * Returns a phrase such as "about 2 bugs (5 findings) in 500 runs; 1 new, 1 ongoing, 1 fixed".
+   */
   public String formatHeadline() {
+    List<ReportedGroup> groups = listGroups();
     List<String> labels = new ArrayList<>();
-    if (earlierFindings != null) {
-      for (FindingStatus status : FindingStatus.values()) {
-        long count =
-            status == FindingStatus.NEW
-                ? findings.stream().filter(finding -> getStatus(finding) == status).count()
-                : earlierFindings.stream().filter(earlier -> earlier.status() == status).count();
-        if (count > 0) {
-          labels.add(count + " " + ValueType.formatName(status).replace('-', ' '));
-        }
+    for (FindingStatus status : FindingStatus.values()) {
+      long count = groups.stream().filter(group -> group.status() == status).count();
+      if (earlierFindings != null && count > 0) {
+        labels.add(count + " " + status.getLabel());
       }
     }
-    long mutedCount = findings.stream().filter(this::isMuted).count();
+    long mutedCount = groups.stream().filter(this::isMuted).count();
     if (mutedCount > 0) {
       labels.add(mutedCount + " muted");
     }
-    return Formats.formatCount(findings.size(), "finding")
+    long bugCount = groups.stream().filter(group -> !group.findings().isEmpty()).count();
+    String findingCount = Formats.formatCount(findings.size(), "finding");
+    return (bugCount == findings.size()
+            ? findingCount
+            : "about " + Formats.formatCount(bugCount, "bug") + " (" + findingCount + ")")
         + " in "
         + Formats.formatCount(totals.getCompletedCount(), "run")
         + (labels.isEmpty() ? "" : "; " + String.join(", ", labels));
@@ -124,11 +136,41 @@ public record CampaignReport(
   }
 
   public boolean isMuted(ReportedFinding finding) {
-    return campaign
-        .config()
-        .policy()
-        .isMuted(
-            finding.getId(), finding.getSignature(), LocalDate.ofInstant(time, ZoneOffset.UTC));
+    return campaign.config().policy().isMuted(finding.getId(), finding.getSignature(), getDate());
+  }
+
+  /** Returns whether {@code group} has findings, and all are muted. */
+  public boolean isMuted(ReportedGroup group) {
+    return !group.findings().isEmpty() && group.findings().stream().allMatch(this::isMuted);
+  }
+
+  public boolean hasMutedFinding() {
+    return findings.stream().anyMatch(this::isMuted);
+  }
+
+  public List<MuteMatch> listMuteMatches() {
+    return campaign.config().policy().mutes().stream()
+        .map(
+            mute ->
+                new MuteMatch(
+                    mute,
+                    mute.isActive(getDate()),
+                    findings.stream()
+                        .filter(
+                            finding -> mute.matchesFinding(finding.getId(), finding.getSignature()))
+                        .toList()))
+        .toList();
+  }
+
+  /** Returns an element for the configuration's list "muted" that matches only {@code finding}. */
+  public String formatMute(ReportedFinding finding) {
+    return "- {signature: '%s', reason: known bug, until: %s}"
+        .formatted(
+            finding.getSignature().replace("'", "''"), getDate().plusDays(SUGGESTED_MUTE_DAYS));
+  }
+
+  private LocalDate getDate() {
+    return LocalDate.ofInstant(time, ZoneOffset.UTC);
   }
 
   /** Returns the date and reason of the finding's mute, expired or not; empty if it has none. */

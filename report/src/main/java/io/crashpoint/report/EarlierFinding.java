@@ -7,19 +7,25 @@ import java.util.Map;
 /**
  * A finding of the baseline, or a saved one, after it was rerun on this build.
  *
+ * @param group the id of its group in the baseline; else {@code id}
  * @param status never {@link FindingStatus#NEW}
  * @param detail the reason for {@code status}
  * @param findingIds the findings of this build that are this one: {@code id}, or those that its own
  *     scenario shows instead
  */
 public record EarlierFinding(
-    String id, String message, FindingStatus status, String detail, List<String> findingIds) {
+    String id,
+    String group,
+    String title,
+    FindingStatus status,
+    String detail,
+    List<String> findingIds) {
   public EarlierFinding withStatus(FindingStatus otherStatus, String otherDetail) {
-    return new EarlierFinding(id, message, otherStatus, otherDetail, findingIds);
+    return new EarlierFinding(id, group, title, otherStatus, otherDetail, findingIds);
   }
 
   public EarlierFinding withFindingIds(List<String> otherIds) {
-    return new EarlierFinding(id, message, status, detail, otherIds);
+    return new EarlierFinding(id, group, title, status, detail, otherIds);
   }
 
   /**

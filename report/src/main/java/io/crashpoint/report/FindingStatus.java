@@ -1,5 +1,7 @@
 package io.crashpoint.report;
 
+import io.crashpoint.scenario.step.ValueType;
+
 /** How a finding compares with the baseline and the saved findings. */
 public enum FindingStatus {
   /** Seen now, and not before. */
@@ -12,5 +14,9 @@ public enum FindingStatus {
    */
   FIXED,
   /** Not seen now, but its scenario missed a crash point or ended early, which proves nothing. */
-  NOT_REPRODUCED
+  NOT_REPRODUCED;
+
+  public String getLabel() {
+    return ValueType.formatName(this).replace('-', ' ');
+  }
 }

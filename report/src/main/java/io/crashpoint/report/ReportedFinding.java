@@ -4,6 +4,7 @@ import io.crashpoint.model.Rule;
 import io.crashpoint.report.evidence.Evidence;
 import io.crashpoint.triage.finding.CodeLocation;
 import io.crashpoint.triage.finding.Finding;
+import io.crashpoint.triage.grouping.FindingClues;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -46,5 +47,13 @@ public record ReportedFinding(
     return logLines.isEmpty()
         ? Map.of(getId() + ".yaml", fileText)
         : Map.of(getId() + ".yaml", fileText, getId() + ".log", String.join("\n", logLines) + "\n");
+  }
+
+  public long getRunCount() {
+    return finding.group().runCount();
+  }
+
+  FindingClues getClues() {
+    return new FindingClues(finding.cause(), getRule(), suspectedLocations, getRunCount());
   }
 }

@@ -15,7 +15,9 @@ import io.crashpoint.trace.NodeSet;
 import io.crashpoint.triage.finding.CodeLocation;
 import io.crashpoint.triage.finding.Finding;
 import io.crashpoint.triage.finding.RunFinding;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** Formats summary.json and the lines of runs.ndjson. */
@@ -107,7 +109,32 @@ public final class SummaryWriter {
           .put("detail", check.detail());
     }
     ArrayNode findings = summary.putArray("findings");
-    report.findings().forEach(finding -> writeFinding(findings.addObject(), report, finding));
+    ArrayNode groups = summary.putArray("groups");
+    Map<String, String> groupIdsByFinding = new HashMap<>();
+    for (ReportedGroup group : report.listGroups()) {
+      groups
+          .addObject()
+          .put("id", group.getId())
+          .put("title", group.getTitle())
+          .put("status", ValueType.formatName(group.status()))
+          .put("muted", report.isMuted(group));
+      group.findings().forEach(finding -> groupIdsByFinding.put(finding.getId(), group.getId()));
+    }
+    for (ReportedFinding finding : report.findings()) {
+      ObjectNode object = findings.addObject();
+      writeFinding(object, report, finding);
+      object.put("group", groupIdsByFinding.get(finding.getId()));
+    }
+    ArrayNode mutes = summary.putArray("mutes");
+    for (MuteMatch match : report.listMuteMatches()) {
+      ArrayNode ids =
+          mutes
+              .addObject()
+              .put(ValueType.formatName(match.mute().key()), match.mute().value())
+              .put("expired", !match.active())
+              .putArray("findings");
+      match.findings().forEach(finding -> ids.add(finding.getId()));
+    }
     List<EarlierFinding> earlierFindings = report.earlierFindings();
     if (earlierFindings != null) {
       ArrayNode array = summary.putArray("earlier_findings");
@@ -142,6 +169,7 @@ public final class SummaryWriter {
     object
         .put("id", finding.group().id())
         .put("signature", reported.getSignature())
+        .put("title", finding.cause().title())
         .put("rule", violation.rule().getId())
         .put("severity", ValueType.formatName(violation.rule().getSeverity()))
         .put("status", ValueType.formatName(report.getStatus(reported)))

@@ -100,8 +100,18 @@ public final class LibraryCode {
             .filter(Objects::nonNull)
             .map(String::intern)
             .collect(Collectors.toUnmodifiableSet()),
-        !generated && !instructions.stream().allMatch(LibraryCode::isDataMovement),
+        !generated
+            && !instructions.stream()
+                .allMatch(
+                    instruction ->
+                        isDataMovement(instruction)
+                            || (method.name.startsWith("<") && isInitialValue(instruction))),
         (method.access & Opcodes.ACC_STATIC) != 0);
+  }
+
+  private static boolean isInitialValue(AbstractInsnNode instruction) {
+    int opcode = instruction.getOpcode();
+    return opcode <= Opcodes.LDC || opcode == Opcodes.NEW || opcode == Opcodes.DUP;
   }
 
   private static boolean isDataMovement(AbstractInsnNode instruction) {

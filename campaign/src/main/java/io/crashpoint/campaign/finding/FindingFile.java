@@ -13,15 +13,18 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A finding file of an earlier campaign, already read, so that any machine can rerun it.
  *
+ * @param group the id of its group in the baseline; else {@code id}
  * @param saved whether saved_findings lists it; otherwise it is the baseline's
  */
-public record FindingFile(String path, String id, String text, boolean saved) {
+public record FindingFile(String path, String id, String group, String text, boolean saved) {
   public CampaignConfig parseConfig() {
     return ConfigReader.parse(path, text);
   }
@@ -67,6 +70,7 @@ public record FindingFile(String path, String id, String text, boolean saved) {
             finding ->
                 readFile(
                     baseline.resolve("findings").resolve(finding.path("id").asText() + ".yaml"),
+                    finding.path("group").textValue(),
                     false))
         .toList();
   }
@@ -84,7 +88,7 @@ public record FindingFile(String path, String id, String text, boolean saved) {
               + path
               + " holds no finding file; add one, or remove the directory from saved_findings");
     }
-    return files.stream().map(file -> readFile(file, true)).toList();
+    return files.stream().map(file -> readFile(file, null, true)).toList();
   }
 
   private static List<Path> listFindingFiles(Path directory) throws IOException {
@@ -106,13 +110,14 @@ public record FindingFile(String path, String id, String text, boolean saved) {
             .anyMatch(name -> name.toString().startsWith("."));
   }
 
-  private static FindingFile readFile(Path file, boolean saved) {
+  private static FindingFile readFile(Path file, @Nullable String group, boolean saved) {
     CampaignConfig config = ConfigReader.read(file);
     String id = config.finding().get("id");
     if (id == null || !config.isSingleScenario()) {
       throw new ConfigException(
           file + ": expected a finding file, with finding.id and one scenario");
     }
-    return new FindingFile(file.toString(), id, config.text(), saved);
+    return new FindingFile(
+        file.toString(), id, Objects.requireNonNullElse(group, id), config.text(), saved);
   }
 }

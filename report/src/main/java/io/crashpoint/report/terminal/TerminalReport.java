@@ -6,6 +6,7 @@ import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.Check;
 import io.crashpoint.report.EarlierFinding;
 import io.crashpoint.report.Formats;
+import io.crashpoint.report.ReportedGroup;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.config.Strategy;
 import io.crashpoint.scenario.step.ValueType;
@@ -27,9 +28,9 @@ public final class TerminalReport {
         .forEach(
             (profile, rows) ->
                 paragraphs.add("profile " + profile + "\n" + SweepTable.formatTable(rows)));
-    report
-        .findings()
-        .forEach(finding -> paragraphs.add(ViolationText.formatFinding(report, finding)));
+    report.listGroups().stream()
+        .filter(group -> !group.findings().isEmpty())
+        .forEach(group -> paragraphs.add(ViolationText.formatGroup(report, group)));
     report.totals().getUndecidedExamples().stream()
         .limit(MAX_UNDECIDED_RUN_COUNT)
         .forEach(
@@ -99,10 +100,29 @@ public final class TerminalReport {
             + Formats.formatDecimal(report.usage().cpuSeconds())
             + " CPU seconds");
     lines.add("report        " + reportFile);
-    for (EarlierFinding earlier : report.listAbsentFindings()) {
+    for (ReportedGroup group : report.listGroups()) {
       lines.add(
           formatLine(
-              ValueType.formatName(earlier.status()), earlier.id() + ": " + earlier.detail()));
+              report.isMuted(group)
+                  ? "muted"
+                  : report.earlierFindings() == null
+                      ? "found"
+                      : ValueType.formatName(group.status()),
+              group.getTitle()));
+      for (EarlierFinding earlier : group.absentFindings()) {
+        lines.add(
+            formatLine(
+                "", earlier.id() + " is " + earlier.status().getLabel() + ": " + earlier.detail()));
+      }
+    }
+    report
+        .listMuteMatches()
+        .forEach(
+            match ->
+                lines.add(
+                    formatLine("mute", "'" + match.mute().value() + "' " + match.describeMatch())));
+    if (report.hasMutedFinding()) {
+      lines.add(formatLine("note", CampaignReport.MUTE_WARNING));
     }
     for (Check check : report.checks()) {
       // A finding matters more than the runs that --fail-fast left out.

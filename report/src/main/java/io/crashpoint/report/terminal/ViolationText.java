@@ -5,6 +5,7 @@ import io.crashpoint.model.Violation;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.Formats;
 import io.crashpoint.report.ReportedFinding;
+import io.crashpoint.report.ReportedGroup;
 import io.crashpoint.report.evidence.Evidence;
 import io.crashpoint.report.evidence.FaultEvidence;
 import io.crashpoint.report.evidence.SourceLine;
@@ -16,6 +17,7 @@ import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.CodeLocation;
 import io.crashpoint.triage.finding.FindingGroup;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,12 +43,55 @@ public final class ViolationText {
   }
 
   /** Explains the violation in {@code evidence}. */
-  public static String formatViolation(Evidence evidence, String replayCommand) {
-    return describeEvidence(evidence, text -> {}).appendField("replay", replayCommand).getText();
+  public static String formatViolation(
+      Evidence evidence, List<Cause> causes, String replayCommand) {
+    return describeEvidence(
+            evidence, text -> causes.forEach(cause -> text.appendCause(cause, List.of())))
+        .appendField("replay", replayCommand)
+        .getText();
   }
 
   /** Explains {@code reported}, with the runs that showed it. */
   public static String formatFinding(CampaignReport report, ReportedFinding reported) {
+    ViolationText result =
+        describeEvidence(
+            reported.evidence(),
+            text -> text.appendCause(reported.finding().cause(), reported.suspectedLocations()));
+    result.appendList(
+        "symptoms", List.copyOf(reported.finding().group().symptomIds()), MAX_LOSS_COUNT);
+    return result
+        .appendField("seed", reported.finding().seed())
+        .appendStatus(report, reported)
+        .getText();
+  }
+
+  /** Explains the first finding of {@code group} that is not muted, and lists the others. */
+  static String formatGroup(CampaignReport report, ReportedGroup group) {
+    StringBuilder text =
+        new StringBuilder(
+            "== "
+                + Formats.replaceControlCharacters(group.getTitle())
+                + (report.earlierFindings() == null ? "" : " (" + group.status().getLabel() + ")")
+                + "\n");
+    List<ReportedFinding> findings =
+        group.findings().stream().sorted(Comparator.comparing(report::isMuted)).toList();
+    for (int index = 0; index < findings.size(); index++) {
+      ReportedFinding finding = findings.get(index);
+      text.append(
+          index == 0 && !report.isMuted(finding)
+              ? formatFinding(report, finding)
+              : (index == 0 ? "" : "also ")
+                  + formatHeadline(finding.finding().violation())
+                  + "\n"
+                  + new ViolationText()
+                      .appendField("signature", finding.getSignature())
+                      .appendStatus(report, finding)
+                      .getText());
+    }
+    return text.toString();
+  }
+
+  private ViolationText appendStatus(CampaignReport report, ReportedFinding reported) {
     FindingGroup group = reported.finding().group();
     List<String> lines = new ArrayList<>();
     lines.add(
@@ -65,27 +110,21 @@ public final class ViolationText {
       lines.add(report.describeMute(reported));
     }
     if (!reported.finding().scenario().masks().isEmpty()) {
-      lines.add("needs a mask to replay: without it, the run ends at a muted finding");
+      lines.add("needs a mask to replay: without it, the run ends at a more frequent finding");
     }
-    ViolationText result =
-        describeEvidence(reported.evidence(), text -> text.appendCause(reported));
-    result.appendList("symptoms", List.copyOf(group.symptomIds()), MAX_LOSS_COUNT);
-    result.appendList("finding", lines, lines.size());
-    return result
-        .appendField("seed", reported.finding().seed())
-        .appendField("replay", reported.replayCommand())
-        .getText();
+    appendList("finding", lines, lines.size());
+    if (!report.isMuted(reported)) {
+      appendField("to mute", report.formatMute(reported));
+    }
+    return appendField("replay", reported.replayCommand());
   }
 
-  private void appendCause(ReportedFinding reported) {
-    Cause cause = reported.finding().cause();
+  private void appendCause(Cause cause, List<CodeLocation> suspects) {
     appendField("cause", cause.summary());
+    appendField("signature", cause.signature());
     appendList(
         "suspect",
-        reported.suspectedLocations().stream()
-            .limit(MAX_SUSPECT_COUNT)
-            .map(CodeLocation::formatFrame)
-            .toList(),
+        suspects.stream().limit(MAX_SUSPECT_COUNT).map(CodeLocation::formatFrame).toList(),
         MAX_SUSPECT_COUNT);
     if (!cause.repair().isEmpty()) {
       appendField("passes with", cause.repair());

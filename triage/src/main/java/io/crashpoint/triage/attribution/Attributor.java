@@ -15,6 +15,7 @@ import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.triage.finding.Cause;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
@@ -139,7 +140,14 @@ public final class Attributor {
     if (losslessSymptom != null) {
       return explainLossInWindow(crashIndex, crash, losslessSymptom);
     }
-    // Keeping an effect also keeps earlier ones, so the newest is dropped first.
+    // The newest effect is dropped first: keeping it also keeps earlier ones, or makes up for them,
+    // as a snapshot does for lost entries.
+    kept.sort(
+        Comparator.comparingLong(
+            effect ->
+                Optional.ofNullable(history.getOrigins().findOrigin(checkpoint, effect))
+                    .map(NodeAction::getEventIndex)
+                    .orElse(-1L)));
     for (int index = kept.size() - 1; index >= 0; index--) {
       LostEffect effect = kept.remove(index);
       if (trials.findSymptom(checkpoint, crash, kept) != null) {

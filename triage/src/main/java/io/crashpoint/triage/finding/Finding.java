@@ -36,6 +36,7 @@ public record Finding(
     SortedMap<String, String> fields = new TreeMap<>();
     fields.put("id", group.id());
     fields.put("signature", cause.signature());
+    fields.put("title", cause.title());
     fields.put("rule", violation.rule().getId());
     fields.put("message", violation.message());
     fields.put("seed", seed);

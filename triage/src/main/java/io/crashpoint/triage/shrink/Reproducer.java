@@ -256,6 +256,11 @@ final class Reproducer {
         run.getStepIndex());
   }
 
+  /** Leaves a tenth of the budget for the last edits, which decide what faults a report names. */
+  void renewBudget() {
+    work = Math.min(work, WORK_BUDGET - WORK_BUDGET / 10);
+  }
+
   boolean hasBudget() {
     return work <= WORK_BUDGET;
   }

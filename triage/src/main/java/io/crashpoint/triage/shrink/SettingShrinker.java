@@ -25,6 +25,13 @@ final class SettingShrinker {
     trySettings(List.of(Setting.SNAPSHOT_BYTES, Setting.SNAPSHOT_CHUNK_BYTES), List.of());
   }
 
+  void simplifyDiskModel() {
+    DiskModel model = state.getScenario().settings().getDiskModel();
+    if (model != DiskModel.PROCESS && model != Settings.SIMPLEST.getDiskModel()) {
+      trySettings(List.of(Setting.DISK_MODEL), List.of());
+    }
+  }
+
   /** Removes all thread switches, or else groups of those with equal {@code idFunction}. */
   void removeSwitches(Function<ThreadSwitch, Integer> idFunction) {
     Supplier<List<Integer>> ids =

@@ -119,6 +119,8 @@ public final class Shrinker {
         shrinkGreedily();
       }
     }
+    reproducer.renewBudget();
+    settingShrinker.simplifyDiskModel();
     faultShrinker.simplifyFaults();
     settingShrinker.removeSwitches(ThreadSwitch::id);
     return state.getBest();

@@ -1,0 +1,78 @@
+package io.crashpoint.report;
+
+import io.crashpoint.model.Severity;
+import io.crashpoint.triage.grouping.Grouper;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/**
+ * The findings that probably have one bug. At least one of the lists has an element.
+ *
+ * @param findings those of this campaign, the most frequent first
+ * @param absentFindings the earlier ones that this campaign does not show
+ */
+public record ReportedGroup(
+    FindingStatus status, List<ReportedFinding> findings, List<EarlierFinding> absentFindings) {
+  /**
+   * Returns the groups of {@code report}: those with findings, most severe first, and then the
+   * others.
+   */
+  static List<ReportedGroup> listGroups(CampaignReport report) {
+    Map<String, List<EarlierFinding>> absentByGroup =
+        report.listAbsentFindings().stream()
+            .collect(
+                Collectors.groupingBy(
+                    EarlierFinding::group, LinkedHashMap::new, Collectors.toList()));
+    List<ReportedGroup> groups = new ArrayList<>();
+    for (List<ReportedFinding> findings :
+        Grouper.groupFindings(report.findings(), ReportedFinding::getClues)) {
+      List<EarlierFinding> earlier =
+          findings.stream().flatMap(finding -> report.findEarlier(finding).stream()).toList();
+      List<EarlierFinding> absent = new ArrayList<>();
+      earlier.forEach(
+          finding ->
+              absent.addAll(
+                  Objects.requireNonNullElse(absentByGroup.remove(finding.group()), List.of())));
+      groups.add(
+          new ReportedGroup(
+              earlier.isEmpty() ? FindingStatus.NEW : FindingStatus.ONGOING, findings, absent));
+    }
+    groups.sort(Comparator.comparing(ReportedGroup::getSeverity));
+    absentByGroup
+        .values()
+        .forEach(
+            absent ->
+                groups.add(
+                    new ReportedGroup(
+                        Collections.min(absent.stream().map(EarlierFinding::status).toList()),
+                        List.of(),
+                        absent)));
+    return groups;
+  }
+
+  /** Returns the id of the first finding. */
+  public String getId() {
+    return findings.isEmpty() ? absentFindings.get(0).group() : findings.get(0).getId();
+  }
+
+  public String getTitle() {
+    return findings.isEmpty()
+        ? absentFindings.stream()
+            .filter(earlier -> earlier.id().equals(getId()))
+            .findFirst()
+            .orElse(absentFindings.get(0))
+            .title()
+        : findings.get(0).finding().cause().title();
+  }
+
+  /** Returns the highest severity of {@code findings}, which must not be empty. */
+  public Severity getSeverity() {
+    return Collections.min(findings.stream().map(ReportedFinding::getRule).toList()).getSeverity();
+  }
+}
