@@ -57,7 +57,7 @@ final class Schema {
             failure_count INTEGER NOT NULL DEFAULT 0, stopping BOOLEAN NOT NULL DEFAULT FALSE,
             failure TEXT NOT NULL DEFAULT '', last_step TEXT NOT NULL DEFAULT '', input BYTEA NOT NULL,
             PRIMARY KEY (campaign_id, id));
-          CREATE INDEX open_task_by_worker ON open_task (worker_id, campaign_id, id);
+          CREATE INDEX open_task_by_worker ON open_task (worker_id);
           CREATE TABLE finished_task (
             campaign_id TEXT, id BIGINT, state TEXT NOT NULL, worker_id TEXT NOT NULL, digest BIGINT NOT NULL,
             stopped BOOLEAN NOT NULL, input BYTEA NOT NULL, summary BYTEA NOT NULL, attachment BYTEA NOT NULL,

@@ -155,7 +155,9 @@ public final class Coordinator implements AutoCloseable {
   }
 
   private ServerConnector createConnector(Server jetty, HttpConfiguration httpConfiguration) {
-    SslContextFactory.Server tls = null;
+    // The cache would take 100 kB for the connection of each worker.
+httpConfiguration.setHeaderCacheSize(0);
+SslContextFactory.Server tls = null;
     if (settings.tls() != null) {
       tls = new SslContextFactory.Server();
       tls.setSslContext(settings.tls());

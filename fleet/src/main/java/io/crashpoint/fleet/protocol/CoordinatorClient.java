@@ -1,5 +1,6 @@
 package io.crashpoint.fleet.protocol;
 
+import java.util.concurrent.Future;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.ledger.ArtifactTable;
 import io.crashpoint.ledger.CampaignStatus;

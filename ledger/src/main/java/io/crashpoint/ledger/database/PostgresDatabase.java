@@ -28,7 +28,7 @@ final class PostgresDatabase implements Database {
    * plan would keep scanning the table, and a sort would read all rows for each page of them.
    */
   private static final String PLANNER_SETTINGS =
-      "SET plan_cache_mode = force_custom_plan; SET enable_sort = off; SET jit = off; ";
+      "SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_sort = off; SET jit = off; ";
 
   /** Runs on every new connection, so that it also covers the primary after a failover. */
   private static final String DURABILITY_CHECK =
