@@ -156,8 +156,8 @@ public final class Coordinator implements AutoCloseable {
 
   private ServerConnector createConnector(Server jetty, HttpConfiguration httpConfiguration) {
     // The cache would take 100 kB for the connection of each worker.
-httpConfiguration.setHeaderCacheSize(0);
-SslContextFactory.Server tls = null;
+    httpConfiguration.setHeaderCacheSize(0);
+    SslContextFactory.Server tls = null;
     if (settings.tls() != null) {
       tls = new SslContextFactory.Server();
       tls.setSslContext(settings.tls());

@@ -1,6 +1,5 @@
 package io.crashpoint.fleet.protocol;
 
-import java.util.concurrent.Future;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.ledger.ArtifactTable;
 import io.crashpoint.ledger.CampaignStatus;
@@ -27,6 +26,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -55,7 +55,6 @@ public final class CoordinatorClient {
   private final HttpClient httpClient;
   private final AtomicInteger urlIndex;
   private final Set<URI> refusingUrls;
-  private final Map<CompletableFuture<?>, URI> pendingRequests = new ConcurrentHashMap<>();
 
   /**
    * Creates a client that starts at a random one of {@code urls}.
@@ -247,6 +246,7 @@ public final class CoordinatorClient {
         HttpRequest.newBuilder(url.resolve("/v1/" + path))
             .header("Authorization", token.formatHeader())
             .header(CheckerId.HEADER, checkerId)
+            .timeout(method.equals("GET") ? READ_TIMEOUT : timeout)
             .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
             .build();
     // HttpRequest.timeout ends with the headers, and would miss a coordinator that stops in the
@@ -255,19 +255,10 @@ public final class CoordinatorClient {
         httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
     HttpResponse<byte[]> response;
     try {
-      pendingRequests.put(future, url);
+
       response = future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException | CancellationException exception) {
-      // A transfer from a coordinator that has lost power would otherwise wait for its own, longer
-      // timeout.
-      if (urls.size() > 1 && exception instanceof TimeoutException) {
-        pendingRequests.forEach(
-            (other, otherUrl) -> {
-              if (otherUrl.equals(url)) {
-                other.cancel(true);
-              }
-            });
-      }
+
       urlIndex.compareAndSet(index, index + 1);
       throw new IOException(
           "coordinator "
@@ -276,7 +267,7 @@ public final class CoordinatorClient {
               + Objects.requireNonNullElse(exception.getCause(), exception),
           exception);
     } finally {
-      pendingRequests.remove(future);
+
       future.cancel(true);
     }
     int status = response.statusCode();

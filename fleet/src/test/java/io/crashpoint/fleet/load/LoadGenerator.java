@@ -1,43 +1,43 @@
 package io.crashpoint.fleet.load;
 
-import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.fleet.client.FleetHost;
 import io.crashpoint.fleet.protocol.Acknowledgement;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-import io.crashpoint.task.CampaignOutcome;
-import io.crashpoint.task.CampaignProgress;
 import io.crashpoint.fleet.protocol.CheckerId;
+import io.crashpoint.fleet.protocol.CoordinatorClient;
+import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.ledger.Codec;
-import java.util.concurrent.CompletableFuture;
 import io.crashpoint.ledger.Completion;
 import io.crashpoint.ledger.CompletionOutcome;
-import io.crashpoint.fleet.protocol.CoordinatorClient;
-import java.time.Duration;
 import io.crashpoint.ledger.Exchange;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import io.crashpoint.fleet.client.FleetHost;
-import java.util.concurrent.Future;
+import io.crashpoint.ledger.Lease;
+import io.crashpoint.ledger.TaskKey;
+import io.crashpoint.task.CampaignOutcome;
+import io.crashpoint.task.CampaignProgress;
+import io.crashpoint.task.MergeInput;
+import io.crashpoint.task.MergeResult;
+import io.crashpoint.task.Submission;
+import io.crashpoint.task.TaskResult;
+import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.io.IOException;
-import io.crashpoint.ledger.Lease;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import io.crashpoint.task.MergeInput;
-import io.crashpoint.task.MergeResult;
-import java.nio.file.Path;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.stream.Stream;
-import io.crashpoint.task.Submission;
-import io.crashpoint.ledger.TaskKey;
-import io.crashpoint.task.TaskResult;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.TreeMap;
-import java.net.URI;
-import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * Submits a campaign, and plays its workers: they speak the real protocol, but sleep instead of
@@ -54,7 +54,8 @@ public final class LoadGenerator {
 
   private final String checkerId = CheckerId.computeId();
   private final AccessToken token = AccessToken.findInEnvironment();
-  private final HttpClient httpClient = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(Runnable::run).build();
+  private final HttpClient httpClient =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(Runnable::run).build();
   private final ScheduledExecutorService eventLoop = Executors.newSingleThreadScheduledExecutor();
   private final ExecutorService mergeThread = Executors.newSingleThreadExecutor();
   private final List<URI> urls;
@@ -71,16 +72,33 @@ public final class LoadGenerator {
     client = new CoordinatorClient(urls, token, null, checkerId);
   }
 
-  /** The arguments are URLS WORKER_COUNT TASK_MILLIS TASK_COUNT LOG. Prints the campaign's id, and the number of merged outcomes. */
+  /**
+   * The arguments are URLS WORKER_COUNT TASK_MILLIS TASK_COUNT LOG. Prints the campaign's id, and
+   * the number of merged outcomes.
+   */
   public static void main(String[] arguments) throws Exception {
-    LoadGenerator generator = new LoadGenerator(Arrays.stream(arguments[0].split(",")).map(URI::create).toList(),
-        Long.parseLong(arguments[2]), Long.parseLong(arguments[3]), Path.of(arguments[4]));
+    LoadGenerator generator =
+        new LoadGenerator(
+            Arrays.stream(arguments[0].split(",")).map(URI::create).toList(),
+            Long.parseLong(arguments[2]),
+            Long.parseLong(arguments[3]),
+            Path.of(arguments[4]));
     FleetHost host = new FleetHost(generator.client, Duration.ofMinutes(2), System.err::println);
     for (int index = 0; index < Integer.parseInt(arguments[1]); index++) {
       generator.eventLoop.execute(generator.new LoadWorker(index)::sendRequest);
       Thread.sleep(2);
     }
-    String id = host.submitCampaign(new Submission("load", new byte[0], List.of(), Map.of(), 0, null, 1, generator.createMerge(0, false)));
+    String id =
+        host.submitCampaign(
+            new Submission(
+                "load",
+                new byte[0],
+                List.of(),
+                Map.of(),
+                0,
+                null,
+                1,
+                generator.createMerge(0, false)));
     System.out.println(id);
     System.out.println(host.followCampaign(id, progress -> {}).headline());
     // The last responses are still on their way to the log.
@@ -95,18 +113,31 @@ public final class LoadGenerator {
   }
 
   private MergeResult createMerge(long outcomeCount, boolean drained) {
-    return new MergeResult(ByteBuffer.wrap(createBytes(STATE_BYTES)).putLong(outcomeCount).array(), List.of(), createBytes(100), outcomeCount >= maxTaskCount,
+    return new MergeResult(
+        ByteBuffer.wrap(createBytes(STATE_BYTES)).putLong(outcomeCount).array(),
+        List.of(),
+        createBytes(100),
+        outcomeCount >= maxTaskCount,
         new CampaignProgress(outcomeCount, maxTaskCount, 0, outcomeCount / 2, 0, 0, List.of()),
-        drained ? new CampaignOutcome("violation", "merged outcomes: " + outcomeCount, List.of(), new TreeMap<>()) : null);
+        drained
+            ? new CampaignOutcome(
+                "violation", "merged outcomes: " + outcomeCount, List.of(), new TreeMap<>())
+            : null);
   }
 
   private Completion runMerge(Lease lease) {
     try {
-      MergeInput input = Codec.decodeValue(CoordinatorClient.retryRequest(Duration.ofMinutes(2), () -> client.fetchMergeInput(lease.getKey())), MergeInput.class);
+      MergeInput input =
+          Codec.decodeValue(
+              CoordinatorClient.retryRequest(
+                  Duration.ofMinutes(2), () -> client.fetchMergeInput(lease.getKey())),
+              MergeInput.class);
       long previousCount = ByteBuffer.wrap(input.state()).getLong();
       long outcomeCount = previousCount + input.outcomes().size();
       if (outcomeCount / TASKS_PER_SNAPSHOT > previousCount / TASKS_PER_SNAPSHOT) {
-        CoordinatorClient.retryRequest(Duration.ofMinutes(2), () -> client.uploadArtifact(lease.campaignId(), createBytes(SNAPSHOT_BYTES)));
+        CoordinatorClient.retryRequest(
+            Duration.ofMinutes(2),
+            () -> client.uploadArtifact(lease.campaignId(), createBytes(SNAPSHOT_BYTES)));
       }
       return new Completion(lease, null, createMerge(outcomeCount, input.drained()), null);
     } catch (IOException | InterruptedException | RuntimeException exception) {
@@ -136,21 +167,38 @@ public final class LoadGenerator {
       }
       sending = true;
       nextRequest.cancel(false);
-      Exchange.Request request = new Exchange.Request(id, ++sequence, Stream.ofNullable(completion).toList(),
-          lease == null ? List.of() : List.of(new Exchange.HeldTask(lease, "")), lease == null ? 1 : 0, lease == null ? 2_000 : 0, Map.of(), false);
-      httpClient.sendAsync(HttpRequest.newBuilder(urls.get(urlIndex % urls.size()).resolve("/v1/work/exchange")).timeout(Duration.ofSeconds(5))
-                  .header("Authorization", token.formatHeader()).header(CheckerId.HEADER, checkerId)
-                  .POST(HttpRequest.BodyPublishers.ofByteArray(Codec.encodeValue(request))).build(), HttpResponse.BodyHandlers.ofByteArray())
-          .whenCompleteAsync((response, failure) -> {
-            sending = false;
-            if (failure == null && response.statusCode() == 200) {
-              applyResponse(Codec.decodeValue(response.body(), Exchange.Response.class));
-            } else {
-              System.err.println(System.currentTimeMillis() + " " + (failure == null ? response : failure));
-              urlIndex++;
-              scheduleRequest(ThreadLocalRandom.current().nextInt(50, 500));
-            }
-          }, eventLoop);
+      Exchange.Request request =
+          new Exchange.Request(
+              id,
+              ++sequence,
+              Stream.ofNullable(completion).toList(),
+              lease == null ? List.of() : List.of(new Exchange.HeldTask(lease, "")),
+              lease == null ? 1 : 0,
+              lease == null ? 2_000 : 0,
+              Map.of(),
+              false);
+      httpClient
+          .sendAsync(
+              HttpRequest.newBuilder(urls.get(urlIndex % urls.size()).resolve("/v1/work/exchange"))
+                  .timeout(Duration.ofSeconds(5))
+                  .header("Authorization", token.formatHeader())
+                  .header(CheckerId.HEADER, checkerId)
+                  .POST(HttpRequest.BodyPublishers.ofByteArray(Codec.encodeValue(request)))
+                  .build(),
+              HttpResponse.BodyHandlers.ofByteArray())
+          .whenCompleteAsync(
+              (response, failure) -> {
+                sending = false;
+                if (failure == null && response.statusCode() == 200) {
+                  applyResponse(Codec.decodeValue(response.body(), Exchange.Response.class));
+                } else {
+                  System.err.println(
+                      System.currentTimeMillis() + " " + (failure == null ? response : failure));
+                  urlIndex++;
+                  scheduleRequest(ThreadLocalRandom.current().nextInt(50, 500));
+                }
+              },
+              eventLoop);
     }
 
     private void scheduleRequest(long delayMillis) {
@@ -162,7 +210,17 @@ public final class LoadGenerator {
         TaskKey key = completion.lease().getKey();
         completion = null;
         try {
-          new Acknowledgement(Acknowledgement.FORMAT_VERSION, key.campaignId(), key.taskId(), key.taskId(), outcome, startedAtMillis, elapsedMillis, 0, System.currentTimeMillis()).appendLine(log);
+          new Acknowledgement(
+                  Acknowledgement.FORMAT_VERSION,
+                  key.campaignId(),
+                  key.taskId(),
+                  key.taskId(),
+                  outcome,
+                  startedAtMillis,
+                  elapsedMillis,
+                  0,
+                  System.currentTimeMillis())
+              .appendLine(log);
         } catch (IOException exception) {
           exception.printStackTrace();
           System.exit(3);
@@ -176,11 +234,20 @@ public final class LoadGenerator {
       lease = started;
       startedAtMillis = System.currentTimeMillis();
       if (started.getKey().isMerge()) {
-        CompletableFuture.supplyAsync(() -> runMerge(started), mergeThread).thenAcceptAsync(this::finishTask, eventLoop);
+        CompletableFuture.supplyAsync(() -> runMerge(started), mergeThread)
+            .thenAcceptAsync(this::finishTask, eventLoop);
       } else {
         long taskId = started.task().id();
-        TaskResult result = new TaskResult(createBytes(taskId % 2 == 0 ? PASSING_SUMMARY_BYTES : VIOLATING_SUMMARY_BYTES), new byte[0], taskId, false);
-        eventLoop.schedule(() -> finishTask(new Completion(started, result, null, null)), taskMillis / 2 + ThreadLocalRandom.current().nextLong(taskMillis + 1), TimeUnit.MILLISECONDS);
+        TaskResult result =
+            new TaskResult(
+                createBytes(taskId % 2 == 0 ? PASSING_SUMMARY_BYTES : VIOLATING_SUMMARY_BYTES),
+                new byte[0],
+                taskId,
+                false);
+        eventLoop.schedule(
+            () -> finishTask(new Completion(started, result, null, null)),
+            taskMillis / 2 + ThreadLocalRandom.current().nextLong(taskMillis + 1),
+            TimeUnit.MILLISECONDS);
       }
     }
 
