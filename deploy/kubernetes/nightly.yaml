@@ -13,7 +13,8 @@ spec:
         rules:
           - action: Ignore
             onPodConditions: [{type: DisruptionTarget}]
-      activeDeadlineSeconds: 28800
+      # Six hours of search, and time in the queue, which the limit does not count.
+      activeDeadlineSeconds: 43200
       template:
         spec:
           restartPolicy: Never
@@ -34,6 +35,7 @@ spec:
                 - |
                   night=$(date -u +%Y%m%d)
                   baseline=$(find . -maxdepth 2 -name summary.json ! -path "./$night/*" | sort | tail -n 1)
+                  find . -maxdepth 1 -regex './[0-9]+' ! -path "${baseline%/*}" | sort | head -n -12 | xargs -r rm -r
                   exec crashpoint check /opt/crashpoint/examples/nightly.yaml --seed "$night" --output "$night" --time-limit 6h \
                     ${baseline:+--baseline "${baseline%/*}"} --coordinator https://crashpoint-coordinator:7420
               env:
@@ -42,8 +44,8 @@ spec:
                   valueFrom:
                     secretKeyRef: {name: crashpoint-coordinator, key: submitter.token}
               resources:
-                requests: {cpu: 4, memory: 16Gi}
-                limits: {cpu: 8, memory: 16Gi}
+                requests: {cpu: 1, memory: 4Gi}
+                limits: {cpu: 2, memory: 4Gi}
               securityContext:
                 allowPrivilegeEscalation: false
                 readOnlyRootFilesystem: true

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class Dispatcher implements AutoCloseable {
   private static final int MAX_CYCLE_REQUEST_COUNT = 2_000;
-  private static final int MAX_CYCLE_COMPLETION_COUNT = 1_000;
+  private static final int MAX_CYCLE_COMPLETION_COUNT = 500;
   private static final long MAX_WAIT_MILLIS = 3_000;
 
   /**
