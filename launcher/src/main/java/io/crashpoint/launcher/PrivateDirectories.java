@@ -5,6 +5,8 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
+import java.util.stream.Stream;
 
 /** Creates directories whose files only their owner can reach. */
 public final class PrivateDirectories {
@@ -25,6 +27,18 @@ public final class PrivateDirectories {
               System.Logger.Level.WARNING,
               "cannot restrict a directory to its owner: {0}",
               exception.getMessage());
+    }
+    return directory;
+  }
+
+  /**
+   * Like {@link #createDirectory}, and deletes all that {@code directory} holds. Follows no link.
+   */
+  public static Path createEmptyDirectory(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(createDirectory(directory))) {
+      for (Path path : paths.skip(1).sorted(Comparator.reverseOrder()).toList()) {
+        Files.deleteIfExists(path);
+      }
     }
     return directory;
   }

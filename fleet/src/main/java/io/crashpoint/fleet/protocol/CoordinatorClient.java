@@ -19,11 +19,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -251,7 +249,7 @@ public final class CoordinatorClient {
             .build();
     // HttpRequest.timeout ends with the headers, and would miss a coordinator that stops in the
     // body.
-    CompletableFuture<HttpResponse<byte[]>> future =
+    Future<HttpResponse<byte[]>> future =
         httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
     HttpResponse<byte[]> response;
     try {

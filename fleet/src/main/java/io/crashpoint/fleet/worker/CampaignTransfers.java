@@ -3,6 +3,7 @@ package io.crashpoint.fleet.worker;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
+import io.crashpoint.launcher.PrivateDirectories;
 import io.crashpoint.ledger.TaskKey;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -13,7 +14,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Answers the executor's calls from a coordinator, and caches artifacts while their campaigns are
@@ -38,12 +38,7 @@ final class CampaignTransfers {
   /** Deletes what an earlier process has left in {@code directory}. */
   CampaignTransfers(CoordinatorClient client, Path directory) throws IOException {
     this.client = client;
-    this.directory = Files.createDirectories(directory).toAbsolutePath();
-    try (Stream<Path> files = Files.list(directory)) {
-      for (Path file : files.toList()) {
-        Files.delete(file);
-      }
-    }
+    this.directory = PrivateDirectories.createEmptyDirectory(directory).toAbsolutePath();
   }
 
   byte[] answerCall(ExecutorMessage.Call call) throws IOException, InterruptedException {

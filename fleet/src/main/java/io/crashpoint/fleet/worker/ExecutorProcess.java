@@ -1,12 +1,14 @@
 package io.crashpoint.fleet.worker;
 
 import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.launcher.PrivateDirectories;
 import io.crashpoint.launcher.ProcessSupervisor;
 import io.crashpoint.ledger.TaskKey;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +38,9 @@ final class ExecutorProcess implements AutoCloseable {
 
   private boolean ended;
 
-  ExecutorProcess(List<String> jvmOptions, CampaignTransfers transfers) throws IOException {
+  /** Empties {@code temporaryDirectory}, in which a killed predecessor has left its files. */
+  ExecutorProcess(List<String> jvmOptions, CampaignTransfers transfers, Path temporaryDirectory)
+      throws IOException {
     this.transfers = transfers;
     // Standard output carries the messages, so the JVM's own output goes to standard error.
     List<String> options =
@@ -47,6 +51,9 @@ final class ExecutorProcess implements AutoCloseable {
                 "-XX:+DisplayVMOutputToStderr",
                 "-Xlog:disable",
                 "-Xlog:all=warning:stderr"));
+    options.add(
+        "-Djava.io.tmpdir="
+            + PrivateDirectories.createEmptyDirectory(temporaryDirectory).toAbsolutePath());
     options.addAll(jvmOptions);
     ProcessBuilder builder =
         new ProcessBuilder(

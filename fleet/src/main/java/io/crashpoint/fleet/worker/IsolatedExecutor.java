@@ -3,6 +3,7 @@ package io.crashpoint.fleet.worker;
 import io.crashpoint.ledger.Completion;
 import io.crashpoint.ledger.Lease;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,7 @@ final class IsolatedExecutor implements AutoCloseable {
 
   private final WorkerSettings settings;
   private final CampaignTransfers transfers;
+  private final Path temporaryDirectory;
   private final long heapBytes;
 
   /** Fair, so that small tasks do not starve one that needs the whole heap. */
@@ -34,11 +36,12 @@ final class IsolatedExecutor implements AutoCloseable {
   private int closedCampaignCount;
   private boolean closed;
 
-  IsolatedExecutor(WorkerSettings settings, CampaignTransfers transfers)
+  IsolatedExecutor(WorkerSettings settings, CampaignTransfers transfers, Path temporaryDirectory)
       throws IOException, InterruptedException {
     this.settings = settings;
     this.transfers = transfers;
-    process = new ExecutorProcess(settings.jvmOptions(), transfers);
+    this.temporaryDirectory = temporaryDirectory;
+    process = new ExecutorProcess(settings.jvmOptions(), transfers, temporaryDirectory);
     heapBytes = process.awaitHeapBytes(START_TIMEOUT);
   }
 
@@ -90,7 +93,7 @@ final class IsolatedExecutor implements AutoCloseable {
       throw new InterruptedException("the worker is stopping");
     }
     if (!process.isAlive()) {
-      process = new ExecutorProcess(settings.jvmOptions(), transfers);
+      process = new ExecutorProcess(settings.jvmOptions(), transfers, temporaryDirectory);
       closedCampaignCount = 0;
     }
     return process;

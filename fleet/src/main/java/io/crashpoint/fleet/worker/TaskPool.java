@@ -75,7 +75,7 @@ final class TaskPool implements AutoCloseable {
     List<Completion> completions =
         spool.listTasks().stream().map(ExecutedTask::completion).toList();
     // After a failure, one completion finds out as well as many whether the ledger is back.
-int sentCount = Math.min(connected ? Integer.MAX_VALUE : 1, spool.countSendableTasks());
+    int sentCount = Math.min(connected ? Integer.MAX_VALUE : 1, spool.countSendableTasks());
     List<Exchange.HeldTask> heldTasks =
         Stream.concat(
                 tasks.values().stream().map(RunningTask::describeTask),

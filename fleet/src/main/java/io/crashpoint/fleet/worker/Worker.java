@@ -67,7 +67,9 @@ public final class Worker {
     Spool spool = new Spool(directory.resolve("spool").resolve(client.getCheckerId()));
     try (IsolatedExecutor executor =
             new IsolatedExecutor(
-                settings, new CampaignTransfers(client, directory.resolve("artifacts")));
+                settings,
+                new CampaignTransfers(client, directory.resolve("artifacts")),
+                directory.resolve("tmp"));
         TaskPool pool = new TaskPool(executor, spool, this::logAcknowledgement, stopRequested)) {
       boolean contacted = false;
       while (!stopRequested.getAsBoolean()) {
