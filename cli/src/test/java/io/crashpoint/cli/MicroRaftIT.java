@@ -120,7 +120,13 @@ class MicroRaftIT {
         Main.createCommandLine()
             .setOut(new PrintWriter(output))
             .execute("verify-target", "--target", target, "--runs", "4");
-    assertThat(output.toString().lines()).hasSize(11).allMatch(line -> line.startsWith("passed"));
+    assertThat(output.toString().lines().filter(line -> !line.startsWith("unused")))
+        .hasSize(12)
+        .allMatch(line -> line.startsWith("passed"));
+    assertThat(output.toString())
+        .containsPattern("unused +capabilities: .*IO_ERROR_HANDLING")
+        .contains("getPayloadCodec")
+        .doesNotContain("LINEARIZABLE_READS");
     assertThat(status).isEqualTo(ExitStatus.PASS);
   }
 

@@ -1,7 +1,10 @@
 package io.crashpoint.target;
 
 import io.crashpoint.trace.StateDigest;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,17 @@ public final class SnapshotSink {
       damaged = !padding.consumeAndCompare(source);
     }
     source.position(source.limit());
+  }
+
+  /** Consumes all of {@code file}, which may be larger than the heap. */
+  public void readFile(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      ByteBuffer buffer =
+          ByteBuffer.allocate((int) Math.min(SnapshotSource.BUFFER_BYTES, channel.size() + 1));
+      while (channel.read(buffer.clear()) >= 0) {
+        writeBytes(buffer.flip());
+      }
+    }
   }
 
   /** Grows with the bytes that arrive, since a damaged header may state any size. */

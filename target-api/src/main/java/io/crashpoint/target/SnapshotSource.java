@@ -1,12 +1,16 @@
 package io.crashpoint.target;
 
 import io.crashpoint.trace.StateDigest;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Streams the bytes of one captured state. */
 public final class SnapshotSource {
+  static final int BUFFER_BYTES = 1 << 18;
+
   private final byte[] header;
   private long totalBytes;
   private final SnapshotPadding padding;
@@ -56,5 +60,15 @@ public final class SnapshotSource {
     padding.copyTo(destination, byteCount - headerByteCount);
     offset += byteCount;
     return byteCount;
+  }
+
+  /** Writes the next {@code maxBytes} to {@code output}, or fewer at the end. It stays open. */
+  public void writeTo(OutputStream output, long maxBytes) throws IOException {
+    long endOffset = offset + Math.min(maxBytes, totalBytes - offset);
+    byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, endOffset - offset)];
+    while (offset < endOffset) {
+      int length = (int) Math.min(buffer.length, endOffset - offset);
+      output.write(buffer, 0, readBytes(ByteBuffer.wrap(buffer, 0, length)));
+    }
   }
 }

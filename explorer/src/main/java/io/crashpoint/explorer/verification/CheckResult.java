@@ -17,6 +17,8 @@ public record CheckResult(String name, Status status, String detail) {
     UNCOVERED,
     /** The target's profile turns some rules off. */
     OFF,
+    /** The adapter does not declare something optional, so no campaign uses it. */
+    UNUSED,
     FAILED
   }
 

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -85,10 +86,31 @@ public final class TargetVerifier {
     }
     ConformanceCheck.listFeatureChecks(target.getTarget().getCapabilities(), getClaimLevel())
         .forEach(this::runConformanceCheck);
-    runCheck("recovery from the disk alone", this::findProbeProblem);
+    if (runCheck("recovery from the disk alone", this::findProbeProblem)) {
+      runCheck("setting choices", this::findSettingProblem);
+    }
     runCheck("determinism", () -> findNondeterminism(runCount));
     RuleCoverage.describeDisabledRules(target.getTarget().getProtocolProfile())
         .forEach(reason -> results.add(new CheckResult("rules", CheckResult.Status.OFF, reason)));
+    Scenario defaults = parseScenario(RECOVERY_SCRIPT);
+    results.addAll(
+        UnusedDeclarations.listUnused(
+            target.getTarget(), defaults.settings().createNodeSettings(defaults.library())));
+  }
+
+  /** Runs each choice other than the default alone, so that a wrong one shows by name. */
+  private @Nullable String findSettingProblem() {
+    for (Map.Entry<String, List<String>> setting :
+        target.getTarget().getSettingChoices().entrySet()) {
+      for (String value : setting.getValue().stream().distinct().skip(1).toList()) {
+        String choice = "'%s': '%s'".formatted(setting.getKey(), value.replace("'", "''"));
+        String problem = recordScript("library: {" + choice + "}\n" + RECOVERY_SCRIPT).getProblem();
+        if (problem != null) {
+          return "with " + choice + ", " + problem;
+        }
+      }
+    }
+    return null;
   }
 
   private ClaimLevel getClaimLevel() {

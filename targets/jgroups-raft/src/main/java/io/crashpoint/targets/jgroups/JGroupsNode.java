@@ -20,15 +20,23 @@ import org.jgroups.protocols.UNICAST3;
 import org.jgroups.protocols.pbcast.GMS;
 import org.jgroups.protocols.pbcast.NAKACK2;
 import org.jgroups.protocols.pbcast.STABLE;
-import org.jgroups.protocols.raft.ELECTION;
 import org.jgroups.protocols.raft.NO_DUPES;
+import org.jgroups.protocols.raft.RAFT;
+import org.jgroups.protocols.raft.REDIRECT;
+import org.jgroups.raft.Settable;
 import org.jgroups.stack.Protocol;
 import org.jgroups.stack.ProtocolStack;
+import org.jgroups.util.Util;
 
 /** One incarnation of a member: a channel whose timeouts follow the run's election timeout. */
 final class JGroupsNode implements TargetNode {
   private final SimulatedTransport transport;
   private final ObservedRaft raft;
+  private final REDIRECT redirect = new REDIRECT();
+
+  /** Receives writes. Only {@link #redirect} forwards them to the leader. */
+  private final Settable entryPoint;
+
   private final JChannel channel = new EmptyChannel();
 
   /** Joining and leaving block until messages arrive, so neither runs on the protocol executor. */
@@ -40,6 +48,7 @@ final class JGroupsNode implements TargetNode {
   JGroupsNode(NodeEnvironment environment) {
     raft = new ObservedRaft(environment);
     transport = new SimulatedTransport(environment, raft);
+    entryPoint = environment.getSettings().isLibraryEnabled("redirect") ? redirect : raft;
     operator.execute(
         () -> {
           try {
@@ -52,6 +61,12 @@ final class JGroupsNode implements TargetNode {
 
   private void connectChannel(NodeEnvironment environment) throws Exception {
     long timeoutMillis = environment.getSettings().electionTimeoutMillis();
+    String electionName = environment.getSettings().getLibrarySetting("election_protocol");
+    Protocol election =
+        Class.forName(RAFT.class.getPackageName() + "." + electionName)
+            .asSubclass(Protocol.class)
+            .getConstructor()
+            .newInstance();
     ProtocolStack stack = channel.getProtocolStack();
     for (Protocol protocol :
         List.<Protocol>of(
@@ -71,13 +86,14 @@ final class JGroupsNode implements TargetNode {
                 .setJoinTimeout(timeoutMillis)
                 .setMergeTimeout(3 * timeoutMillis)
                 .setViewAckCollectionTimeout(timeoutMillis),
-            new ELECTION().setValue("vote_timeout", timeoutMillis),
-            raft)) {
+            election.setValue("vote_timeout", timeoutMillis),
+            raft,
+            redirect)) {
       stack.addProtocol(protocol.setProtocolStack(stack));
     }
     // ProtocolStack.init also searches all protocols for socket addresses, a quarter of a start's
     // time.
-    stack.setDownProtocol(raft);
+    stack.setDownProtocol(redirect);
     stack.initProtocolStack(null);
     transport.getDiagnosticsHandler().setEnabled(false);
     try {
@@ -98,8 +114,16 @@ final class JGroupsNode implements TargetNode {
   @Override
   public void proposeCommand(byte[] command, OperationCallback callback) {
     callback.reportOutcome(
-        callLibrary(() -> raft.setAsync(command, 0, command.length))
+        callLibrary(() -> entryPoint.setAsync(command, 0, command.length))
             .thenApply(index -> ByteBuffer.wrap(index).getLong()));
+  }
+
+  /** A redirected read would be answered from the state of another node. */
+  @Override
+  public void requestRead(OperationCallback callback) {
+    byte[] command = Util.stringToBytes(ObservedRaft.READ_COMMAND);
+    callback.reportOutcome(
+        callLibrary(() -> raft.getAsync(command, 0, command.length)).thenApply(reply -> 0L));
   }
 
   /** The library queues changes, so the next is requested only when the last has ended. */
@@ -135,9 +159,9 @@ final class JGroupsNode implements TargetNode {
   /** A member that does not lead refuses a request by an exception. */
   private <T> CompletableFuture<T> callLibrary(Callable<CompletableFuture<T>> call) {
     try {
-      return raft.recovered
+      return raft.recovered && raft.leader() != null
           ? call.call()
-          : CompletableFuture.failedFuture(new IllegalStateException("recovery has not ended"));
+          : CompletableFuture.failedFuture(new IllegalStateException("no leader is known"));
     } catch (Exception exception) {
       return CompletableFuture.failedFuture(exception);
     }

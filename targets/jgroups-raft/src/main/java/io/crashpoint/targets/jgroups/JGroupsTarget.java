@@ -1,10 +1,12 @@
 package io.crashpoint.targets.jgroups;
 
 import io.crashpoint.target.Capability;
+import io.crashpoint.target.LibraryRelease;
 import io.crashpoint.target.LogRetention;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.NodeSettings;
 import io.crashpoint.target.PayloadCodec;
+import io.crashpoint.target.SettingType;
 import io.crashpoint.target.SizeLimits;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jgroups.protocols.raft.RAFT;
 import org.jgroups.protocols.raft.Role;
 
 /** Declares jgroups-raft and starts its members. */
@@ -37,7 +40,19 @@ public final class JGroupsTarget implements Target {
   public Set<Capability> getCapabilities() {
     Set<Capability> capabilities =
         EnumSet.of(
-            Capability.IO_ERROR_HANDLING, Capability.CLEAN_STOP, Capability.WALL_CLOCK_JUMPS);
+            Capability.IO_ERROR_HANDLING,
+            Capability.CLEAN_STOP,
+            Capability.WALL_CLOCK_JUMPS,
+            Capability.ANY_CLOCK_ORIGIN,
+            Capability.FOREIGN_FILES,
+            Capability.SMALL_GROUPS,
+            Capability.PROGRESS_WITH_MAJORITY,
+            Capability.STEADY_STATE,
+            Capability.STALE_MESSAGES,
+            Capability.CLOSES_DELETED_FILES);
+    if (LibraryRelease.hasMethod(RAFT.class, "getAsync")) {
+      capabilities.add(Capability.LINEARIZABLE_READS);
+    }
     if (supportsLearners()) {
       capabilities.add(Capability.REJOIN_AFTER_REMOVAL);
     }
@@ -59,7 +74,7 @@ public final class JGroupsTarget implements Target {
 
   @Override
   public Set<String> getChangeableSettings() {
-    return Set.of("snapshot.interval");
+    return Set.of("snapshot.interval", "max_log_cache_size", "processing_queue_max_size");
   }
 
   @Override
@@ -86,7 +101,22 @@ public final class JGroupsTarget implements Target {
   /** With immediate commits, each response can cause several requests, and a run may not end. */
   @Override
   public SortedMap<String, List<String>> getSettingChoices() {
-    return new TreeMap<>(Map.of("send_commits_immediately", List.of("false")));
+    boolean preVote = RAFT.class.getResource("ELECTION2.class") != null;
+    return new TreeMap<>(
+        Map.of(
+            "election_protocol", preVote ? List.of("ELECTION", "ELECTION2") : List.of("ELECTION"),
+            "max_log_cache_size", List.of("1024", "0", "4"),
+            "processing_queue_max_size", List.of("9182", "9182", "16"),
+            "redirect", List.of("false", "true"),
+            "send_commits_immediately", List.of("false")));
+  }
+
+  @Override
+  public Map<String, SettingType> getSettingTypes() {
+    return Map.of(
+        "election_protocol", new SettingType.OneOf(List.of("ELECTION", "ELECTION2")),
+        "max_log_cache_size", new SettingType.IntegerRange(0, 1 << 20),
+        "processing_queue_max_size", new SettingType.IntegerRange(1, 1 << 20));
   }
 
   @Override

@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  * index, so the index is that of the entry which the library is reading.
  */
 final class ObservedRaft extends RAFT implements StateMachine {
+  /** The library passes a read to the method that applies commands. */
+  static final String READ_COMMAND = "read";
+
   private static final int CHUNK_BYTES = 1 << 16;
 
   /** The rate of 50 MB a second at which an operator expects a follower to install a snapshot. */
@@ -81,6 +84,9 @@ final class ObservedRaft extends RAFT implements StateMachine {
     logUseFsync(true);
     resendInterval(environment.getSettings().heartbeatIntervalMillis());
     sendCommitsImmediately(environment.getSettings().isLibraryEnabled("send_commits_immediately"));
+    maxLogCacheSize(environment.getSettings().getLibraryInteger("max_log_cache_size", 0));
+    processing_queue_max_size =
+        environment.getSettings().getLibraryInteger("processing_queue_max_size", 1);
     int intervalEntries = environment.getSettings().snapshotIntervalEntries();
     // The type of this property differs between releases.
     setValue(
@@ -144,7 +150,10 @@ final class ObservedRaft extends RAFT implements StateMachine {
 
   @Override
   public byte[] apply(byte[] data, int offset, int length, boolean serializeResponse) {
-    values.applyCommand(applyingIndex, Arrays.copyOfRange(data, offset, offset + length));
+    byte[] command = Arrays.copyOfRange(data, offset, offset + length);
+    if (!Arrays.equals(command, Util.stringToBytes(READ_COMMAND))) {
+      values.applyCommand(applyingIndex, command);
+    }
     return ByteBuffer.allocate(Long.BYTES).putLong(applyingIndex).array();
   }
 

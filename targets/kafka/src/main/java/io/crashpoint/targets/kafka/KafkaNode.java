@@ -4,12 +4,14 @@ import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.NodeSettings;
 import io.crashpoint.target.OperationCallback;
 import io.crashpoint.target.TargetNode;
+import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.RecoveredState;
 import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Constructor;
+import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.concurrent.CompletionStage;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.metrics.Metrics;
@@ -62,6 +65,10 @@ final class KafkaNode implements TargetNode {
     this.environment = environment;
     nodeId = environment.getNodeId();
     File logDirectory = KafkaSettings.getLogDirectory(environment).toFile();
+    Configuration staticVoters =
+        environment.getSettings().isLibraryEnabled(KafkaSettings.STATIC_QUORUM)
+            ? environment.getInitialConfiguration()
+            : Configuration.EMPTY;
     log =
         new ObservedLog(
             KafkaRaftLog.createLog(
@@ -72,7 +79,8 @@ final class KafkaNode implements TargetNode {
                 new LogScheduler(environment.createBackgroundExecutor("log-scheduler")),
                 KafkaSettings.createLogConfig(environment.getSettings()),
                 nodeId),
-            this::reportClaim);
+            this::reportClaim,
+            staticVoters);
     eventLoop = new EventLoop(environment, this::pollClient);
     network =
         new SimulatedNetwork(
@@ -87,7 +95,11 @@ final class KafkaNode implements TargetNode {
             onElectionStateSaved(election);
           }
         };
-    client.initialize(Map.of(), store, new Metrics(), ignoredStaticVoters -> {});
+    Map<Integer, InetSocketAddress> addresses = new TreeMap<>();
+    for (int voter : NodeSet.toArray(staticVoters.voters())) {
+      addresses.put(voter, Replicas.createAddress(NodeSet.formatNode(voter)));
+    }
+    client.initialize(addresses, store, new Metrics(), ignoredStaticVoters -> {});
     client.register(listener);
   }
 

@@ -2,6 +2,7 @@ package io.crashpoint.targets.kafka;
 
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.NodeSettings;
 import io.crashpoint.target.SettingType;
 import io.crashpoint.target.SizeLimits;
 import io.crashpoint.target.Target;
@@ -50,7 +51,17 @@ public final class KafkaTarget implements Target {
         Capability.LEADERSHIP_TRANSFER,
         Capability.PROGRESS_UNDER_LOAD,
         Capability.IO_ERROR_HANDLING,
-        Capability.CLEAN_STOP);
+        Capability.CLEAN_STOP,
+        Capability.FOREIGN_FILES,
+        Capability.SHORT_READS,
+        Capability.SMALL_GROUPS,
+        Capability.PROGRESS_WITH_MAJORITY,
+        Capability.STALE_MESSAGES);
+  }
+
+  @Override
+  public boolean toleratesPartialPartitions(NodeSettings settings) {
+    return true;
   }
 
   /** A command must fit one batch with its headers; {@code prepareAppend} refuses a larger one. */
@@ -72,11 +83,23 @@ public final class KafkaTarget implements Target {
         Map.of(
             // With 0, each cleaning keeps only the latest snapshot and the log after it.
             MetadataLogConfig.METADATA_MAX_RETENTION_BYTES_CONFIG,
-                List.of("0", "0", "0", DEFAULT_RETENTION_BYTES),
+            List.of("0", "0", "0", DEFAULT_RETENTION_BYTES),
             MetadataLogConfig.METADATA_LOG_SEGMENT_MILLIS_CONFIG,
-                List.of("604800000", "2000", "200"),
-            QuorumConfig.QUORUM_LINGER_MS_CONFIG, List.of("25", "0", "2"),
-            QuorumConfig.QUORUM_FETCH_MAX_BYTES_CONFIG, List.of("1048576", "1024")));
+            List.of("604800000", "2000", "200"),
+            QuorumConfig.QUORUM_LINGER_MS_CONFIG,
+            List.of("25", "0", "2"),
+            QuorumConfig.QUORUM_FETCH_MAX_BYTES_CONFIG,
+            List.of("1048576", "1024"),
+            QuorumConfig.QUORUM_RETRY_BACKOFF_MS_CONFIG,
+            List.of("20", "20", "1"),
+            KafkaSettings.STATIC_QUORUM,
+            List.of("false", "false", "false", "false", "false", "true"),
+            KafkaSettings.STOP_AT_REQUEST_ERROR,
+            List.of("true", "false", "false", "false"),
+            KafkaSettings.DISCONNECTS,
+            List.of("false", "true"),
+            KafkaSettings.APPLY_IN_LISTENER,
+            List.of("false", "false", "false", "true")));
   }
 
   @Override
@@ -87,6 +110,8 @@ public final class KafkaTarget implements Target {
         MetadataLogConfig.METADATA_LOG_SEGMENT_MILLIS_CONFIG,
         new SettingType.IntegerRange(1, Long.MAX_VALUE),
         QuorumConfig.QUORUM_LINGER_MS_CONFIG,
+        new SettingType.IntegerRange(0, 600_000),
+        QuorumConfig.QUORUM_RETRY_BACKOFF_MS_CONFIG,
         new SettingType.IntegerRange(0, 600_000),
         QuorumConfig.QUORUM_FETCH_MAX_BYTES_CONFIG,
         new SettingType.SizeRange(1, Integer.MAX_VALUE));
@@ -101,6 +126,7 @@ public final class KafkaTarget implements Target {
   @Override
   public Set<String> getChangeableSettings() {
     Set<String> names = new TreeSet<>(getSettingChoices().keySet());
+    names.remove(KafkaSettings.STATIC_QUORUM);
     names.addAll(List.of("snapshot.chunk_bytes", "snapshot.interval"));
     return names;
   }
@@ -112,7 +138,8 @@ public final class KafkaTarget implements Target {
     Path logDirectory = Files.createDirectory(KafkaSettings.getLogDirectory(environment));
     long voters = initialConfiguration.voters();
     KafkaSettings.saveBootstrapServers(environment, voters);
-    if (NodeSet.contains(voters, environment.getNodeId())) {
+    if (NodeSet.contains(voters, environment.getNodeId())
+        && !environment.getSettings().isLibraryEnabled(KafkaSettings.STATIC_QUORUM)) {
       try (SnapshotWriter<byte[]> writer =
           new RecordsSnapshotWriter.Builder()
               .setMaxBatchSizeBytes(RecordCodec.MAX_CONTROL_BATCH_BYTES)

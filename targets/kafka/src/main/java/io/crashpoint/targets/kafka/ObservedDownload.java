@@ -1,5 +1,6 @@
 package io.crashpoint.targets.kafka;
 
+import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -13,11 +14,14 @@ import org.apache.kafka.snapshot.RawSnapshotWriter;
 final class ObservedDownload implements RawSnapshotWriter {
   private final RawSnapshotWriter writer;
   private final Consumer<Event.Claim> claims;
+  private final Configuration staticVoters;
   private final ByteBuffer firstBytes = ByteBuffer.allocate(RecordCodec.MAX_CONTROL_BATCH_BYTES);
 
-  ObservedDownload(RawSnapshotWriter writer, Consumer<Event.Claim> claims) {
+  ObservedDownload(
+      RawSnapshotWriter writer, Consumer<Event.Claim> claims, Configuration staticVoters) {
     this.writer = writer;
     this.claims = claims;
+    this.staticVoters = staticVoters;
   }
 
   @Override
@@ -37,7 +41,8 @@ final class ObservedDownload implements RawSnapshotWriter {
   public void freeze() {
     Records records = MemoryRecords.readableRecords(firstBytes.flip());
     claims.accept(
-        new Event.InstallStarted(RecordCodec.decodeSnapshotMetadata(snapshotId(), records)));
+        new Event.InstallStarted(
+            RecordCodec.decodeSnapshotMetadata(snapshotId(), records, staticVoters)));
     writer.freeze();
   }
 

@@ -1,5 +1,6 @@
 package io.crashpoint.targets.kafka;
 
+import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.LogEntry;
 import io.crashpoint.trace.SnapshotMetadata;
@@ -24,13 +25,15 @@ import org.apache.kafka.snapshot.RawSnapshotWriter;
 final class ObservedLog implements RaftLog {
   private final RaftLog log;
   private final Consumer<Event.Claim> claims;
+  private final Configuration staticVoters;
   private long commitIndex;
   private int leaderEpoch;
 
   /** The end of the log when the node last became the leader. */
   private OffsetAndEpoch epochStart = new OffsetAndEpoch(0, 0);
 
-  ObservedLog(RaftLog log, Consumer<Event.Claim> claims) {
+  ObservedLog(RaftLog log, Consumer<Event.Claim> claims, Configuration staticVoters) {
+    this.staticVoters = staticVoters;
     this.log = log;
     this.claims = claims;
     commitIndex = log.latestSnapshotId().map(OffsetAndEpoch::offset).orElse(0L);
@@ -58,7 +61,8 @@ final class ObservedLog implements RaftLog {
   }
 
   SnapshotMetadata readSnapshotMetadata(OffsetAndEpoch id) {
-    return RecordCodec.decodeSnapshotMetadata(id, readSnapshot(id).orElseThrow().records());
+    return RecordCodec.decodeSnapshotMetadata(
+        id, readSnapshot(id).orElseThrow().records(), staticVoters);
   }
 
   @Override
@@ -128,7 +132,8 @@ final class ObservedLog implements RaftLog {
   /** The client calls this only to download a leader's snapshot. */
   @Override
   public Optional<RawSnapshotWriter> createNewSnapshotUnchecked(OffsetAndEpoch id) {
-    return log.createNewSnapshotUnchecked(id).map(writer -> new ObservedDownload(writer, claims));
+    return log.createNewSnapshotUnchecked(id)
+        .map(writer -> new ObservedDownload(writer, claims, staticVoters));
   }
 
   @Override

@@ -63,14 +63,18 @@ final class RecordCodec {
     return entries;
   }
 
-  /** Returns the metadata of the snapshot {@code id}, whose file begins with {@code records}. */
-  static SnapshotMetadata decodeSnapshotMetadata(OffsetAndEpoch id, Records records) {
+  /**
+   * Returns the metadata of the snapshot {@code id}, whose file begins with {@code records}. One
+   * without voters stands for {@code staticVoters}, which are empty in a dynamic quorum.
+   */
+  static SnapshotMetadata decodeSnapshotMetadata(
+      OffsetAndEpoch id, Records records, Configuration staticVoters) {
     Configuration configuration =
         decodeEntries(records.batches().iterator().next()).stream()
             .map(LogEntry::configuration)
             .filter(Objects::nonNull)
             .findFirst()
-            .orElse(Configuration.EMPTY);
+            .orElse(staticVoters);
     return new SnapshotMetadata(id.offset(), id.epoch(), configuration);
   }
 }

@@ -13,8 +13,10 @@ import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchSnapshotResponseData;
 import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.FileRecords;
@@ -26,6 +28,7 @@ import org.apache.kafka.raft.KafkaRaftClient;
 import org.apache.kafka.raft.NetworkChannel;
 import org.apache.kafka.raft.RaftRequest;
 import org.apache.kafka.raft.RaftResponse;
+import org.apache.kafka.raft.RaftUtil;
 import org.apache.kafka.server.common.KRaftVersion;
 
 /** Carries Kafka's requests and responses, in their wire format, over the simulated network. */
@@ -78,7 +81,26 @@ final class SimulatedNetwork implements NetworkChannel {
       beforeSend.run();
       environment.sendMessage(receiver, request, MessageDecoder.decodeRequest(outbound.data()));
     }
+    if (environment.getSettings().isLibraryEnabled(KafkaSettings.DISCONNECTS)) {
+      // NetworkClient closes a connection at the request timeout.
+      long timeoutMillis = environment.getSettings().electionTimeoutMillis();
+      environment
+          .getProtocolExecutor()
+          .schedule(() -> disconnectRequest(request), timeoutMillis - 1);
+    }
     return request.future;
+  }
+
+  /** Completes a pending {@code request} as {@code KafkaNetworkChannel} does. */
+  private static void disconnectRequest(Request request) {
+    if (!request.future.isDone()) {
+      RaftRequest.Outbound header = request.header;
+      ApiMessage error =
+          RaftUtil.errorResponse(
+              ApiKeys.forId(header.data().apiKey()), Errors.BROKER_NOT_AVAILABLE);
+      request.future.complete(
+          new RaftResponse.Inbound(header.correlationId(), error, header.destination()));
+    }
   }
 
   void receiveMessage(int sender, Object payload, KafkaRaftClient<?> client) {
@@ -112,7 +134,15 @@ final class SimulatedNetwork implements NetworkChannel {
         .thenAccept(response -> sendResponse(sender, request, response.data()))
         .exceptionally(
             failure -> {
-              environment.getObserver().reportFailure(failure);
+              if (environment.getSettings().isLibraryEnabled(KafkaSettings.STOP_AT_REQUEST_ERROR)) {
+                environment.getObserver().reportFailure(failure);
+              } else {
+                sendResponse(
+                    sender,
+                    request,
+                    RaftUtil.errorResponse(
+                        ApiKeys.forId(data.apiKey()), Errors.UNKNOWN_SERVER_ERROR));
+              }
               return null;
             });
   }
@@ -129,7 +159,7 @@ final class SimulatedNetwork implements NetworkChannel {
             Time.SYSTEM.milliseconds()));
   }
 
-  /** A {@code response} that cannot be serialized throws, and is reported as a failure. */
+  /** A {@code response} that cannot be serialized throws. */
   private void sendResponse(int receiver, Request request, ApiMessage response) {
     try {
       loadFileRecords(response);

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import org.apache.kafka.raft.Batch;
 import org.apache.kafka.raft.BatchReader;
 import org.apache.kafka.raft.LeaderAndEpoch;
@@ -32,7 +33,7 @@ final class StateMachineListener implements RaftClient.Listener<byte[]> {
   private final RaftClient<byte[]> client;
   private final ObservedLog log;
   private final GrowingBufferPool bufferPool;
-  private final TaskExecutor applyExecutor;
+  private final Executor applyExecutor;
   private final TaskExecutor snapshotExecutor;
 
   /** Keyed by the end offset of the proposal's record, and its epoch. */
@@ -52,7 +53,10 @@ final class StateMachineListener implements RaftClient.Listener<byte[]> {
     this.environment = environment;
     this.client = client;
     this.log = log;
-    applyExecutor = environment.createBackgroundExecutor("apply");
+    applyExecutor =
+        environment.getSettings().isLibraryEnabled(KafkaSettings.APPLY_IN_LISTENER)
+            ? Runnable::run
+            : environment.createBackgroundExecutor("apply");
     snapshotExecutor = environment.createBackgroundExecutor("snapshot");
   }
 

@@ -5,6 +5,7 @@ import io.crashpoint.target.NodeSettings;
 import io.crashpoint.target.OperationCallback;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.NodeSet;
 import io.microraft.MembershipChangeMode;
 import io.microraft.Ordered;
 import io.microraft.QueryPolicy;
@@ -13,6 +14,7 @@ import io.microraft.RaftNode;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.RaftMessage;
+import io.microraft.report.RaftGroupMembers;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletionStage;
@@ -112,25 +114,33 @@ final class MicroRaftNode implements TargetNode {
             .thenApply(Ordered::getCommitIndex));
   }
 
-  /** Removes surplus learners, whose number is limited; then adds voters; then removes voters. */
+  /** Promotes learners; then adds voters; then removes voters. */
   @Override
   public void changeVoters(long voters) {
     Configuration current = TraceConversions.convertMembers(state.effectiveGroupMembers());
-    long surplusLearners = current.learners() & ~voters;
     long missingVoters = voters & ~current.voters();
-    if (surplusLearners != 0) {
-      changeMember(surplusLearners, MembershipChangeMode.REMOVE_MEMBER);
-    } else if (current.learners() != 0) {
-      changeMember(current.learners(), MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
+    if ((current.learners() & voters) != 0) {
+      changeMember(current.learners() & voters, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
     } else if (missingVoters != 0) {
       changeMember(
           missingVoters,
           settings.isLibraryEnabled("join_as_learner")
+                  && Long.bitCount(current.learners()) < RaftGroupMembers.MAX_LEARNER_COUNT
               ? MembershipChangeMode.ADD_LEARNER
               : MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
     } else if (current.voters() != voters) {
       changeMember(current.voters() & ~voters, MembershipChangeMode.REMOVE_MEMBER);
     }
+  }
+
+  @Override
+  public void addLearner(int learner) {
+    changeMember(NodeSet.createSingleton(learner), MembershipChangeMode.ADD_LEARNER);
+  }
+
+  @Override
+  public void removeLearner(int learner) {
+    changeMember(NodeSet.createSingleton(learner), MembershipChangeMode.REMOVE_MEMBER);
   }
 
   private void changeMember(long candidates, MembershipChangeMode mode) {

@@ -3,6 +3,7 @@ package io.crashpoint.targets.microraft;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.DeclaredStore;
 import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.NodeSettings;
 import io.crashpoint.target.SettingType;
 import io.crashpoint.target.SizeLimits;
 import io.crashpoint.target.Target;
@@ -35,7 +36,19 @@ public final class MicroRaftTarget implements Target {
   @Override
   public Set<Capability> getCapabilities() {
     return EnumSet.of(
-        Capability.LINEARIZABLE_READS, Capability.LEADERSHIP_TRANSFER, Capability.CLEAN_STOP);
+        Capability.LINEARIZABLE_READS,
+        Capability.LEADERSHIP_TRANSFER,
+        Capability.CLEAN_STOP,
+        Capability.SMALL_GROUPS,
+        Capability.LEARNERS,
+        Capability.PROGRESS_WITH_MAJORITY,
+        Capability.STEADY_STATE,
+        Capability.STALE_MESSAGES);
+  }
+
+  @Override
+  public boolean toleratesPartialPartitions(NodeSettings settings) {
+    return true;
   }
 
   /**
@@ -88,7 +101,8 @@ public final class MicroRaftTarget implements Target {
 
   @Override
   public Set<String> getChangeableSettings() {
-    return Set.of("batch_entries");
+    return Set.of(
+        "batch_entries", "truncate_stale_data", "snapshots_from_followers", "join_as_learner");
   }
 
   @Override

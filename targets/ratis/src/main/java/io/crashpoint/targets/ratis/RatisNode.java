@@ -1,25 +1,31 @@
 package io.crashpoint.targets.ratis;
 
+import io.crashpoint.target.LibraryRelease;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.OperationCallback;
 import io.crashpoint.target.TargetNode;
+import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.NodeSet;
 import java.io.IOException;
-import java.util.Arrays;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.apache.ratis.conf.Parameters;
-import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.SetConfigurationRequest.Mode;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.protocol.exceptions.SetConfigurationException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -33,35 +39,52 @@ final class RatisNode implements TargetNode {
 
   private final RaftGroupId groupId = RaftGroupId.valueOf(new UUID(1, 1));
   private final ClientId clientId = ClientId.randomId();
+  private final NodeEnvironment environment;
   private final RatisStateMachine stateMachine;
   private final RaftServer server;
   private long callCount;
 
-  RatisNode(NodeEnvironment environment, RaftProperties properties) throws IOException {
-    long voters = environment.getInitialConfiguration().voters();
+  RatisNode(NodeEnvironment environment) throws IOException {
+    this.environment = environment;
     stateMachine = new RatisStateMachine(environment);
     Parameters parameters = new Parameters();
     parameters.put(RatisTransport.PARAMETER_NAME, stateMachine, RatisStateMachine.class);
     RaftServer.Builder builder = RaftServer.newBuilder();
     // Before release 3.0 the method is absent, and a server always recovers.
-    if (Arrays.stream(builder.getClass().getMethods())
-        .anyMatch(method -> method.getName().equals("setOption"))) {
+    if (LibraryRelease.hasMethod(RaftServer.Builder.class, "setOption")) {
       builder.setOption(RaftStorage.StartupOption.RECOVER);
+    }
+    boolean fromDisk = environment.getSettings().isLibraryEnabled(RatisSettings.START_FROM_DISK);
+    Path marker = environment.getDataDirectory().resolve("group-created");
+    boolean groupCreated = fromDisk && Files.exists(marker);
+    if (!groupCreated) {
+      builder.setGroup(RaftGroup.valueOf(groupId, listInitialPeers()));
     }
     server =
         builder
             .setServerId(RatisConversions.createPeer(environment.getNodeId()).getId())
-            .setGroup(
-                RaftGroup.valueOf(
-                    groupId,
-                    RatisConversions.createPeers(
-                        NodeSet.contains(voters, environment.getNodeId()) ? voters : 0)))
-            .setProperties(properties)
+            .setProperties(RatisSettings.createProperties(environment))
             .setParameters(parameters)
             .setStateMachine(stateMachine)
             .build();
     server.start();
+    if (fromDisk && !groupCreated) {
+      Files.write(marker, new byte[0]);
+    }
     stateMachine.reportRecovered(server.getDivision(groupId));
+  }
+
+  private List<RaftPeer> listInitialPeers() {
+    long voters = environment.getInitialConfiguration().voters();
+    if (NodeSet.contains(voters, environment.getNodeId())) {
+      return RatisConversions.createPeers(voters);
+    }
+    return RatisConversions.createListeners(
+        areSparesListeners() ? NodeSet.createSingleton(environment.getNodeId()) : 0);
+  }
+
+  private boolean areSparesListeners() {
+    return environment.getSettings().isLibraryEnabled(RatisSettings.LISTENING_SPARES);
   }
 
   @Override
@@ -83,17 +106,68 @@ final class RatisNode implements TargetNode {
     submitRequest(RaftClientRequest.readRequestType(), Message.EMPTY, callback);
   }
 
+  /** Ratis refuses a change in which half of the voters are new. An operator then adds one. */
   @Override
   public void changeVoters(long voters) {
-    callServer(
+    changeMembers(voters, getConfiguration().learners() & ~voters)
+        .whenComplete(
+            (reply, failure) -> {
+              if (failure != null
+                  && JavaUtils.unwrapCompletionException(failure)
+                      instanceof SetConfigurationException) {
+                Configuration current = getConfiguration();
+                long added = Long.lowestOneBit(voters & ~current.voters());
+                changeMembers(current.voters() | added, current.learners() & ~added);
+              }
+            });
+  }
+
+  @Override
+  public void addLearner(int node) {
+    Configuration current = getConfiguration();
+    if (areSparesListeners() && !NodeSet.contains(current.voters(), node)) {
+      changeMembers(current.voters(), current.learners() | NodeSet.createSingleton(node));
+    }
+  }
+
+  @Override
+  public void removeLearner(int node) {
+    Configuration current = getConfiguration();
+    changeMembers(current.voters(), current.learners() & ~NodeSet.createSingleton(node));
+  }
+
+  private Configuration getConfiguration() {
+    return RatisConversions.convertConfiguration(stateMachine.waitForRecovery().getRaftConf());
+  }
+
+  private CompletableFuture<RaftClientReply> changeMembers(long voters, long listeners) {
+    Configuration current = getConfiguration();
+    Mode mode =
+        Mode.valueOf(environment.getSettings().getLibrarySetting(RatisSettings.CHANGE_MODE));
+    SetConfigurationRequest.Arguments.Builder arguments =
+        SetConfigurationRequest.Arguments.newBuilder()
+            .setServersInNewConf(RatisConversions.createPeers(voters))
+            .setListenersInNewConf(RatisConversions.createListeners(listeners));
+    if (mode == Mode.ADD) {
+      // That mode cannot express a removal or a promotion.
+      if ((current.voters() & ~voters) == 0 && (current.learners() & ~listeners) == 0) {
+        arguments
+            .setMode(mode)
+            .setServersInNewConf(RatisConversions.createPeers(voters & ~current.voters()))
+            .setListenersInNewConf(
+                RatisConversions.createListeners(listeners & ~current.learners()));
+      }
+    } else if (mode != Mode.SET_UNCONDITIONALLY) {
+      arguments
+          .setMode(mode)
+          .setServersInCurrentConf(RatisConversions.createPeers(current.voters()))
+          .setListenersInCurrentConf(RatisConversions.createListeners(current.learners()));
+    }
+    return callServer(
         () ->
             server.setConfigurationAsync(
                 new SetConfigurationRequest(
-                    clientId,
-                    server.getId(),
-                    groupId,
-                    ++callCount,
-                    RatisConversions.createPeers(voters))));
+                    clientId, server.getId(), groupId, ++callCount, arguments.build())));
   }
 
   @Override

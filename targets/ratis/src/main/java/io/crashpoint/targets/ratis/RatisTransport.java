@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -20,6 +21,8 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.ReadIndexReplyProto;
+import org.apache.ratis.proto.RaftProtos.ReadIndexRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
@@ -31,6 +34,8 @@ import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
+import org.apache.ratis.util.JavaUtils;
 
 /**
  * Blocking calls over the simulated network, like Ratis's Netty transport. Ratis loads it by name.
@@ -97,8 +102,10 @@ public final class RatisTransport implements RpcType {
           return server.requestVote(vote);
         } else if (request instanceof InstallSnapshotRequestProto install) {
           return server.installSnapshot(install);
+        } else if (request instanceof StartLeaderElectionRequestProto election) {
+          return server.startLeaderElection(election);
         }
-        return server.startLeaderElection((StartLeaderElectionRequestProto) request);
+        return server.readIndexAsync((ReadIndexRequestProto) request).join();
       } catch (IOException | RuntimeException exception) {
         return exception.toString();
       }
@@ -155,6 +162,33 @@ public final class RatisTransport implements RpcType {
     public StartLeaderElectionReplyProto startLeaderElection(
         StartLeaderElectionRequestProto request) throws IOException {
       return (StartLeaderElectionReplyProto) callPeer(request.getServerRequest(), request);
+    }
+
+    /** A follower that answers a read asks its leader for the read index. */
+    @Override
+    public RaftServerAsynchronousProtocol async() {
+      return new RaftServerAsynchronousProtocol() {
+        @Override
+        public CompletableFuture<AppendEntriesReplyProto> appendEntriesAsync(
+            AppendEntriesRequestProto request) {
+          return startCall(request.getServerRequest(), request)
+              .thenApply(AppendEntriesReplyProto.class::cast);
+        }
+
+        @Override
+        public CompletableFuture<ReadIndexReplyProto> readIndexAsync(
+            ReadIndexRequestProto request) {
+          return startCall(request.getServerRequest(), request)
+              .thenApply(ReadIndexReplyProto.class::cast);
+        }
+      };
+    }
+
+    private CompletableFuture<Object> startCall(RaftRpcRequestProto header, Object request) {
+      return CompletableFuture.supplyAsync(
+          () ->
+              JavaUtils.callAsUnchecked(() -> callPeer(header, request), CompletionException::new),
+          handlers);
     }
 
     @Override

@@ -8,7 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
-/** A request or a reply on the simulated network. */
+/** A request or a reply. The upper half of {@code callId} identifies the connection. */
 record Envelope(long callId, boolean reply, Message body) {
   /** The library's own registry maps the name of a message type to its parser. */
   static final class Codec implements PayloadCodec {
@@ -52,5 +52,9 @@ record Envelope(long callId, boolean reply, Message body) {
     } catch (InvalidProtocolBufferException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  static int getConnectionId(long callId) {
+    return (int) (callId >> Integer.SIZE);
   }
 }

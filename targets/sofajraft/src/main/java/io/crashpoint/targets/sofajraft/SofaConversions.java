@@ -32,13 +32,17 @@ final class SofaConversions {
     return endpoint.getPort() - 1;
   }
 
-  static com.alipay.sofa.jraft.conf.Configuration createConfiguration(long voters) {
-    return new com.alipay.sofa.jraft.conf.Configuration(
-        Arrays.stream(NodeSet.toArray(voters)).mapToObj(SofaConversions::createPeer).toList());
+  static List<PeerId> createPeers(long nodes) {
+    return Arrays.stream(NodeSet.toArray(nodes)).mapToObj(SofaConversions::createPeer).toList();
+  }
+
+  static com.alipay.sofa.jraft.conf.Configuration createConfiguration(long voters, long learners) {
+    return new com.alipay.sofa.jraft.conf.Configuration(createPeers(voters), createPeers(learners));
   }
 
   static Configuration convertConfiguration(ConfigurationEntry entry) {
-    return convertPeers(entry.getConf().getPeers(), entry.getOldConf().getPeers());
+    return convertPeers(
+        entry.getConf().getPeers(), entry.getOldConf().getPeers(), entry.getConf().listLearners());
   }
 
   static SnapshotMetadata convertSnapshot(SnapshotMeta meta) {
@@ -47,7 +51,8 @@ final class SofaConversions {
         meta.getLastIncludedTerm(),
         convertPeers(
             meta.getPeersList().stream().map(PeerId::parsePeer).toList(),
-            meta.getOldPeersList().stream().map(PeerId::parsePeer).toList()));
+            meta.getOldPeersList().stream().map(PeerId::parsePeer).toList(),
+            meta.getLearnersList().stream().map(PeerId::parsePeer).toList()));
   }
 
   static byte[] copyBytes(ByteBuffer buffer) {
@@ -91,17 +96,20 @@ final class SofaConversions {
             ? Digests.hashCommand(copyBytes(entry.getData()))
             : 0,
         entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION
-            ? convertPeers(entry.getPeers(), entry.getOldPeers())
+            ? convertPeers(entry.getPeers(), entry.getOldPeers(), entry.getLearners())
             : null);
   }
 
-  private static Configuration convertPeers(List<PeerId> peers, @Nullable List<PeerId> oldPeers) {
-    return new Configuration(toNodeSet(peers), oldPeers == null ? 0 : toNodeSet(oldPeers), 0);
+  private static Configuration convertPeers(
+      List<PeerId> peers, @Nullable List<PeerId> oldPeers, @Nullable List<PeerId> learners) {
+    return new Configuration(toNodeSet(peers), toNodeSet(oldPeers), toNodeSet(learners));
   }
 
-  private static long toNodeSet(List<PeerId> peers) {
-    return peers.stream()
-        .mapToLong(peer -> NodeSet.createSingleton(getNodeId(peer.getEndpoint())))
-        .sum();
+  static long toNodeSet(@Nullable List<PeerId> peers) {
+    return peers == null
+        ? 0
+        : peers.stream()
+            .mapToLong(peer -> NodeSet.createSingleton(getNodeId(peer.getEndpoint())))
+            .sum();
   }
 }

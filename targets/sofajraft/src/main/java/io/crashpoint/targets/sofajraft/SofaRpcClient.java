@@ -7,15 +7,28 @@ import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.InvokeContext;
 import com.alipay.sofa.jraft.rpc.RpcClient;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.PingRequest;
 import com.alipay.sofa.jraft.util.Endpoint;
 import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.trace.NodeSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Sends requests over the simulated network, on which every peer counts as connected. */
+/**
+ * Sends requests over the simulated network. With {@code close_connections}, a call that times out
+ * closes its connection, and the first reply on the next one opens that. Otherwise every peer
+ * counts as connected.
+ */
 final class SofaRpcClient implements RpcClient {
   /**
    * The library waits up to five minutes for some replies, and relies on TCP to fail a call whose
@@ -28,12 +41,21 @@ final class SofaRpcClient implements RpcClient {
   private final Map<Long, InvokeCallback> pendingCalls = new HashMap<>();
   private final long[] chunkRequestCounts = new long[Long.SIZE];
 
-  /** Starts at random, so that a reply to an earlier incarnation matches no call. */
-  private long lastCallId;
+  private final boolean closesConnections;
+  private final BooleanSupplier recovered;
+  private final Executor eventExecutor = Executors.newSingleThreadExecutor();
 
-  SofaRpcClient(NodeEnvironment environment) {
+  /** Random, so that a reply to an earlier incarnation matches no call. */
+  private final Map<Integer, Integer> connectionIds = new HashMap<>();
+
+  private long connectedPeers;
+  private int callCount;
+  private @Nullable ReplicatorGroup replicators;
+
+  SofaRpcClient(NodeEnvironment environment, BooleanSupplier recovered) {
     this.environment = environment;
-    lastCallId = environment.getRandom().nextLong();
+    this.recovered = recovered;
+    closesConnections = environment.getSettings().isLibraryEnabled("close_connections");
   }
 
   @Override
@@ -43,11 +65,16 @@ final class SofaRpcClient implements RpcClient {
       InvokeContext context,
       InvokeCallback callback,
       long timeoutMillis) {
-    long callId = ++lastCallId;
-    pendingCalls.put(callId, callback);
     int peer = SofaConversions.getNodeId(endpoint);
-    environment.sendMessage(
-        peer, Envelope.create(callId, false, request), SofaMessages.decodeRequest(request));
+    long connectionId =
+        connectionIds.computeIfAbsent(peer, key -> environment.getRandom().nextInt());
+    long callId = connectionId << Integer.SIZE | ++callCount;
+    pendingCalls.put(callId, callback);
+    // A single voter leads before its start returns. The network loses what it sends until then.
+    if (recovered.getAsBoolean()) {
+      environment.sendMessage(
+          peer, Envelope.create(callId, false, request), SofaMessages.decodeRequest(request));
+    }
     scheduleTimeout(callId, peer, request instanceof InstallSnapshotRequest, timeoutMillis);
   }
 
@@ -65,7 +92,10 @@ final class SofaRpcClient implements RpcClient {
                   && delayMillis < timeoutMillis
                   && chunkRequestCounts[peer] > previousCount) {
                 scheduleTimeout(callId, peer, true, timeoutMillis - delayMillis);
-              } else {
+              } else if (pendingCalls.containsKey(callId)) {
+                if (isOnCurrentConnection(peer, callId)) {
+                  closeConnection(peer);
+                }
                 completeCall(callId, null);
               }
             },
@@ -76,15 +106,29 @@ final class SofaRpcClient implements RpcClient {
     chunkRequestCounts[peer]++;
   }
 
+  private boolean isOnCurrentConnection(int peer, long callId) {
+    return Objects.equals(connectionIds.get(peer), Envelope.getConnectionId(callId));
+  }
+
+  void receiveReply(int peer, Envelope reply) {
+    ReplicatorGroup listener = replicators;
+    if (!isConnected(peer) && isOnCurrentConnection(peer, reply.callId()) && listener != null) {
+      connectedPeers |= NodeSet.createSingleton(peer);
+      eventExecutor.execute(() -> listener.checkReplicator(SofaConversions.createPeer(peer), true));
+    }
+    completeCall(reply.callId(), reply.body());
+  }
+
   /** Completes the call with {@code reply}, or with a timeout if that is null. */
-  void completeCall(long callId, @Nullable Object reply) {
+  private void completeCall(long callId, @Nullable Object reply) {
     InvokeCallback callback = pendingCalls.remove(callId);
     if (callback == null) {
       return;
     }
     Exception error = reply == null ? new InvokeTimeoutException("the call timed out") : null;
     try {
-      callback.executor().execute(() -> callback.complete(reply, error));
+      Objects.<Executor>requireNonNullElse(callback.executor(), Runnable::run)
+          .execute(() -> callback.complete(reply, error));
     } catch (RejectedExecutionException exception) {
       // Bolt also logs and drops such a reply.
       environment.writeLog("the executor of a call rejected its reply\n");
@@ -93,25 +137,63 @@ final class SofaRpcClient implements RpcClient {
 
   @Override
   public Object invokeSync(
-      Endpoint endpoint, Object request, InvokeContext context, long timeoutMillis) {
-    throw new UnsupportedOperationException("only the ping of an unconnected peer is synchronous");
+      Endpoint endpoint, Object request, InvokeContext context, long timeoutMillis)
+      throws InterruptedException, InvokeTimeoutException {
+    BlockingQueue<Object> outcome = new ArrayBlockingQueue<>(1);
+    invokeAsync(
+        endpoint,
+        request,
+        context,
+        (reply, error) -> outcome.add(error == null ? reply : error),
+        timeoutMillis);
+    Object reply = outcome.poll(timeoutMillis, TimeUnit.MILLISECONDS);
+    if (reply == null || reply instanceof Throwable) {
+      throw new InvokeTimeoutException("the call timed out");
+    }
+    return reply;
+  }
+
+  private boolean isConnected(int peer) {
+    return !closesConnections || NodeSet.contains(connectedPeers, peer);
   }
 
   @Override
   public boolean checkConnection(Endpoint endpoint) {
-    return true;
+    return isConnected(SofaConversions.getNodeId(endpoint));
   }
 
+  /** A ping stands for the handshake, which does not block here. */
   @Override
   public boolean checkConnection(Endpoint endpoint, boolean createIfAbsent) {
-    return true;
+    if (createIfAbsent && !checkConnection(endpoint)) {
+      PingRequest ping =
+          PingRequest.newBuilder().setSendTimestamp(System.currentTimeMillis()).build();
+      invokeAsync(
+          endpoint,
+          ping,
+          new InvokeContext(),
+          (reply, error) -> {},
+          environment.getSettings().electionTimeoutMillis());
+    }
+    return checkConnection(endpoint);
   }
 
   @Override
-  public void closeConnection(Endpoint endpoint) {}
+  public void closeConnection(Endpoint endpoint) {
+    closeConnection(SofaConversions.getNodeId(endpoint));
+  }
+
+  private void closeConnection(int peer) {
+    if (closesConnections) {
+      connectedPeers &= ~NodeSet.createSingleton(peer);
+      connectionIds.remove(peer);
+    }
+  }
 
   @Override
-  public void registerConnectEventListener(ReplicatorGroup group) {}
+  public void registerConnectEventListener(ReplicatorGroup group) {
+    replicators = group;
+  }
 
   @Override
   public boolean init(RpcOptions options) {

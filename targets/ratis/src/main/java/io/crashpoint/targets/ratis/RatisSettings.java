@@ -1,0 +1,123 @@
+package io.crashpoint.targets.ratis;
+
+import io.crashpoint.target.LibraryRelease;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.NodeSettings;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+
+/** The choices that an application of Ratis has: its properties, and how it integrates. */
+final class RatisSettings {
+  static final int BATCH_BYTES = 32 << 10;
+  static final int ENTRY_HEADER_BYTES = 128;
+
+  /** Whether commands are applied on a thread of the application. */
+  static final String ASYNCHRONOUS_APPLY = "apply_asynchronously";
+
+  /** The mode of a request that changes the members. */
+  static final String CHANGE_MODE = "configuration_change_mode";
+
+  /**
+   * Whether Ratis is told a new snapshot's digest. If not, it computes one as it sends the file.
+   */
+  static final String REPORT_DIGEST = "report_snapshot_digest";
+
+  /** Whether a snapshot's digest is computed as it is written, and not from the file by Ratis. */
+  static final String STREAM_DIGEST = "stream_snapshot_digest";
+
+  /** The {@link SnapshotStore}: file, cached or directory. */
+  static final String SNAPSHOT_STORE = "snapshot_store";
+
+  /** Whether only the first start names the group, so that later ones find it on the disk. */
+  static final String START_FROM_DISK = "restart_from_disk_alone";
+
+  /** Whether a spare starts in the role of a listener, as one must to be added as a listener. */
+  static final String LISTENING_SPARES = "start_spares_as_listeners";
+
+  private static final String PREFIX = "raft.server.";
+  private static final List<String> MOSTLY_TRUE = List.of("true", "true", "true", "false");
+  private static final List<String> MOSTLY_FALSE = List.of("false", "false", "false", "true");
+
+  private RatisSettings() {}
+
+  /**
+   * Returns whether the release is 3.3 or later, in which a running listener can become a voter.
+   */
+  static boolean supportsPromotion() {
+    return LibraryRelease.hasMethod(RaftServerConfigKeys.Log.class, "appendEntriesComposeEnabled");
+  }
+
+  /** Each literal name is a property without {@link #PREFIX}, and with underscores for its dots. */
+  static SortedMap<String, List<String>> listChoices() {
+    SortedMap<String, List<String>> choices = new TreeMap<>();
+    choices.put("leaderelection_pre-vote", List.of("true", "true", "false"));
+    choices.put("log_append-entries_compose_enabled", MOSTLY_TRUE);
+    choices.put("log_appender_buffer_element-limit", List.of("0", "1", "8"));
+    choices.put("log_async-flush_enabled", MOSTLY_FALSE);
+    choices.put("log_force_sync_num", List.of("128", "128", "2"));
+    choices.put("log_log-metadata_enabled", MOSTLY_TRUE);
+    choices.put("log_preallocated_size", List.of("4096", "4096", "128"));
+    choices.put("log_purge_gap", List.of("1", "16"));
+    choices.put("log_purge_preservation_log_num", List.of("0", "0", "0", "8"));
+    choices.put("log_purge_upto_snapshot_index", MOSTLY_TRUE);
+    choices.put("log_queue_byte-limit", List.of("67108864", "67108864", "65536"));
+    choices.put("log_queue_element-limit", List.of("4096", "4096", "4"));
+    choices.put("log_segment_cache_num_max", List.of("6", "6", "1"));
+    choices.put("log_segment_size_max", List.of("1024", "256", "16384"));
+    choices.put("read_read-index_type", List.of("COMMIT_INDEX", "COMMIT_INDEX", "APPLIED_INDEX"));
+    choices.put("snapshot_retention_file_num", List.of("1", "3"));
+    choices.put("snapshot_trigger-when-stop_enabled", MOSTLY_TRUE);
+    choices.put("staging_catchup_gap", List.of("1000", "10"));
+    choices.put("threadpool_client_size", List.of("0", "0", "2"));
+    choices.put("threadpool_server_size", List.of("0", "0", "2"));
+    choices.put("write_element-limit", List.of("4096", "4096", "4096", "16"));
+    choices.put(ASYNCHRONOUS_APPLY, MOSTLY_FALSE);
+    choices.put(CHANGE_MODE, listChangeModes());
+    choices.put(REPORT_DIGEST, List.of("true", "true", "false"));
+    choices.put(STREAM_DIGEST, List.of("true", "false"));
+    choices.put(START_FROM_DISK, MOSTLY_FALSE);
+    choices.put(
+        LISTENING_SPARES,
+        supportsPromotion() ? List.of("false", "false", "true") : List.of("false"));
+    boolean reloadable =
+        LibraryRelease.hasMethod(SimpleStateMachineStorage.class, "loadLatestSnapshot")
+            && LibraryRelease.hasMethod(SimpleStateMachineStorage.class, "updateLatestSnapshot");
+    choices.put(SNAPSHOT_STORE, List.of("file", reloadable ? "cached" : "file", "directory"));
+    return choices;
+  }
+
+  static List<String> listChangeModes() {
+    return Arrays.stream(SetConfigurationRequest.Mode.values()).map(Enum::name).toList();
+  }
+
+  static RaftProperties createProperties(NodeEnvironment environment) {
+    NodeSettings settings = environment.getSettings();
+    long timeoutMillis = settings.electionTimeoutMillis();
+    RaftProperties properties = new RaftProperties();
+    settings
+        .library()
+        .forEach((name, value) -> properties.set(PREFIX + name.replace('_', '.'), value));
+    properties.set("raft.rpc.type", RatisTransport.class.getName());
+    properties.set(PREFIX + "storage.dir", environment.getDataDirectory().toString());
+    properties.set(PREFIX + "rpc.timeout.min", timeoutMillis + "ms");
+    properties.set(PREFIX + "rpc.timeout.max", 2 * timeoutMillis + "ms");
+    properties.set(PREFIX + "read.option", "LINEARIZABLE");
+    // The default buffers take megabytes for each start of a node.
+    properties.setInt(PREFIX + "log.write.buffer.size", BATCH_BYTES + ENTRY_HEADER_BYTES);
+    properties.setInt(PREFIX + "log.appender.buffer.byte-limit", BATCH_BYTES);
+    properties.setInt(
+        PREFIX + "log.appender.snapshot.chunk.size.max", settings.snapshotChunkBytes());
+    properties.setBoolean(
+        PREFIX + "snapshot.auto.trigger.enabled", settings.snapshotIntervalEntries() > 0);
+    properties.setInt(
+        PREFIX + "snapshot.auto.trigger.threshold", settings.snapshotIntervalEntries());
+    properties.setInt(PREFIX + "snapshot.creation.gap", 1);
+    return properties;
+  }
+}
