@@ -1,4 +1,5 @@
 # A power loss drops a granted vote.
+# Expected: with no vote
 version: 1
 target: jgroups-raft
 steps:

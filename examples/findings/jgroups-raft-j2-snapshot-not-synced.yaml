@@ -1,4 +1,5 @@
 # A power loss empties the snapshot and the compacted log.
+# Expected: PersistentState.readFrom
 version: 1
 target: jgroups-raft
 steps:

@@ -1,4 +1,5 @@
 # B is killed after it wrote a snapshot and before it compacted its log.
+# Expected: with a snapshot at index 0
 version: 1
 target: jgroups-raft
 steps:

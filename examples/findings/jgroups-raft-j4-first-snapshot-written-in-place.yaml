@@ -1,4 +1,5 @@
 # B is killed after it created its first snapshot file, which is still empty.
+# Expected: PersistentState.readFrom
 version: 1
 target: jgroups-raft
 steps:

@@ -1,4 +1,5 @@
 # B installs a snapshot, and a kill then loses the log that follows it.
+# Expected: recovered a history through index 0
 version: 1
 target: jgroups-raft
 steps:

@@ -1,4 +1,5 @@
 # B votes in a new term, appends entries of an older one, and is killed.
+# Expected: recovered term 1
 version: 1
 target: jgroups-raft
 steps:

@@ -1,5 +1,6 @@
 # B is killed after it creates the segment for an installed snapshot, before it renames the old
 # one.
+# Expected: recovered a log that lacks indexes
 version: 1
 target: kafka
 steps:

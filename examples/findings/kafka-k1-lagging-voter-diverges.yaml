@@ -1,5 +1,6 @@
 # B restarts with a hole in its log, and then leads E, whose log ends inside the hole. E skips
 # the missing commands and the voter change. Replay it with --keep-going.
+# Expected: recovered a log that lacks indexes
 version: 1
 target: kafka
 cluster: {voters: 5, spares: 1}

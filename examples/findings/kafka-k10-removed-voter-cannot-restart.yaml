@@ -1,4 +1,5 @@
 # B votes for itself in an election that another node wins, is removed, and restarts.
+# Expected: must be in the set of voters
 version: 1
 target: kafka
 seed: 5

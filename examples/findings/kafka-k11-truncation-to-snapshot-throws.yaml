@@ -1,4 +1,5 @@
 # A restarts with a snapshot and an uncommitted suffix, which the next leader removes.
+# Expected: KafkaRaftLog.lastFetchedEpoch
 version: 1
 target: kafka
 steps:

@@ -1,5 +1,6 @@
 # A leader is cut off before it replicates its epoch, and then downloads a snapshot of the epoch
 # before.
+# Expected: Full log truncation expected
 version: 1
 target: kafka
 cluster: {voters: 5, spares: 2}

@@ -1,4 +1,5 @@
 # D restarts after it has learned the leader, but before it has learned any voter.
+# Expected: Expected to be Follower
 version: 1
 target: kafka
 steps:

@@ -1,4 +1,5 @@
 # C misses the addition of F, and the first thing it hears from F is F's resignation.
+# Expected: Unknown leader endpoints
 version: 1
 target: kafka
 cluster: {voters: 5, spares: 1}

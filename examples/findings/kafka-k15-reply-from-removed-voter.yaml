@@ -1,4 +1,5 @@
 # The leader removes C while its BeginQuorumEpoch request to C is unanswered.
+# Expected: acknowledgement from non-voter
 version: 1
 target: kafka
 steps:

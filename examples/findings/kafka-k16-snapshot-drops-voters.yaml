@@ -1,4 +1,5 @@
 # A takes a snapshot that ends just before an uncommitted voter change, which is then truncated.
+# Expected: uses the voters none
 version: 1
 target: kafka
 cluster: {voters: 4, spares: 0}

@@ -1,4 +1,5 @@
 # A is killed while it removes an uncommitted suffix of several segments, oldest first.
+# Expected: recovered a log that holds index
 version: 1
 target: kafka
 library: {metadata.log.segment.ms: 50}

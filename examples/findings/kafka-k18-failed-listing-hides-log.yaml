@@ -1,4 +1,5 @@
 # B's recovery fails to list its directory, and takes it for empty.
+# Expected: but it had acknowledged
 version: 1
 target: kafka
 library: {metadata.log.segment.ms: 200}

@@ -1,4 +1,5 @@
 # B replaces its own epoch with records of an earlier one, and is killed before it saves that.
+# Expected: and reports its end as
 version: 1
 target: kafka
 cluster: {voters: 5}

@@ -1,4 +1,5 @@
 # The leader replaces its snapshot while C downloads it, and answers C's next request with an error.
+# Expected: unalignedRecords
 version: 1
 target: kafka
 snapshot: {bytes: 1MB, chunk_bytes: 1KiB}

@@ -1,5 +1,6 @@
 # A sync fails and B stops. The kernel still serves the pages, but will never write them. B restarts,
 # acknowledges the record, syncs later ones, and then loses power.
+# Expected: but it had acknowledged
 version: 1
 target: kafka
 traffic: {value_bytes: 9000}

@@ -1,4 +1,5 @@
 # B restarts on a full disk.
+# Expected: recovered a history through index 0
 version: 1
 target: kafka
 steps:

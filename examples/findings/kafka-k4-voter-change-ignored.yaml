@@ -1,4 +1,5 @@
 # A's uncommitted suffix is replaced by records that add D. No node crashes.
+# Expected: uses the voters
 version: 1
 target: kafka
 steps:

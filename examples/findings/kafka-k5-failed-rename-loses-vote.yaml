@@ -1,4 +1,5 @@
 # The rename of B's vote file fails, and B is killed inside the fallback.
+# Expected: with no vote
 version: 1
 target: kafka
 steps:

@@ -1,5 +1,6 @@
 # A's 47th batch starts 9 bytes before a sector boundary. A power loss keeps only its second
 # sector.
+# Expected: recovered a history through index 0
 version: 1
 target: kafka
 cluster: {voters: 5}

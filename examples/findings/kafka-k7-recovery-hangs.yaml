@@ -1,4 +1,5 @@
 # B loses power after it rolls, with the end of the previous segment unsynced.
+# Expected: hung during recovery
 version: 1
 target: kafka
 library: {metadata.log.segment.ms: 200}

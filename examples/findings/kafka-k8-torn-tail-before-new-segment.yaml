@@ -1,5 +1,6 @@
 # B loses power in an install, with a new segment that has no index and an old one that ends in
 # zeros.
+# Expected: CorruptRecordException
 version: 1
 target: kafka
 steps:

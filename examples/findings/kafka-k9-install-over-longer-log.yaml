@@ -1,5 +1,6 @@
 # A's uncommitted suffix has a segment beyond the snapshot that it installs. A is killed when
 # only that segment remains.
+# Expected: Inconsistent snapshot state
 version: 1
 target: kafka
 library: {metadata.log.segment.ms: 200}

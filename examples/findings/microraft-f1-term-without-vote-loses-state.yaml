@@ -1,4 +1,5 @@
 # C learns a term without voting in it, acknowledges entries, and restarts. Fixed in 0.9.
+# Expected: recovered a history through index 0
 version: 1
 target: microraft-0.7
 library: {store: sqlite}

@@ -1,4 +1,5 @@
 # A installs a snapshot that ends inside its own uncommitted entries of another term. Fixed in 0.9.
+# Expected: its log does not continue the snapshot
 version: 1
 target: microraft-0.7
 steps:

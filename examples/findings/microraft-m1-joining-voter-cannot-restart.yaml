@@ -1,4 +1,5 @@
 # D installs a snapshot that lists it as a voter, and is killed before it saves its voting flag.
+# Expected: RaftState.promoteToVotingMember
 version: 1
 target: microraft
 library: {store: sqlite}

@@ -1,4 +1,5 @@
 # The leader retries a transfer to C after it has removed C.
+# Expected: TransferLeadershipTask.transferLeadership
 version: 1
 target: microraft
 cluster: {voters: 4, spares: 0}

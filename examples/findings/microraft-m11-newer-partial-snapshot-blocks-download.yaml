@@ -1,4 +1,5 @@
 # A late request makes the former leader B send C a chunk of a newer snapshot than the leader has.
+# Expected: C stalled
 version: 1
 target: microraft
 snapshot: {bytes: 300KB, chunk_bytes: 1KiB}

@@ -1,4 +1,5 @@
 # A transfer to C takes longer than the interval between two snapshots of the leader.
+# Expected: while writes continued
 version: 1
 target: microraft
 snapshot: {bytes: 100KB, chunk_bytes: 1KiB}

@@ -1,4 +1,5 @@
 # A is killed between the two store calls of its first start.
+# Expected: RaftSqliteStore.checkState
 version: 1
 target: microraft
 library: {store: sqlite}

@@ -1,4 +1,5 @@
 # Two of four voters commit writes. A holds an uncommitted fifth voter, and wins without those two.
+# Expected: lacks the saved entry
 version: 1
 target: microraft
 cluster: {voters: 4, spares: 1}

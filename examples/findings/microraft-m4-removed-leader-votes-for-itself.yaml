@@ -1,4 +1,5 @@
 # A appends its own removal and loses its leadership. It then wins with one vote of three.
+# Expected: A became leader
 version: 1
 target: microraft
 cluster: {voters: 4, spares: 0}

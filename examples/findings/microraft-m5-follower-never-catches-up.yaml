@@ -1,4 +1,5 @@
 # The leader's second snapshot keeps entries that its first one already dropped.
+# Expected: D stalled
 version: 1
 target: microraft
 library: {default_snapshot_interval: 100}

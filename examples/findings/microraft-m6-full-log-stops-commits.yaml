@@ -1,4 +1,5 @@
 # A wins one election after another and commits nothing, until its new-term entries fill its log.
+# Expected: the cluster saved no write
 version: 1
 target: microraft
 library: {default_snapshot_interval: 10, max_pending_entries: 10}

@@ -1,5 +1,6 @@
 # C downloads a part of the snapshot at index 100, catches up by log, and takes that snapshot itself.
 # Its next download deletes the chunks at index 100, which are now its only snapshot.
+# Expected: RaftNodeImpl.applyRestoredRaftGroupOps
 version: 1
 target: microraft
 snapshot: {bytes: 300KB, chunk_bytes: 1KiB}

@@ -1,4 +1,5 @@
 # B and C have the higher term, A and D the longer log. After a restart each pair rejects the other.
+# Expected: the cluster saved no write
 version: 1
 target: microraft
 cluster: {voters: 4, spares: 0}

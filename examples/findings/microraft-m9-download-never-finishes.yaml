@@ -1,4 +1,5 @@
 # E forgets its leader D, which it does not know as a member, and then gets a chunk from a follower.
+# Expected: E stalled
 version: 1
 target: microraft
 snapshot: {bytes: 300KB, chunk_bytes: 1KiB}

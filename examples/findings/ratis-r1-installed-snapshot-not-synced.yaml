@@ -1,4 +1,5 @@
 # B installs a snapshot and acknowledges it. A power loss then empties the snapshot file.
+# Expected: damaged snapshot bytes
 version: 1
 target: ratis
 steps:

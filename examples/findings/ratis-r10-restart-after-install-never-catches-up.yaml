@@ -1,4 +1,5 @@
 # B is killed after it published a snapshot, and before it deleted its old log.
+# Expected: B stalled
 version: 1
 target: ratis
 steps:

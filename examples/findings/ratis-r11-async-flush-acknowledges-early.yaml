@@ -1,4 +1,5 @@
 # B acknowledges the first entry, and loses power before its sync.
+# Expected: but it had acknowledged index 1
 version: 1
 target: ratis
 library: {log_async-flush_enabled: true}

@@ -1,4 +1,5 @@
 # C grants its first vote, and loses power before it writes its log.
+# Expected: but it had promised term
 version: 1
 target: ratis
 steps:

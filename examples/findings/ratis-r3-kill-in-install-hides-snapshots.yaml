@@ -1,4 +1,5 @@
 # B is killed after it moved its snapshot directory away, and before the new one took its name.
+# Expected: where index 1 belongs
 version: 1
 target: ratis
 steps:

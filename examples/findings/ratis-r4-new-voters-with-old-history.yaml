@@ -1,4 +1,5 @@
 # The voters change from A,B,C to A,B,D while B is cut off. B is killed during its download.
+# Expected: recovered the voters A,B,D
 version: 1
 target: ratis
 snapshot: {bytes: 12KB, chunk_bytes: 4KiB}

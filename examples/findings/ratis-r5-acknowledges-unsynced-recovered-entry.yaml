@@ -1,5 +1,6 @@
 # B is killed between a write and its sync, acknowledges the entry after its restart, and then
 # loses power.
+# Expected: but it had acknowledged
 version: 1
 target: ratis
 steps:

@@ -1,4 +1,5 @@
 # B restarts, and one listing of its storage directory fails.
+# Expected: recovered a history through index 0
 version: 1
 target: ratis
 steps:

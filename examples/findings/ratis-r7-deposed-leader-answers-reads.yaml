@@ -1,4 +1,5 @@
 # A is cut off, and still answers reads after B and C have elected a leader and saved a write.
+# Expected: A answered a read
 version: 1
 target: ratis
 traffic: {clients: 8, read_percent: 80}

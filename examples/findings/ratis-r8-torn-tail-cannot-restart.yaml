@@ -1,4 +1,5 @@
 # B loses power while it syncs an entry that spans several pages.
+# Expected: ChecksumException
 version: 1
 target: ratis
 library: {log_segment_size_max: 1000000}

@@ -1,4 +1,5 @@
 # The disk of C is full when it stores its first vote, and C is killed before it stores another.
+# Expected: not found in properties
 version: 1
 target: ratis
 steps:

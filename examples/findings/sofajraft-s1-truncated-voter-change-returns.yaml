@@ -1,4 +1,5 @@
 # A is killed between the two deletions of a truncation, and recovers a voter change that it dropped.
+# Expected: recovered the voters joint
 version: 1
 target: sofajraft
 steps:

@@ -1,7 +1,8 @@
 # D and E become voters before they hold any entry, and then refuse every pre-vote.
+# Expected: the cluster saved no write
 version: 1
+scenario_seed: 1
 target: sofajraft
-scenario_seed: 336504505261542
 cluster: {voters: 3, spares: 2, upgrade_from: 0}
 traffic: {clients: 1, read_percent: 60, delete_percent: 0, compare_and_set_percent: 0, keys: 4, hot_key_percent: 0, value_bytes: 8, boundary_percent: 80}
 snapshot: {bytes: 20KB, chunk_bytes: 1KiB, interval: 0}

@@ -7,10 +7,6 @@ import io.crashpoint.campaign.library.Build;
 import io.crashpoint.report.evidence.Evidence;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.ConfigReader;
-import io.crashpoint.scenario.generation.ScenarioFactory;
-import io.crashpoint.scenario.seed.Schedule;
-import io.crashpoint.simulator.Simulation;
-import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.triage.finding.Cause;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -18,8 +14,6 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -40,51 +34,6 @@ class KafkaIT {
   @AfterAll
   static void closeBuild() {
     build.close();
-  }
-
-  /** Tries several seeds, because some of the bugs depend on who wins an election. */
-  @ParameterizedTest
-  @CsvSource({
-    "k1-install-leaves-hole, recovered a log that lacks indexes",
-    "k2-recovered-log-is-not-synced, but it had acknowledged",
-    "k3-io-error-empties-log, recovered a history through index 0",
-    "k4-voter-change-ignored, uses the voters",
-    "k5-failed-rename-loses-vote, with no vote",
-    "k6-torn-base-offset, recovered a history through index 0",
-    "k7-recovery-hangs, hung during recovery",
-    "k8-torn-tail-before-new-segment, CorruptRecordException",
-    "k9-install-over-longer-log, Inconsistent snapshot state",
-    "k10-removed-voter-cannot-restart, must be in the set of voters",
-    "k11-truncation-to-snapshot-throws, KafkaRaftLog.lastFetchedEpoch",
-    "k12-install-of-earlier-epoch-throws, Full log truncation expected",
-    "k13-joining-node-throws, Expected to be Follower",
-    "k14-unknown-leader-resigns, Unknown leader endpoints",
-    "k15-reply-from-removed-voter, acknowledgement from non-voter",
-    "k16-snapshot-drops-voters, uses the voters none",
-    "k17-truncation-leaves-hole, recovered a log that holds index",
-    "k18-failed-listing-hides-log, but it had acknowledged",
-    "k19-truncated-epoch-returns, and reports its end as",
-    "k20-snapshot-error-cannot-be-sent, unalignedRecords",
-    "k21-applies-beyond-high-watermark, expected a prefix of the saved history",
-    "k22-failed-sync-is-forgotten, but it had acknowledged"
-  })
-  void showsEachBug(String name, String text) {
-    ScenarioFactory factory =
-        new ScenarioFactory(
-            ConfigReader.read(FINDINGS.resolve("kafka-" + name + ".yaml")),
-            build.target().getTarget(),
-            "");
-    assertThat(
-            LongStream.rangeClosed(1, 16)
-                .mapToObj(seed -> factory.createScenario(Schedule.createFresh(0, seed)))
-                .map(
-                    scenario ->
-                        Simulation.runScenario(build.target(), scenario, RunListener.NONE)
-                            .violation())
-                .filter(Objects::nonNull)
-                .filter(violation -> violation.message().contains(text))
-                .findFirst())
-        .isPresent();
   }
 
   @Test

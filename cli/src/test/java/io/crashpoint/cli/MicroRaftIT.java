@@ -69,26 +69,6 @@ class MicroRaftIT {
 
   @ParameterizedTest
   @CsvSource({
-    "m1-joining-voter-cannot-restart, RaftState.promoteToVotingMember",
-    "m2-first-start-cannot-restart, RaftSqliteStore.checkState",
-    "m3-acknowledged-writes-lost, lacks the saved entry",
-    "m4-removed-leader-votes-for-itself, A became leader",
-    "m5-follower-never-catches-up, D stalled",
-    "m6-full-log-stops-commits, the cluster saved no write",
-    "m7-follower-deletes-its-snapshot, RaftNodeImpl.applyRestoredRaftGroupOps",
-    "m8-pre-vote-deadlock, the cluster saved no write",
-    "m9-download-never-finishes, E stalled",
-    "m10-transfer-to-removed-member, TransferLeadershipTask.transferLeadership",
-    "m11-newer-partial-snapshot-blocks-download, C stalled",
-    "m12-download-restarts-at-each-snapshot, while writes continued"
-  })
-  void showsEachBugOfTheCurrentRelease(String name, String text) throws InterruptedException {
-    assertThat(searchViolations("microraft", readFinding(name), 10, text))
-        .anyMatch(message -> message.contains(text));
-  }
-
-  @ParameterizedTest
-  @CsvSource({
     "f1-term-without-vote-loses-state, recovered a history through index 0",
     "f2-install-keeps-conflicting-log, its log does not continue the snapshot"
   })

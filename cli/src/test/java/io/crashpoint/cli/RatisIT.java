@@ -7,11 +7,9 @@ import io.crashpoint.disk.Loss;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.probe.ConfirmationRun;
 import io.crashpoint.explorer.probe.UnconfirmedViolation;
-import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
-import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.Fault;
@@ -31,13 +29,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks the bundled release of Apache Ratis. No test depends on one seed. */
 class RatisIT {
@@ -51,35 +45,6 @@ class RatisIT {
 
   private static Path locateFinding(String name) {
     return Launcher.ROOT.resolve("examples/findings/ratis-" + name + ".yaml");
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "r1-installed-snapshot-not-synced, damaged snapshot bytes",
-    "r2-vote-lost, but it had promised term",
-    "r3-kill-in-install-hides-snapshots, where index 1 belongs",
-    "r4-new-voters-with-old-history, 'recovered the voters A,B,D'",
-    "r5-acknowledges-unsynced-recovered-entry, but it had acknowledged",
-    "r6-listing-error-formats-storage, recovered a history through index 0",
-    "r7-deposed-leader-answers-reads, A answered a read",
-    "r8-torn-tail-cannot-restart, ChecksumException",
-    "r9-failed-write-empties-metadata, not found in properties",
-    "r10-restart-after-install-never-catches-up, B stalled",
-    "r11-async-flush-acknowledges-early, but it had acknowledged index 1"
-  })
-  void reproducesAFinding(String name, String text) {
-    CampaignConfig config = ConfigReader.read(locateFinding(name));
-    assertThat(
-            LongStream.rangeClosed(1, 10)
-                .mapToObj(seed -> BUILD.createScenario(config.withOption(Option.SEED, seed)))
-                .map(
-                    scenario ->
-                        Simulation.runScenario(BUILD.target(), scenario, RunListener.NONE)
-                            .violation())
-                .filter(Objects::nonNull)
-                .map(Violation::message)
-                .anyMatch(message -> message.contains(text)))
-        .isTrue();
   }
 
   @Test

@@ -3,12 +3,9 @@ package io.crashpoint.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.campaign.library.Build;
-import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;
-import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
-import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.Mask;
@@ -26,12 +23,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the bundled releases of SOFAJRaft and jgroups-raft. No test depends on one seed. */
@@ -41,34 +35,6 @@ class ThreadedTargetsIT {
   @AfterAll
   static void closeBuilds() {
     BUILDS.values().forEach(Build::close);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "sofajraft, s1-truncated-voter-change-returns, recovered the voters joint",
-    "jgroups-raft, j1-vote-not-synced, with no vote",
-    "jgroups-raft, j2-snapshot-not-synced, PersistentState.readFrom",
-    "jgroups-raft, j3-commands-applied-twice, with a snapshot at index 0",
-    "jgroups-raft, j4-first-snapshot-written-in-place, PersistentState.readFrom",
-    "jgroups-raft, j5-install-leaves-empty-log, recovered a history through index 0",
-    "jgroups-raft, j6-term-overwritten, recovered term 1"
-  })
-  void reproducesAFinding(String target, String name, String text) {
-    Build build = loadBuild(target);
-    CampaignConfig config =
-        ConfigReader.read(
-            Launcher.ROOT.resolve("examples/findings/" + target + "-" + name + ".yaml"));
-    assertThat(
-            LongStream.rangeClosed(1, 10)
-                .mapToObj(seed -> build.createScenario(config.withOption(Option.SEED, seed)))
-                .map(
-                    scenario ->
-                        Simulation.runScenario(build.target(), scenario, RunListener.NONE)
-                            .violation())
-                .filter(Objects::nonNull)
-                .map(Violation::message)
-                .anyMatch(message -> message.contains(text)))
-        .isTrue();
   }
 
   /** With this seed, a consumer spins on an entry that a preempted thread has not published. */

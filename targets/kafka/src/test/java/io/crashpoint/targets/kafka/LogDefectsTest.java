@@ -3,6 +3,7 @@ package io.crashpoint.targets.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.LogEntry;
 import java.io.File;
 import java.io.IOException;
@@ -224,7 +225,7 @@ class LogDefectsTest {
                 .isInstanceOf(KafkaStorageException.class));
     disk.reopenLog();
 
-    assertThat(new ObservedLog(disk.log, claim -> {}).readEntries())
+    assertThat(new ObservedLog(disk.log, claim -> {}, Configuration.EMPTY).readEntries())
         .map(LogEntry::index)
         .containsExactly(1L, 2L, 5L, 6L);
   }
