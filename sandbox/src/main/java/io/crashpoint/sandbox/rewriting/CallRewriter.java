@@ -1,5 +1,7 @@
 package io.crashpoint.sandbox.rewriting;
 
+import io.crashpoint.sandbox.classes.ClassHierarchy;
+import io.crashpoint.sandbox.classes.ClassOrigin;
 import io.crashpoint.sandbox.ordering.KeyHasher;
 import io.crashpoint.sandbox.relocation.CollectionCopies;
 import io.crashpoint.sandbox.relocation.SynchronizedSubclasses;

@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.rewriting;
 
+import io.crashpoint.sandbox.classes.ClassHierarchy;
 import io.crashpoint.sandbox.runtime.ConsoleStream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassVisitor;

@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.rewriting;
 
+import io.crashpoint.sandbox.classes.ClassHierarchy;
 import io.crashpoint.sandbox.files.FileCalls;
 import io.crashpoint.sandbox.files.RealFiles;
 import java.util.Objects;

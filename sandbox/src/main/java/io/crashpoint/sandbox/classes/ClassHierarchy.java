@@ -1,4 +1,4 @@
-package io.crashpoint.sandbox.rewriting;
+package io.crashpoint.sandbox.classes;
 
 import java.util.Map;
 import java.util.Optional;
@@ -9,13 +9,13 @@ import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.tree.ClassNode;
 
 /** Finds the class that declares a called method, from class files and without loading them. */
-final class ClassHierarchy {
+public final class ClassHierarchy {
   private final ClassFiles classFiles;
   private final Map<String, Optional<Declaration>> declarations = new ConcurrentHashMap<>();
 
   private record Declaration(String superName, Set<String> methods) {}
 
-  ClassHierarchy(ClassFiles classFiles) {
+  public ClassHierarchy(ClassFiles classFiles) {
     this.classFiles = classFiles;
   }
 
@@ -23,14 +23,14 @@ final class ClassHierarchy {
    * Returns the nearest of {@code owner} and its superclasses that declares the method or does not
    * belong to the target.
    */
-  String findDeclaringClass(String owner, String name, String descriptor) {
+  public String findDeclaringClass(String owner, String name, String descriptor) {
     return findDeclaration(owner)
         .filter(declaration -> !declaration.methods.contains(name + descriptor))
         .map(declaration -> findDeclaringClass(declaration.superName, name, descriptor))
         .orElse(owner);
   }
 
-  boolean isTargetClass(String internalName) {
+  public boolean isTargetClass(String internalName) {
     return findDeclaration(internalName).isPresent();
   }
 

@@ -1,4 +1,4 @@
-package io.crashpoint.sandbox.rewriting;
+package io.crashpoint.sandbox.classes;
 
 /** Which part of a bundle a class comes from. */
 public enum ClassOrigin {
