@@ -75,3 +75,8 @@ prefix ran differently, and 1 of 4,000 runs missed its addressed fault. The test
 `RemovedVoterIT` (both cases) and `FirstReleasePeerCheck` get a second lock from release 0.2.0, and pass now.
 [The results](../benchmarks/RESULTS.md#false-alarms) have the campaigns. In 4,000 runs with `--upgrade-from` 0.2.0 (seed 22),
 the only finding is the first sequence, among nodes that all still ran 0.2.0.
+
+The new runs also found a sibling in 0.2.0 that the argument had not looked for: B loses its disk, the leader makes B the only
+voter before B is confirmed, and nothing ever commits again. The handover cures it, since a successor must be confirmed.
+
+10,000 runs with 1 to 5 initial voters, 3 to 10 voter changes and a disk loss in most (seed 2101) pass with the fix.
