@@ -171,7 +171,7 @@ public final class DirectoryCalls {
     volume.updateModificationTime(location.directory());
     long transaction = volume.getNextTransaction();
     volume.addOperation(
-        Operation.createNameChange(
+        new Operation(
             call, transaction, inode.id, null, location.getSlot(), null, List.of()));
   }
 
@@ -197,7 +197,7 @@ public final class DirectoryCalls {
     volume.removeName(inode, call.path());
     long transaction = volume.getNextTransaction();
     volume.addOperation(
-        Operation.createNameChange(
+        new Operation(
             call, transaction, inode.id, location.getSlot(), null, inode.id, List.of()));
   }
 
@@ -258,15 +258,15 @@ public final class DirectoryCalls {
     boolean isMove = source.directory() != target.directory();
     if (isMove && !inode.isDirectory()) {
       volume.addOperation(
-          Operation.createNameChange(
+          new Operation(
               call, transaction, inode.id, null, target.getSlot(), replacedId, List.of()));
       volume.addOperation(
-          Operation.createNameChange(
+          new Operation(
               call, transaction, inode.id, source.getSlot(), null, null, ancestors));
     } else {
       List<Integer> required = isMove ? ancestors : List.of();
       volume.addOperation(
-          Operation.createNameChange(
+          new Operation(
               call,
               transaction,
               inode.id,

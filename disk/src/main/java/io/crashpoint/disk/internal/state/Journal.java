@@ -1,5 +1,6 @@
 package io.crashpoint.disk.internal.state;
 
+import java.util.Arrays;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.internal.content.Hashes;
 import java.util.ArrayList;
@@ -20,20 +21,22 @@ import org.jspecify.annotations.Nullable;
  * file, is synced.
  */
 public final class Journal {
-  static final Journal EMPTY = createClean(Namespace.EMPTY, 0);
+  private static final Operation[] NO_OPERATIONS = {};
+
+static final Journal EMPTY = createClean(Namespace.EMPTY, 0);
 
   /** Beyond this count the older half becomes durable, as after a periodic journal commit. */
   private static final int MAXIMUM_OPERATION_COUNT = 256;
 
-  private final Namespace durable;
-  private final List<Operation> operations;
+  private final DurableNames durable;
+  private final Operation[] operations;
   private final long committedTransaction;
   private final long lastTransaction;
   private @Nullable Namespace current;
 
   private Journal(
-      Namespace durable,
-      List<Operation> operations,
+      DurableNames durable,
+      Operation[] operations,
       long committedTransaction,
       long lastTransaction,
       @Nullable Namespace current) {
@@ -45,13 +48,14 @@ public final class Journal {
   }
 
   public static Journal createClean(Namespace namespace, long lastTransaction) {
-    return new Journal(namespace, List.of(), lastTransaction, lastTransaction, namespace);
+    return new Journal(new DurableNames(namespace), NO_OPERATIONS, lastTransaction, lastTransaction, namespace);
   }
 
   /** Returns the operations that the portable contract may lose, oldest first. */
   public List<Operation> getOperations() {
-    return operations;
-  }
+    return Arrays.asList(operations); }
+
+public int getOperationCount() { return operations.length; }
 
   public long getCommittedTransaction() {
     return committedTransaction;
@@ -63,27 +67,29 @@ public final class Journal {
 
   public Namespace getCurrentNamespace() {
     if (current == null) {
-      current = durable.applyOperations(operations, index -> true);
+      current = durable.getNamespace().applyOperations(getOperations());
     }
     return current;
   }
 
   /** Returns the names after all operations but those at {@code droppedIndexes}. */
   public Namespace createNamespace(BitSet droppedIndexes) {
-    return droppedIndexes.isEmpty()
-        ? getCurrentNamespace()
-        : durable.applyOperations(operations, index -> !droppedIndexes.get(index));
+    if (droppedIndexes.isEmpty()) { return getCurrentNamespace(); }
+List<Operation> kept = new ArrayList<>();
+for (int index = 0; index < operations.length; index++) { if (!droppedIndexes.get(index)) { kept.add(operations[index]); } }
+return durable.getNamespace().applyOperations(kept);
   }
 
   public Journal addOperation(Operation operation) {
-    List<Operation> extended = new ArrayList<>(operations);
-    extended.add(operation);
+    Operation[] extended = new Operation[operations.length + 1];
+System.arraycopy(operations, 0, extended, 0, operations.length);
+extended[operations.length] = operation;
     Journal result =
         new Journal(durable, extended, committedTransaction, operation.transaction(), null);
-    if (extended.size() <= MAXIMUM_OPERATION_COUNT) {
+    if (extended.length <= MAXIMUM_OPERATION_COUNT) {
       return result;
     }
-    long limit = extended.get(MAXIMUM_OPERATION_COUNT / 2).transaction();
+    long limit = extended[MAXIMUM_OPERATION_COUNT / 2].transaction();
     return result.commitThrough(limit).persistOperations(old -> old.transaction() <= limit);
   }
 
@@ -93,7 +99,7 @@ public final class Journal {
    * creation and truncations, and fsync also its renames and its modification time.
    */
   public Journal syncFile(InodeState file, boolean includesMetadata) {
-    if (operations.isEmpty()) {
+    if (operations.length == 0) {
       return this;
     }
     Change change = file.lastChange();
@@ -126,9 +132,9 @@ public final class Journal {
   }
 
   private long findLastTransaction(Predicate<Operation> isNeeded) {
-    for (int index = operations.size() - 1; index >= 0; index--) {
-      if (isNeeded.test(operations.get(index))) {
-        return operations.get(index).transaction();
+    for (int index = operations.length - 1; index >= 0; index--) {
+      if (isNeeded.test(operations[index])) {
+        return operations[index].transaction();
       }
     }
     return 0;
@@ -141,63 +147,48 @@ public final class Journal {
   }
 
   private Journal persistOperations(Predicate<Operation> isSelected) {
-    BitSet persisted = new BitSet();
-    for (int index = 0; index < operations.size(); index++) {
-      persisted.set(index, isSelected.test(operations.get(index)));
-    }
-    if (persisted.isEmpty()) {
-      return this;
-    }
-    // An operation depends only on earlier ones, so a prefix has no further dependencies.
-    if (persisted.cardinality() < persisted.length()) {
-      addDependencies(persisted);
-    }
-    List<Operation> remaining = new ArrayList<>();
-    for (int index = 0; index < operations.size(); index++) {
-      if (!persisted.get(index)) {
-        remaining.add(operations.get(index));
-      }
-    }
-    Namespace names = durable.applyOperations(operations, persisted::get);
-    return new Journal(
-        names,
-        remaining,
-        committedTransaction,
-        lastTransaction,
-        remaining.isEmpty() ? names : current);
-  }
+    // Both lists are newest first.
+List<Operation> persisted = new ArrayList<>(operations.length);
+List<Operation> remaining = new ArrayList<>(0);
+for (int index = operations.length - 1; index >= 0; index--) {
+  Operation operation = operations[index];
+  (isSelected.test(operation) || isRequiredBy(operation, persisted) ? persisted : remaining).add(operation);
+}
+if (persisted.isEmpty()) { return this; }
+Collections.reverse(remaining);
+DurableNames names = remaining.isEmpty() && current != null ? new DurableNames(current) : durable.addOperations(persisted);
+return new Journal(names, remaining.toArray(NO_OPERATIONS), committedTransaction, lastTransaction, current);
+}
 
-  /** Adds to {@code indexes} every operation that one of them depends on. */
-  public void addDependencies(BitSet indexes) {
-    Set<Slot> keys = new HashSet<>();
-    for (int index = operations.size() - 1; index >= 0; index--) {
-      Operation operation = operations.get(index);
-      if (indexes.get(index) || !Collections.disjoint(keys, operation.providedKeys())) {
-        indexes.set(index);
-        keys.addAll(operation.requiredKeys());
-      }
+private static boolean isRequiredBy(Operation operation, List<Operation> laterOperations) {
+  for (int index = 0; index < laterOperations.size(); index++) { if (laterOperations.get(index).dependsOn(operation)) { return true; } }
+  return false;
+}
+
+/** Adds to {@code indexes} every operation that one of them depends on. */
+public void addDependencies(BitSet indexes) {
+  List<Operation> selected = new ArrayList<>();
+  for (int index = operations.length - 1; index >= 0; index--) {
+    if (indexes.get(index) || isRequiredBy(operations[index], selected)) { indexes.set(index); selected.add(operations[index]); }
+  }
+}
+
+/** Adds to {@code indexes} every operation that depends on one of them. */
+public void addDependents(BitSet indexes) {
+  for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+    for (int later = indexes.nextClearBit(index); later < operations.length; later = indexes.nextClearBit(later + 1)) {
+      indexes.set(later, operations[later].dependsOn(operations[index]));
     }
   }
+}
 
-  /** Adds to {@code indexes} every operation that depends on one of them. */
-  public void addDependents(BitSet indexes) {
-    Set<Slot> keys = new HashSet<>();
-    for (int index = 0; index < operations.size(); index++) {
-      Operation operation = operations.get(index);
-      if (indexes.get(index) || !Collections.disjoint(keys, operation.requiredKeys())) {
-        indexes.set(index);
-        keys.addAll(operation.providedKeys());
-      }
-    }
-  }
-
-  /** Returns whether {@code inode}, which has no name, could have one after a crash. */
+/** Returns whether {@code inode}, which has no name, could have one after a crash. */
   public boolean referencesInode(int inode) {
     return findLastTransaction(operation -> operation.affectsInode(inode)) != 0;
   }
 
   long getHash() {
-    long hash = Hashes.combineHashes(durable.hashEntries(), committedTransaction);
+    long hash = Hashes.combineHashes(durable.getNamespace().hashEntries(), committedTransaction);
     for (Operation operation : operations) {
       hash = Hashes.combineHashes(hash, operation.getHash());
     }

@@ -12,13 +12,13 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable set of directory entries, in an array sorted by slot. A change copies the array and
- * shares its elements, which is cheap even for a directory of a thousand files.
+ * An immutable set of directory entries, in an array sorted by slot. Namespaces share their unchanged entries.
  */
 public final class Namespace {
   public static final int ROOT_INODE = 0;
   public static final String ROOT_PATH = ".";
-  static final Namespace EMPTY = new Namespace(new Entry[0]);
+  private static final int NO_INODE = -1;
+static final Namespace EMPTY = new Namespace(new Entry[0]);
 
   /** A name that is reachable from the root. */
   public record Link(String path, long pathHash, Slot slot, int inode) {}
@@ -60,54 +60,38 @@ public final class Namespace {
     return directoryPath.equals(ROOT_PATH) ? name : directoryPath.concat("/").concat(name);
   }
 
-  /** Returns the namespace after those of {@code operations} whose indexes are selected. */
-  Namespace applyOperations(List<Operation> operations, IntPredicate isSelected) {
-    Namespace result = this;
-    for (int index = 0; index < operations.size(); index++) {
-      Operation operation = operations.get(index);
-      if (isSelected.test(index)) {
-        if (operation.removed() != null) {
-          result = result.removeEntry(operation.removed());
-        }
-        if (operation.added() != null) {
-          result = result.replaceEntry(operation.added(), operation.inode());
-        }
-      }
-    }
-    return result;
+  /** Returns the namespace after {@code operations}, of which only each slot's last matters. */
+Namespace applyOperations(List<Operation> operations) {
+  if (operations.isEmpty()) { return this; }
+  Map<Slot, Entry> lastChanges = new HashMap<>();
+  for (Operation operation : operations) {
+    if (operation.removed() != null) { lastChanges.put(operation.removed(), new Entry(operation.removed(), NO_INODE)); }
+    if (operation.added() != null) { lastChanges.put(operation.added(), new Entry(operation.added(), operation.inode())); }
   }
-
-  private Namespace replaceEntry(Slot slot, int inode) {
-    int position = findPosition(slot.inode(), slot.name());
-    int tailStart = hasSlotAt(position, slot) ? position + 1 : position;
-    Entry[] result = Arrays.copyOf(entries, position + 1 + entries.length - tailStart);
-    result[position] = new Entry(slot, inode);
-    System.arraycopy(entries, tailStart, result, position + 1, entries.length - tailStart);
-    return new Namespace(result);
+  Entry[] changes = lastChanges.values().toArray(new Entry[0]);
+  Arrays.sort(changes, (first, second) -> compareSlot(first.slot, second.slot.inode(), second.slot.name()));
+  Entry[] merged = new Entry[entries.length + changes.length];
+  int mergedCount = 0;
+  int start = 0;
+  for (Entry change : changes) {
+    int position = findPosition(start, change.slot.inode(), change.slot.name());
+    System.arraycopy(entries, start, merged, mergedCount, position - start);
+    mergedCount += position - start;
+    start = position < entries.length && entries[position].slot.equals(change.slot) ? position + 1 : position;
+    if (change.inode != NO_INODE) { merged[mergedCount++] = change; }
   }
+  System.arraycopy(entries, start, merged, mergedCount, entries.length - start);
+  return new Namespace(Arrays.copyOf(merged, mergedCount + entries.length - start));
+}
 
-  private Namespace removeEntry(Slot slot) {
-    int position = findPosition(slot.inode(), slot.name());
-    if (!hasSlotAt(position, slot)) {
-      return this;
-    }
-    Entry[] result = Arrays.copyOf(entries, entries.length - 1);
-    System.arraycopy(entries, position + 1, result, position, result.length - position);
-    return new Namespace(result);
-  }
+private static int compareSlot(Slot slot, int directory, String name) { return slot.inode() == directory ? slot.name().compareTo(name) : Integer.compare(slot.inode(), directory); }
 
-  private boolean hasSlotAt(int position, Slot slot) {
-    return position < entries.length && entries[position].slot.equals(slot);
-  }
-
-  /** Returns the position of the first entry that is not before the given slot. */
-  private int findPosition(int directory, String name) {
-    int low = 0;
+/** Returns the position of the first entry that is not before the given slot. */
+  private int findPosition(int start, int directory, String name) { int low = start;
     int high = entries.length;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      Slot slot = entries[middle].slot;
-      if (slot.inode() == directory ? slot.name().compareTo(name) < 0 : slot.inode() < directory) {
+      if (compareSlot(entries[middle].slot, directory, name) < 0) {
         low = middle + 1;
       } else {
         high = middle;
@@ -206,7 +190,7 @@ public final class Namespace {
       int directory, String path, List<Link> links, Map<Integer, Long> listings) {
     int lastDirectory = entries.length == 0 ? -1 : entries[entries.length - 1].slot.inode();
     long listingHash = 0;
-    for (int position = findPosition(directory, "");
+    for (int position = findPosition(0, directory, "");
         position < entries.length && entries[position].slot.inode() == directory;
         position++) {
       Link link = entries[position].getLink(path);

@@ -15,61 +15,24 @@ import org.jspecify.annotations.Nullable;
  * @param transaction its position in the ordered journal
  * @param removed the name that it removes
  * @param added the name that it points at {@code inode}
- * @param unlinkedInode the inode that loses a name
- * @param requiredKeys it can persist only after the earlier operations that provide one of these
+ * @param unlinkedInode the inode that loses a name, whose entries must be removed first
+ * @param targetAncestors the directories that must have their names first, or a move into them would make {@code inode} unreachable
  */
-public record Operation(
-    StorageCall call,
-    long transaction,
-    int inode,
-    @Nullable Slot removed,
-    @Nullable Slot added,
-    @Nullable Integer unlinkedInode,
-    List<Slot> providedKeys,
-    List<Slot> requiredKeys) {
+public record Operation(StorageCall call, long transaction, int inode, @Nullable Slot removed, @Nullable Slot added, @Nullable Integer unlinkedInode, List<Integer> targetAncestors) {
 
-  private static final int MAX_KEY_COUNT = 5;
+public static Operation createTruncation(StorageCall call, long transaction, int inode) { return new Operation(call, transaction, inode, null, null, null, List.of()); }
 
-  public static Operation createTruncation(StorageCall call, long transaction, int inode) {
-    List<Slot> keys = List.of(Slot.createSizeKey(inode));
-    return new Operation(call, transaction, inode, null, null, null, keys, keys);
-  }
+/** Returns whether this operation can persist only if {@code earlier} does. */
+boolean dependsOn(Operation earlier) {
+  if (isTruncation() || earlier.isTruncation()) { return inode == earlier.inode && isTruncation() == earlier.isTruncation(); }
+  return inode == earlier.inode || earlier.changesSlot(removed) || earlier.changesSlot(added)
+     || (unlinkedInode != null && earlier.changesDirectory(unlinkedInode))
+     || (!targetAncestors.isEmpty() && targetAncestors.contains(earlier.inode));
+}
 
-  /**
-   * Creates an operation on names.
-   *
-   * @param unlinkedInode the inode that loses a name, whose entries must be removed first
-   * @param targetAncestors the directories that must have their names first, or a move into them
-   *     would make {@code inode} unreachable
-   */
-  public static Operation createNameChange(
-      StorageCall call,
-      long transaction,
-      int inode,
-      @Nullable Slot removed,
-      @Nullable Slot added,
-      @Nullable Integer unlinkedInode,
-      List<Integer> targetAncestors) {
-    List<Slot> provided = new ArrayList<>(MAX_KEY_COUNT);
-    List<Slot> required = new ArrayList<>(MAX_KEY_COUNT);
-    provided.add(Slot.createLocationKey(inode));
-    required.add(provided.get(0));
-    for (Slot slot : new Slot[] {removed, added}) {
-      if (slot != null) {
-        provided.add(slot);
-        provided.add(Slot.createEntriesKey(slot.inode()));
-        required.add(slot);
-      }
-    }
-    if (unlinkedInode != null) {
-      required.add(Slot.createEntriesKey(unlinkedInode));
-    }
-    targetAncestors.forEach(ancestor -> required.add(Slot.createLocationKey(ancestor)));
-    return new Operation(
-        call, transaction, inode, removed, added, unlinkedInode, provided, required);
-  }
+private boolean changesSlot(@Nullable Slot slot) { return slot != null && (slot.equals(removed) || slot.equals(added)); }
 
-  boolean affectsInode(int id) {
+boolean affectsInode(int id) {
     return inode == id || (unlinkedInode != null && unlinkedInode == id);
   }
 
