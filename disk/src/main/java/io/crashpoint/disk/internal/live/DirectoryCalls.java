@@ -47,41 +47,36 @@ public final class DirectoryCalls {
     return volume.getMappingTable();
   }
 
-  /** Resolves {@code names} from the root; all but the last must be directories. */
-  public Location resolvePath(List<String> names, String text) throws IOException {
-    gate.checkNotFenced();
-    Inode directory = volume.root;
-    Inode inode = directory;
-    String lastName = ".";
-    for (int index = 0; index < names.size(); index++) {
-      String name = names.get(index);
-      if (inode == null) {
-        throw new NoSuchFileException(text);
-      } else if (!inode.isDirectory()) {
-        throw new FileSystemException(text, null, NOT_A_DIRECTORY);
-      } else if (isTooLong(name)) {
-        throw new FileSystemException(text, null, "File name too long");
-      }
-      directory = inode;
-      lastName = name;
-      inode =
-          switch (name) {
-            case "." -> directory;
-            case ".." -> directory.parent == null ? directory : directory.parent;
-            default -> directory.findChild(name);
-          };
-    }
-    return new Location(text, directory, lastName, inode);
-  }
+  /** Resolves {@code path} from the root; all names but the last must be directories. */
+public Location resolvePath(PathName path) throws IOException {
+ gate.checkNotFenced();
+ PathName prefix = path.getPrefix();
+ if (prefix == null) { return new Location(path, volume.root, ".", volume.root); }
+ Inode directory = resolveDirectory(prefix, path);
+ return new Location(path, directory, path.getLastName(), lookUpName(directory, path.getLastName(), path));
+}
 
-  /** Returns whether {@code names} lead from the root to an entry; "." and ".." never do. */
-  public boolean hasEntry(List<String> names) {
-    Inode inode = volume.root;
-    for (int index = 0; inode != null && index < names.size(); index++) {
-      inode = inode.children.get(names.get(index));
-    }
-    return inode != null && !gate.isFenced();
-  }
+private Inode resolveDirectory(PathName directory, PathName path) throws IOException {
+ PathName prefix = directory.getPrefix();
+ Inode inode = prefix == null ? volume.root : lookUpName(resolveDirectory(prefix, path), directory.getLastName(), path);
+ if (inode == null) { throw new NoSuchFileException(path.toString()); } else if (!inode.isDirectory()) { throw new FileSystemException(path.toString(), null, NOT_A_DIRECTORY); }
+ return inode;
+}
+
+private static @Nullable Inode lookUpName(Inode directory, String name, PathName path) throws IOException {
+ if (isTooLong(name)) { throw new FileSystemException(path.toString(), null, "File name too long"); }
+ return switch (name) { case "." -> directory; case ".." -> directory.parent == null ? directory : directory.parent; default -> directory.findChild(name); };
+}
+
+/** Returns whether {@code path} leads from the root to an entry; "." and ".." never do. */
+public boolean hasEntry(PathName path) { return peekInode(path) != null && !gate.isFenced(); }
+
+private @Nullable Inode peekInode(PathName path) {
+ PathName prefix = path.getPrefix();
+ if (prefix == null) { return volume.root; }
+ Inode directory = peekInode(prefix);
+ return directory == null ? null : directory.children.get(path.getLastName());
+}
 
   /** A UTF-16 unit takes at most 3 bytes in UTF-8, so a short name needs no encoding. */
   private static boolean isTooLong(String name) {

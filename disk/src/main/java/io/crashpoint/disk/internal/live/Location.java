@@ -8,13 +8,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A resolved path: a name in an existing directory.
  *
- * @param text the path as the caller spelled it, for error messages
- * @param inode what the name refers to, or null
+ *  @param inode what the name refers to, or null
  */
-public record Location(String text, Inode directory, String name, @Nullable Inode inode) {
+public record Location(PathName spelling, Inode directory, String name, @Nullable Inode inode) {
+/** Returns the path as the caller spelled it, for error messages. */
+public String text() { return spelling.toString(); }
+
+
   public Inode requireInode() throws NoSuchFileException {
     if (inode == null) {
-      throw new NoSuchFileException(text);
+      throw new NoSuchFileException(text());
     }
     return inode;
   }

@@ -58,7 +58,7 @@ public final class SimulatedFileSystem extends FileSystem implements DiskFileSys
 
   @Override
   public boolean hasEntry(Path path) {
-    return getCalls().hasEntry(SimulatedPath.castPath(path).getNames());
+    return getCalls().hasEntry(SimulatedPath.castPath(path));
   }
 
   @Override

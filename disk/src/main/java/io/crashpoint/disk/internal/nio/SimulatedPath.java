@@ -1,5 +1,6 @@
 package io.crashpoint.disk.internal.nio;
 
+import io.crashpoint.disk.internal.live.PathName;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -17,61 +18,59 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A Unix path, whatever the host's operating system and locale. */
-final class SimulatedPath implements Path {
+/** A Unix path, whatever the host's operating system and locale. It is a name and a link to its parent, so resolving a name or taking the parent copies nothing. */
+final class SimulatedPath implements Path, PathName {
   private final SimulatedFileSystem fileSystem;
   private final boolean isAbsolute;
 
-  /** Empty for the root and for the empty path. */
-  private final List<String> names;
+  /** Null for the root and for the empty path. */
+private final @Nullable SimulatedPath prefix;
 
-  private final String text;
+private final String lastName;
+private @Nullable String text;
 
-  private SimulatedPath(SimulatedFileSystem fileSystem, boolean isAbsolute, List<String> names) {
-    this(fileSystem, isAbsolute, names, joinNames(isAbsolute, names));
-  }
+private SimulatedPath(SimulatedFileSystem fileSystem, boolean isAbsolute, @Nullable SimulatedPath prefix, String lastName) {
+this.fileSystem = fileSystem; this.isAbsolute = isAbsolute; this.prefix = prefix; this.lastName = lastName; }
 
-  private SimulatedPath(
-      SimulatedFileSystem fileSystem, boolean isAbsolute, List<String> names, String text) {
-    this.fileSystem = fileSystem;
-    this.isAbsolute = isAbsolute;
-    this.names = names;
-    this.text = text;
-  }
+private SimulatedPath appendName(String name) { return new SimulatedPath(fileSystem, isAbsolute, this, name); }
 
-  private static String joinNames(boolean isAbsolute, List<String> names) {
-    String relative = names.size() == 1 ? names.get(0) : String.join("/", names);
-    return isAbsolute ? "/".concat(relative) : relative;
-  }
+private SimulatedPath createPath(boolean absolute, List<String> names) {
+SimulatedPath path = new SimulatedPath(fileSystem, absolute, null, "");
+for (String name : names) { path = path.appendName(name); }
+return path; }
 
-  static SimulatedPath parsePath(SimulatedFileSystem fileSystem, String text) {
-    if (text.indexOf(0) >= 0) {
-      throw new InvalidPathException(text, "Nul character not allowed");
-    }
-    if (!text.isEmpty() && text.indexOf('/') < 0) {
-      return new SimulatedPath(fileSystem, false, List.of(text), text);
-    }
-    List<String> names = new ArrayList<>(Arrays.asList(text.split("/", -1)));
-    names.removeIf(String::isEmpty);
-    boolean isAbsolute = text.startsWith("/");
-    boolean isCanonical = !text.endsWith("/") && !text.contains("//");
-    return new SimulatedPath(
-        fileSystem, isAbsolute, names, isCanonical ? text : joinNames(isAbsolute, names));
-  }
+static SimulatedPath parsePath(SimulatedFileSystem fileSystem, String text) { return new SimulatedPath(fileSystem, text.startsWith("/"), null, "").appendText(text); }
 
-  static SimulatedPath castPath(Path path) {
+private SimulatedPath appendText(String names) {
+if (names.indexOf(0) >= 0) { throw new InvalidPathException(names, "Nul character not allowed"); }
+SimulatedPath path = this;
+for (int start = 0; start < names.length(); ) {
+ int separator = names.indexOf('/', start);
+ int end = separator < 0 ? names.length() : separator;
+ if (end > start) { path = path.appendName(names.substring(start, end)); }
+ start = end + 1;
+}
+return path; }
+
+@Override public @Nullable PathName getPrefix() { return prefix; }
+
+@Override public String getLastName() { return lastName; }
+
+static SimulatedPath castPath(Path path) {
     if (Objects.requireNonNull(path) instanceof SimulatedPath simulated) {
       return simulated;
     }
     throw new ProviderMismatchException(path + " is not on a simulated disk");
   }
 
-  List<String> getNames() {
-    return names;
+  private List<String> listNames() { if (prefix == null) { return new ArrayList<>(); }
+List<String> names = prefix.listNames();
+names.add(lastName);
+return names;
   }
 
   private boolean isEmpty() {
-    return text.isEmpty();
+    return prefix == null && !isAbsolute;
   }
 
   @Override
@@ -86,25 +85,23 @@ final class SimulatedPath implements Path {
 
   @Override
   public @Nullable Path getRoot() {
-    return isAbsolute ? new SimulatedPath(fileSystem, true, List.of()) : null;
+    return isAbsolute ? createPath(true, List.of()) : null;
   }
 
   @Override
   public @Nullable Path getFileName() {
-    return getNameCount() == 0 ? null : getName(getNameCount() - 1);
+    if (prefix == null) { return isAbsolute ? null : this; }
+return new SimulatedPath(fileSystem, false, null, "").appendName(lastName);
   }
 
   @Override
   public @Nullable Path getParent() {
-    if (names.size() < (isAbsolute ? 1 : 2)) {
-      return null;
-    }
-    return new SimulatedPath(fileSystem, isAbsolute, names.subList(0, names.size() - 1));
+    return prefix == null || prefix.isEmpty() ? null : prefix;
   }
 
   @Override
   public int getNameCount() {
-    return isEmpty() ? 1 : names.size();
+    return isEmpty() ? 1 : listNames().size();
   }
 
   @Override
@@ -116,19 +113,17 @@ final class SimulatedPath implements Path {
   public Path subpath(int beginIndex, int endIndex) {
     if (beginIndex < 0 || endIndex > getNameCount() || beginIndex >= endIndex) {
       throw new IllegalArgumentException(
-          "Invalid beginIndex " + beginIndex + " or endIndex " + endIndex + " for '" + text + "'");
+          "Invalid beginIndex " + beginIndex + " or endIndex " + endIndex + " for '" + this + "'");
     }
     return isEmpty()
         ? this
-        : new SimulatedPath(fileSystem, false, names.subList(beginIndex, endIndex));
+        : createPath(false, listNames().subList(beginIndex, endIndex));
   }
 
   @Override
   public boolean startsWith(Path other) {
-    return other instanceof SimulatedPath prefix
-        && prefix.isAbsolute == isAbsolute
-        && prefix.isEmpty() == isEmpty()
-        && Collections.indexOfSubList(names, prefix.names) == 0;
+    return other instanceof SimulatedPath start && start.isAbsolute == isAbsolute && start.isEmpty() == isEmpty()
+        && Collections.indexOfSubList(listNames(), start.listNames()) == 0;
   }
 
   @Override
@@ -136,70 +131,62 @@ final class SimulatedPath implements Path {
     if (!(other instanceof SimulatedPath suffix)) {
       return false;
     } else if (suffix.isAbsolute || suffix.isEmpty()) {
-      return text.equals(suffix.text);
+      return toString().equals(suffix.toString());
     }
-    int start = names.size() - suffix.names.size();
-    return start >= 0 && names.subList(start, names.size()).equals(suffix.names);
+    List<String> names = listNames();
+int start = names.size() - suffix.getNameCount();
+return start >= 0 && names.subList(start, names.size()).equals(suffix.listNames());
   }
 
   @Override
   public SimulatedPath normalize() {
     List<String> result = new ArrayList<>();
-    for (String name : names) {
-      boolean isParent = name.equals("..");
+    for (String name : listNames()) { boolean isParent = name.equals("..");
       if (isParent && !result.isEmpty() && !result.get(result.size() - 1).equals("..")) {
         result.remove(result.size() - 1);
       } else if (!name.equals(".") && !(isParent && isAbsolute)) {
         result.add(name);
       }
     }
-    return new SimulatedPath(fileSystem, isAbsolute, result);
+    return createPath(isAbsolute, result);
   }
 
   @Override
   public Path resolve(Path other) {
     SimulatedPath child = castPath(other);
-    if (child.isAbsolute) {
-      return child;
-    }
-    String[] result = new String[names.size() + child.names.size()];
-    for (int index = 0; index < result.length; index++) {
-      result[index] =
-          index < names.size() ? names.get(index) : child.names.get(index - names.size());
-    }
-    // Unlike the StringBuilder behind +, concat never grows a buffer.
-    String separator = names.isEmpty() || child.isEmpty() ? "" : "/";
-    return new SimulatedPath(
-        fileSystem, isAbsolute, Arrays.asList(result), text.concat(separator).concat(child.text));
-  }
+    return child.isAbsolute ? child : appendText(child.toString()); }
+
+@Override public Path resolve(String other) { return other.startsWith("/") ? parsePath(fileSystem, other) : appendText(other); }
+
+@Override public Path resolveSibling(String other) { return prefix == null ? parsePath(fileSystem, other) : prefix.resolve(other); }
 
   @Override
   public Path relativize(Path other) {
     SimulatedPath target = castPath(other);
     if (target.isAbsolute != isAbsolute) {
       throw new IllegalArgumentException(
-          "Only one of '" + text + "' and '" + other + "' is absolute");
+          "Only one of '" + this + "' and '" + other + "' is absolute");
     } else if (isEmpty()) {
       return target;
     }
-    List<String> base = normalize().names;
-    List<String> targetNames = target.normalize().names;
+    List<String> base = normalize().listNames();
+    List<String> targetNames = target.normalize().listNames();
     int commonCount = 0;
     while (commonCount < Math.min(base.size(), targetNames.size())
         && base.get(commonCount).equals(targetNames.get(commonCount))) {
       commonCount++;
     }
     if (base.subList(commonCount, base.size()).contains("..")) {
-      throw new IllegalArgumentException("No relative path from '" + text + "' to '" + other + "'");
+      throw new IllegalArgumentException("No relative path from '" + this + "' to '" + other + "'");
     }
     List<String> result = new ArrayList<>(Collections.nCopies(base.size() - commonCount, ".."));
     result.addAll(targetNames.subList(commonCount, targetNames.size()));
-    return new SimulatedPath(fileSystem, false, result);
+    return createPath(false, result);
   }
 
   @Override
   public SimulatedPath toAbsolutePath() {
-    return isAbsolute ? this : new SimulatedPath(fileSystem, true, names);
+    return isAbsolute ? this : createPath(true, listNames());
   }
 
   @Override
@@ -226,23 +213,31 @@ final class SimulatedPath implements Path {
 
   @Override
   public int compareTo(Path other) {
-    return text.compareTo(((SimulatedPath) other).text);
+    SimulatedPath path = (SimulatedPath) other;
+return prefix != null && prefix.equals(path.prefix) ? lastName.compareTo(path.lastName) : toString().compareTo(path.toString());
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof SimulatedPath path
         && path.fileSystem.sharesNamesWith(fileSystem)
-        && path.text.equals(text);
+        && path.lastName.equals(lastName) && path.toString().equals(toString());
   }
 
   @Override
   public int hashCode() {
-    return text.hashCode();
+    return toString().hashCode();
   }
 
   @Override
   public String toString() {
-    return text;
+    String result = text;
+if (result == null) {
+if (prefix == null || prefix.prefix == null) { result = isAbsolute ? "/".concat(lastName) : lastName; } else {
+// Unlike the StringBuilder behind +, concat never grows a buffer.
+result = prefix.toString().concat("/").concat(lastName); }
+text = result;
+}
+return result;
   }
 }

@@ -61,7 +61,7 @@ public final class SimulatedProvider extends FileSystemProvider {
   }
 
   private static Location resolvePath(Path path) throws IOException {
-    return getCalls(path).resolvePath(SimulatedPath.castPath(path).getNames(), path.toString());
+    return getCalls(path).resolvePath(SimulatedPath.castPath(path));
   }
 
   Inode statInode(Path path) throws IOException {
