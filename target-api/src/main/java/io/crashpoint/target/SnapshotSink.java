@@ -39,7 +39,8 @@ public final class SnapshotSink {
       }
     }
     if (padding != null && !damaged) {
-      damaged = !padding.consumeAndCompare(source);
+      int length = source.remaining();
+damaged = padding.countEqualBytes(source) < length;
     }
     source.position(source.limit());
   }

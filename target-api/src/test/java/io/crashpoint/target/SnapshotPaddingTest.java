@@ -34,10 +34,10 @@ final class SnapshotPaddingTest {
   @Test
   void detectsAChangeOfAnyByte() {
     byte[] bytes = copyPadding(BYTE_COUNT);
-    assertThat(createPadding().consumeAndCompare(ByteBuffer.wrap(bytes))).isTrue();
+    assertThat(createPadding().countEqualBytes(ByteBuffer.wrap(bytes))).isEqualTo(bytes.length);
     for (int index = 0; index < bytes.length; index++) {
       bytes[index]++;
-      assertThat(createPadding().consumeAndCompare(ByteBuffer.wrap(bytes))).isFalse();
+      assertThat(createPadding().countEqualBytes(ByteBuffer.wrap(bytes))).isLessThan(bytes.length);
       bytes[index]--;
     }
   }

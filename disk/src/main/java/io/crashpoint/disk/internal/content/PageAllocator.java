@@ -32,7 +32,7 @@ public final class PageAllocator {
   Page allocateBulkPage(long identity) {
     byte[] recycled = freeArrays.pollLast();
     Page page = new Page(recycled == null ? new byte[Page.BULK_SIZE] : recycled, identity);
-    if (generatedBytes == null && usedPages.size() < maximumPageCount) {
+    if (usedPages.size() < maximumPageCount) {
       page.setPooled();
       usedPages.add(page);
     }
@@ -51,11 +51,12 @@ public final class PageAllocator {
   /** Frees the array of a full bulk page, if {@code packer} or an equal page can stand for it. */
   void compactPage(Page page, @Nullable PagePacker packer) {
     PackedBytes packed =
-        packer == null || page.isPooled() ? null : packer.packBytes(page.getBytes());
+        packer == null ? null : packer.packBytes(page.getBytes());
     if (packed == null) {
       deduplicatePage(page);
     } else {
-      freeArrays.addLast(page.replaceBytes(packed));
+      if (page.isPooled()) { usedPages.remove(usedPages.lastIndexOf(page)); }
+freeArrays.addLast(page.replaceBytes(packed));
     }
   }
 
