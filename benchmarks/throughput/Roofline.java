@@ -1,6 +1,8 @@
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -11,11 +13,14 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 
 /**
  * Measures this machine's copy, checksum and event rates, and compares a campaign of workload.yaml
- * with the floor that follows from them. Arguments: "workload" or "small" and the campaign's
- * summary.json, or "scaling" for the rates of one core and of all cores together.
+ * with the floor that follows from them. Arguments: "workload" and the campaign's summary.json;
+ * "small", its summary.json and a flight recording of it; or "scaling" for the rates of one core and
+ * of all cores together.
  *
  * <p>The counts are constants of the workload, so any further copy or event worsens the ratio.
  */
@@ -56,25 +61,44 @@ public final class Roofline {
     if (arguments[0].equals("scaling")) {
       printScaling();
     } else if (arguments[0].equals("small")) {
-      printSmallRatio(new ObjectMapper().readTree(new File(arguments[1])));
+      printSmallRatio(new ObjectMapper().readTree(new File(arguments[1])), Path.of(arguments[2]));
     } else {
       printRatio(new ObjectMapper().readTree(new File(arguments[1])));
     }
   }
 
-  /** Charges one queue operation for each event and storage call; bytes and probes are free. */
-  private static void printSmallRatio(JsonNode summary) {
+  /** The floor is the time of the library's own code, which no checker can avoid. */
+  private static void printSmallRatio(JsonNode summary, Path recording) throws IOException {
     if (!summary.get("verdict").asText().equals("pass")) {
       throw new IllegalStateException("expected every run to pass: " + summary.get("runs"));
     }
     double runCount = summary.at("/runs/completed").asDouble();
     double eventCount = summary.get("event_count").asDouble() / runCount;
     double callCount = summary.at("/crash_points/seen").asDouble() / runCount;
-    double eventMillis = measureMillis(Roofline::runEvents);
-    printFigure("million_events_per_second", EVENT_COUNT / eventMillis / 1e3);
+    double libraryShare = computeLibraryShare(recording);
+    printFigure("library_percent_of_thread_time", 100 * libraryShare);
     printFigure("events_per_schedule", eventCount);
     printFigure("storage_calls_per_schedule", callCount);
-    printCosts(summary, runCount, eventMillis * (eventCount + callCount) / EVENT_COUNT);
+    double threadMillis = 1e3 * summary.get("run_cpu_seconds").asDouble() / runCount;
+    printCosts(summary, runCount, libraryShare * threadMillis);
+  }
+
+  /** Returns the share of the samples whose innermost frame of this project is in the library. */
+  private static double computeLibraryShare(Path recording) throws IOException {
+    List<String> classNames = new ArrayList<>();
+    for (RecordedEvent event : RecordingFile.readAllEvents(recording)) {
+      if (event.getEventType().getName().equals("jdk.ExecutionSample")) {
+        event.getStackTrace().getFrames().stream()
+            .map(frame -> frame.getMethod().getType().getName())
+            .filter(name -> name.startsWith("io.crashpoint."))
+            .findFirst()
+            .ifPresent(classNames::add);
+      }
+    }
+    return classNames.stream()
+        .mapToInt(name -> name.startsWith("io.crashpoint.raft.") ? 1 : 0)
+        .average()
+        .orElseThrow();
   }
 
   private static void printRatio(JsonNode summary) {

@@ -18,6 +18,6 @@ public interface GeneratedBytes {
   /** Puts the {@code length} bytes at {@code position} into {@code target}. */
   void copyBytes(long position, int length, ByteBuffer target);
 
-/** Returns how many of the remaining bytes of {@code source} equal those at {@code position}. */
-int countEqualBytes(long position, ByteBuffer source);
+  /** Returns how many of the remaining bytes of {@code source} equal those at {@code position}. */
+  int countEqualBytes(long position, ByteBuffer source);
 }

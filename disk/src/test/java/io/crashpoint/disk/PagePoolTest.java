@@ -1,8 +1,5 @@
 package io.crashpoint.disk;
 
-import io.crashpoint.disk.Loss;
-import io.crashpoint.disk.GeneratedBytes;
-import io.crashpoint.disk.DiskModel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -95,9 +92,14 @@ class PagePoolTest {
       return positions.getOrDefault(word, NO_POSITION);
     }
 
-    @Override public int countEqualBytes(long position, ByteBuffer source) { int mismatch = bytes.duplicate().position((int) position).mismatch(source); return mismatch < 0 ? source.remaining() : mismatch; }
+    @Override
+    public int countEqualBytes(long position, ByteBuffer source) {
+      int mismatch = bytes.duplicate().position((int) position).mismatch(source);
+      return mismatch < 0 ? source.remaining() : mismatch;
+    }
 
-@Override public void copyBytes(long position, int length, ByteBuffer target) {
+    @Override
+    public void copyBytes(long position, int length, ByteBuffer target) {
       copiedByteCount += length;
       target.put(bytes.array(), (int) position, length);
     }

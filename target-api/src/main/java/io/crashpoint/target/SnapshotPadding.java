@@ -72,31 +72,40 @@ public final class SnapshotPadding {
     }
   }
 
-  /** Returns how many bytes of {@code source} equal the next padding, up to the first that differs. */
-public int countEqualBytes(ByteBuffer source) {
- int sourceStart = source.position();
- while (source.hasRemaining()) {
-  if (startsWholeBlock(source.remaining())) { skipEqualBlocks(source); }
-  int start = prepareWords();
-  int length = Math.min(source.remaining(), BLOCK_BYTES - start);
-  int mismatch = prepareBytes().slice(start, length).mismatch(source.slice(source.position(), length));
-  if (mismatch >= 0) { return source.position() - sourceStart + mismatch; }
-  source.position(source.position() + length);
-  offset += length;
- }
- return source.position() - sourceStart;
-}
+  /**
+   * Returns how many bytes of {@code source} equal the next padding, up to the first that differs.
+   */
+  public int countEqualBytes(ByteBuffer source) {
+    int sourceStart = source.position();
+    while (source.hasRemaining()) {
+      if (startsWholeBlock(source.remaining())) {
+        skipEqualBlocks(source);
+      }
+      int start = prepareWords();
+      int length = Math.min(source.remaining(), BLOCK_BYTES - start);
+      int mismatch =
+          prepareBytes().slice(start, length).mismatch(source.slice(source.position(), length));
+      if (mismatch >= 0) {
+        return source.position() - sourceStart + mismatch;
+      }
+      source.position(source.position() + length);
+      offset += length;
+    }
+    return source.position() - sourceStart;
+  }
 
-private void skipEqualBlocks(ByteBuffer source) {
- LongBuffer blocks = consumeWholeBlocks(source.duplicate(), source.remaining());
- LongBuffer expected = LongBuffer.wrap(words);
- for (int start = 0; start < blocks.capacity(); start += BLOCK_WORDS) {
-  prepareWords();
-  if (!blocks.limit(start + BLOCK_WORDS).position(start).equals(expected)) { return; }
-  source.position(source.position() + BLOCK_BYTES);
-  offset += BLOCK_BYTES;
- }
-}
+  private void skipEqualBlocks(ByteBuffer source) {
+    LongBuffer blocks = consumeWholeBlocks(source.duplicate(), source.remaining());
+    LongBuffer expected = LongBuffer.wrap(words);
+    for (int start = 0; start < blocks.capacity(); start += BLOCK_WORDS) {
+      prepareWords();
+      if (!blocks.limit(start + BLOCK_WORDS).position(start).equals(expected)) {
+        return;
+      }
+      source.position(source.position() + BLOCK_BYTES);
+      offset += BLOCK_BYTES;
+    }
+  }
 
   private boolean startsWholeBlock(int byteCount) {
     return offset % BLOCK_BYTES == 0 && byteCount >= BLOCK_BYTES;

@@ -40,7 +40,7 @@ public final class SnapshotSink {
     }
     if (padding != null && !damaged) {
       int length = source.remaining();
-damaged = padding.countEqualBytes(source) < length;
+      damaged = padding.countEqualBytes(source) < length;
     }
     source.position(source.limit());
   }

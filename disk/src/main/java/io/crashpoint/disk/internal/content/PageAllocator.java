@@ -50,13 +50,14 @@ public final class PageAllocator {
 
   /** Frees the array of a full bulk page, if {@code packer} or an equal page can stand for it. */
   void compactPage(Page page, @Nullable PagePacker packer) {
-    PackedBytes packed =
-        packer == null ? null : packer.packBytes(page.getBytes());
+    PackedBytes packed = packer == null ? null : packer.packBytes(page.getBytes());
     if (packed == null) {
       deduplicatePage(page);
     } else {
-      if (page.isPooled()) { usedPages.remove(usedPages.lastIndexOf(page)); }
-freeArrays.addLast(page.replaceBytes(packed));
+      if (page.isPooled()) {
+        usedPages.remove(usedPages.lastIndexOf(page));
+      }
+      freeArrays.addLast(page.replaceBytes(packed));
     }
   }
 

@@ -48,35 +48,56 @@ public final class DirectoryCalls {
   }
 
   /** Resolves {@code path} from the root; all names but the last must be directories. */
-public Location resolvePath(PathName path) throws IOException {
- gate.checkNotFenced();
- PathName prefix = path.getPrefix();
- if (prefix == null) { return new Location(path, volume.root, ".", volume.root); }
- Inode directory = resolveDirectory(prefix, path);
- return new Location(path, directory, path.getLastName(), lookUpName(directory, path.getLastName(), path));
-}
+  public Location resolvePath(PathName path) throws IOException {
+    gate.checkNotFenced();
+    PathName prefix = path.getPrefix();
+    if (prefix == null) {
+      return new Location(path, volume.root, ".", volume.root);
+    }
+    Inode directory = resolveDirectory(prefix, path);
+    return new Location(
+        path, directory, path.getLastName(), lookUpName(directory, path.getLastName(), path));
+  }
 
-private Inode resolveDirectory(PathName directory, PathName path) throws IOException {
- PathName prefix = directory.getPrefix();
- Inode inode = prefix == null ? volume.root : lookUpName(resolveDirectory(prefix, path), directory.getLastName(), path);
- if (inode == null) { throw new NoSuchFileException(path.toString()); } else if (!inode.isDirectory()) { throw new FileSystemException(path.toString(), null, NOT_A_DIRECTORY); }
- return inode;
-}
+  private Inode resolveDirectory(PathName directory, PathName path) throws IOException {
+    PathName prefix = directory.getPrefix();
+    Inode inode =
+        prefix == null
+            ? volume.root
+            : lookUpName(resolveDirectory(prefix, path), directory.getLastName(), path);
+    if (inode == null) {
+      throw new NoSuchFileException(path.toString());
+    } else if (!inode.isDirectory()) {
+      throw new FileSystemException(path.toString(), null, NOT_A_DIRECTORY);
+    }
+    return inode;
+  }
 
-private static @Nullable Inode lookUpName(Inode directory, String name, PathName path) throws IOException {
- if (isTooLong(name)) { throw new FileSystemException(path.toString(), null, "File name too long"); }
- return switch (name) { case "." -> directory; case ".." -> directory.parent == null ? directory : directory.parent; default -> directory.findChild(name); };
-}
+  private static @Nullable Inode lookUpName(Inode directory, String name, PathName path)
+      throws IOException {
+    if (isTooLong(name)) {
+      throw new FileSystemException(path.toString(), null, "File name too long");
+    }
+    return switch (name) {
+      case "." -> directory;
+      case ".." -> directory.parent == null ? directory : directory.parent;
+      default -> directory.findChild(name);
+    };
+  }
 
-/** Returns whether {@code path} leads from the root to an entry; "." and ".." never do. */
-public boolean hasEntry(PathName path) { return peekInode(path) != null && !gate.isFenced(); }
+  /** Returns whether {@code path} leads from the root to an entry; "." and ".." never do. */
+  public boolean hasEntry(PathName path) {
+    return peekInode(path) != null && !gate.isFenced();
+  }
 
-private @Nullable Inode peekInode(PathName path) {
- PathName prefix = path.getPrefix();
- if (prefix == null) { return volume.root; }
- Inode directory = peekInode(prefix);
- return directory == null ? null : directory.children.get(path.getLastName());
-}
+  private @Nullable Inode peekInode(PathName path) {
+    PathName prefix = path.getPrefix();
+    if (prefix == null) {
+      return volume.root;
+    }
+    Inode directory = peekInode(prefix);
+    return directory == null ? null : directory.children.get(path.getLastName());
+  }
 
   /** A UTF-16 unit takes at most 3 bytes in UTF-8, so a short name needs no encoding. */
   private static boolean isTooLong(String name) {
@@ -166,8 +187,7 @@ private @Nullable Inode peekInode(PathName path) {
     volume.updateModificationTime(location.directory());
     long transaction = volume.getNextTransaction();
     volume.addOperation(
-        new Operation(
-            call, transaction, inode.id, null, location.getSlot(), null, List.of()));
+        new Operation(call, transaction, inode.id, null, location.getSlot(), null, List.of()));
   }
 
   /** Returns the free space, which makes the read set depend on every name and size. */
@@ -192,8 +212,7 @@ private @Nullable Inode peekInode(PathName path) {
     volume.removeName(inode, call.path());
     long transaction = volume.getNextTransaction();
     volume.addOperation(
-        new Operation(
-            call, transaction, inode.id, location.getSlot(), null, inode.id, List.of()));
+        new Operation(call, transaction, inode.id, location.getSlot(), null, inode.id, List.of()));
   }
 
   private static void checkRemovable(Location location, Inode inode) throws IOException {
@@ -256,8 +275,7 @@ private @Nullable Inode peekInode(PathName path) {
           new Operation(
               call, transaction, inode.id, null, target.getSlot(), replacedId, List.of()));
       volume.addOperation(
-          new Operation(
-              call, transaction, inode.id, source.getSlot(), null, null, ancestors));
+          new Operation(call, transaction, inode.id, source.getSlot(), null, null, ancestors));
     } else {
       List<Integer> required = isMove ? ancestors : List.of();
       volume.addOperation(

@@ -8,12 +8,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A resolved path: a name in an existing directory.
  *
- *  @param inode what the name refers to, or null
+ * @param inode what the name refers to, or null
  */
 public record Location(PathName spelling, Inode directory, String name, @Nullable Inode inode) {
-/** Returns the path as the caller spelled it, for error messages. */
-public String text() { return spelling.toString(); }
-
+  /** Returns the path as the caller spelled it, for error messages. */
+  public String text() {
+    return spelling.toString();
+  }
 
   public Inode requireInode() throws NoSuchFileException {
     if (inode == null) {

@@ -84,7 +84,8 @@ final class OpenMode {
     if (hasOption(DELETE_ON_CLOSE)) {
       try {
         calls.deleteEntry(
-            new Location(location.spelling(), location.directory(), location.name(), file.getInode()));
+            new Location(
+                location.spelling(), location.directory(), location.name(), file.getInode()));
       } catch (IOException ignored) {
         // On Linux the JDK unlinks the file at once, and ignores a failure.
       }

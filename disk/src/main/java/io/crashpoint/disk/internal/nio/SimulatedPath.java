@@ -12,61 +12,92 @@ import java.nio.file.WatchEvent;
 import java.nio.file.WatchKey;
 import java.nio.file.WatchService;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A Unix path, whatever the host's operating system and locale. It is a name and a link to its parent, so resolving a name or taking the parent copies nothing. */
+/**
+ * A Unix path, whatever the host's operating system and locale. It is a name and a link to its
+ * parent, so resolving a name or taking the parent copies nothing.
+ */
 final class SimulatedPath implements Path, PathName {
   private final SimulatedFileSystem fileSystem;
   private final boolean isAbsolute;
 
   /** Null for the root and for the empty path. */
-private final @Nullable SimulatedPath prefix;
+  private final @Nullable SimulatedPath prefix;
 
-private final String lastName;
-private @Nullable String text;
+  private final String lastName;
+  private @Nullable String text;
 
-private SimulatedPath(SimulatedFileSystem fileSystem, boolean isAbsolute, @Nullable SimulatedPath prefix, String lastName) {
-this.fileSystem = fileSystem; this.isAbsolute = isAbsolute; this.prefix = prefix; this.lastName = lastName; }
+  private SimulatedPath(
+      SimulatedFileSystem fileSystem,
+      boolean isAbsolute,
+      @Nullable SimulatedPath prefix,
+      String lastName) {
+    this.fileSystem = fileSystem;
+    this.isAbsolute = isAbsolute;
+    this.prefix = prefix;
+    this.lastName = lastName;
+  }
 
-private SimulatedPath appendName(String name) { return new SimulatedPath(fileSystem, isAbsolute, this, name); }
+  private SimulatedPath appendName(String name) {
+    return new SimulatedPath(fileSystem, isAbsolute, this, name);
+  }
 
-private SimulatedPath createPath(boolean absolute, List<String> names) {
-SimulatedPath path = new SimulatedPath(fileSystem, absolute, null, "");
-for (String name : names) { path = path.appendName(name); }
-return path; }
+  private SimulatedPath createPath(boolean absolute, List<String> names) {
+    SimulatedPath path = new SimulatedPath(fileSystem, absolute, null, "");
+    for (String name : names) {
+      path = path.appendName(name);
+    }
+    return path;
+  }
 
-static SimulatedPath parsePath(SimulatedFileSystem fileSystem, String text) { return new SimulatedPath(fileSystem, text.startsWith("/"), null, "").appendText(text); }
+  static SimulatedPath parsePath(SimulatedFileSystem fileSystem, String text) {
+    return new SimulatedPath(fileSystem, text.startsWith("/"), null, "").appendText(text);
+  }
 
-private SimulatedPath appendText(String names) {
-if (names.indexOf(0) >= 0) { throw new InvalidPathException(names, "Nul character not allowed"); }
-SimulatedPath path = this;
-for (int start = 0; start < names.length(); ) {
- int separator = names.indexOf('/', start);
- int end = separator < 0 ? names.length() : separator;
- if (end > start) { path = path.appendName(names.substring(start, end)); }
- start = end + 1;
-}
-return path; }
+  private SimulatedPath appendText(String names) {
+    if (names.indexOf(0) >= 0) {
+      throw new InvalidPathException(names, "Nul character not allowed");
+    }
+    SimulatedPath path = this;
+    for (int start = 0; start < names.length(); ) {
+      int separator = names.indexOf('/', start);
+      int end = separator < 0 ? names.length() : separator;
+      if (end > start) {
+        path = path.appendName(names.substring(start, end));
+      }
+      start = end + 1;
+    }
+    return path;
+  }
 
-@Override public @Nullable PathName getPrefix() { return prefix; }
+  @Override
+  public @Nullable PathName getPrefix() {
+    return prefix;
+  }
 
-@Override public String getLastName() { return lastName; }
+  @Override
+  public String getLastName() {
+    return lastName;
+  }
 
-static SimulatedPath castPath(Path path) {
+  static SimulatedPath castPath(Path path) {
     if (Objects.requireNonNull(path) instanceof SimulatedPath simulated) {
       return simulated;
     }
     throw new ProviderMismatchException(path + " is not on a simulated disk");
   }
 
-  private List<String> listNames() { if (prefix == null) { return new ArrayList<>(); }
-List<String> names = prefix.listNames();
-names.add(lastName);
-return names;
+  private List<String> listNames() {
+    if (prefix == null) {
+      return new ArrayList<>();
+    }
+    List<String> names = prefix.listNames();
+    names.add(lastName);
+    return names;
   }
 
   private boolean isEmpty() {
@@ -90,8 +121,10 @@ return names;
 
   @Override
   public @Nullable Path getFileName() {
-    if (prefix == null) { return isAbsolute ? null : this; }
-return new SimulatedPath(fileSystem, false, null, "").appendName(lastName);
+    if (prefix == null) {
+      return isAbsolute ? null : this;
+    }
+    return new SimulatedPath(fileSystem, false, null, "").appendName(lastName);
   }
 
   @Override
@@ -115,14 +148,14 @@ return new SimulatedPath(fileSystem, false, null, "").appendName(lastName);
       throw new IllegalArgumentException(
           "Invalid beginIndex " + beginIndex + " or endIndex " + endIndex + " for '" + this + "'");
     }
-    return isEmpty()
-        ? this
-        : createPath(false, listNames().subList(beginIndex, endIndex));
+    return isEmpty() ? this : createPath(false, listNames().subList(beginIndex, endIndex));
   }
 
   @Override
   public boolean startsWith(Path other) {
-    return other instanceof SimulatedPath start && start.isAbsolute == isAbsolute && start.isEmpty() == isEmpty()
+    return other instanceof SimulatedPath start
+        && start.isAbsolute == isAbsolute
+        && start.isEmpty() == isEmpty()
         && Collections.indexOfSubList(listNames(), start.listNames()) == 0;
   }
 
@@ -134,14 +167,15 @@ return new SimulatedPath(fileSystem, false, null, "").appendName(lastName);
       return toString().equals(suffix.toString());
     }
     List<String> names = listNames();
-int start = names.size() - suffix.getNameCount();
-return start >= 0 && names.subList(start, names.size()).equals(suffix.listNames());
+    int start = names.size() - suffix.getNameCount();
+    return start >= 0 && names.subList(start, names.size()).equals(suffix.listNames());
   }
 
   @Override
   public SimulatedPath normalize() {
     List<String> result = new ArrayList<>();
-    for (String name : listNames()) { boolean isParent = name.equals("..");
+    for (String name : listNames()) {
+      boolean isParent = name.equals("..");
       if (isParent && !result.isEmpty() && !result.get(result.size() - 1).equals("..")) {
         result.remove(result.size() - 1);
       } else if (!name.equals(".") && !(isParent && isAbsolute)) {
@@ -154,11 +188,18 @@ return start >= 0 && names.subList(start, names.size()).equals(suffix.listNames(
   @Override
   public Path resolve(Path other) {
     SimulatedPath child = castPath(other);
-    return child.isAbsolute ? child : appendText(child.toString()); }
+    return child.isAbsolute ? child : appendText(child.toString());
+  }
 
-@Override public Path resolve(String other) { return other.startsWith("/") ? parsePath(fileSystem, other) : appendText(other); }
+  @Override
+  public Path resolve(String other) {
+    return other.startsWith("/") ? parsePath(fileSystem, other) : appendText(other);
+  }
 
-@Override public Path resolveSibling(String other) { return prefix == null ? parsePath(fileSystem, other) : prefix.resolve(other); }
+  @Override
+  public Path resolveSibling(String other) {
+    return prefix == null ? parsePath(fileSystem, other) : prefix.resolve(other);
+  }
 
   @Override
   public Path relativize(Path other) {
@@ -214,14 +255,17 @@ return start >= 0 && names.subList(start, names.size()).equals(suffix.listNames(
   @Override
   public int compareTo(Path other) {
     SimulatedPath path = (SimulatedPath) other;
-return prefix != null && prefix.equals(path.prefix) ? lastName.compareTo(path.lastName) : toString().compareTo(path.toString());
+    return prefix != null && prefix.equals(path.prefix)
+        ? lastName.compareTo(path.lastName)
+        : toString().compareTo(path.toString());
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof SimulatedPath path
         && path.fileSystem.sharesNamesWith(fileSystem)
-        && path.lastName.equals(lastName) && path.toString().equals(toString());
+        && path.lastName.equals(lastName)
+        && path.toString().equals(toString());
   }
 
   @Override
@@ -232,12 +276,15 @@ return prefix != null && prefix.equals(path.prefix) ? lastName.compareTo(path.la
   @Override
   public String toString() {
     String result = text;
-if (result == null) {
-if (prefix == null || prefix.prefix == null) { result = isAbsolute ? "/".concat(lastName) : lastName; } else {
-// Unlike the StringBuilder behind +, concat never grows a buffer.
-result = prefix.toString().concat("/").concat(lastName); }
-text = result;
-}
-return result;
+    if (result == null) {
+      if (prefix == null || prefix.prefix == null) {
+        result = isAbsolute ? "/".concat(lastName) : lastName;
+      } else {
+        // Unlike the StringBuilder behind +, concat never grows a buffer.
+        result = prefix.toString().concat("/").concat(lastName);
+      }
+      text = result;
+    }
+    return result;
   }
 }

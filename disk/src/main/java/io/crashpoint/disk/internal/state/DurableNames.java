@@ -1,10 +1,11 @@
 package io.crashpoint.disk.internal.state;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A namespace that is computed on demand, from an earlier one and the operations since. A run syncs
  * directories far more often than it builds a crash image.
@@ -20,7 +21,11 @@ final class DurableNames {
   /** The operations since {@link #previous}, newest first. */
   private final List<Operation> operations;
 
-  DurableNames(Namespace namespace) { this.namespace = namespace; operations = List.of(); depth = 0; }
+  DurableNames(Namespace namespace) {
+    this.namespace = namespace;
+    operations = List.of();
+    depth = 0;
+  }
 
   private DurableNames(DurableNames previous, List<Operation> operations) {
     this.previous = previous;
@@ -30,17 +35,21 @@ final class DurableNames {
 
   /** Returns the names after {@code newestFirst}. */
   DurableNames addOperations(List<Operation> newestFirst) {
-    return new DurableNames(depth < MAXIMUM_DEPTH ? this : new DurableNames(getNamespace()), newestFirst);
+    return new DurableNames(
+        depth < MAXIMUM_DEPTH ? this : new DurableNames(getNamespace()), newestFirst);
   }
 
   Namespace getNamespace() {
-if (namespace == null) {
- List<Operation> pending = new ArrayList<>();
- DurableNames names = this;
- for (; names.previous != null; names = names.previous) { pending.addAll(names.operations); }
- Collections.reverse(pending);
- namespace = Objects.requireNonNull(names.namespace).applyOperations(pending);
- previous = null;
-}
-return namespace; }
+    if (namespace == null) {
+      List<Operation> pending = new ArrayList<>();
+      DurableNames names = this;
+      for (; names.previous != null; names = names.previous) {
+        pending.addAll(names.operations);
+      }
+      Collections.reverse(pending);
+      namespace = Objects.requireNonNull(names.namespace).applyOperations(pending);
+      previous = null;
+    }
+    return namespace;
+  }
 }

@@ -1,14 +1,12 @@
 package io.crashpoint.disk.internal.state;
 
-import java.util.Arrays;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.internal.content.Hashes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class Journal {
   private static final Operation[] NO_OPERATIONS = {};
 
-static final Journal EMPTY = createClean(Namespace.EMPTY, 0);
+  static final Journal EMPTY = createClean(Namespace.EMPTY, 0);
 
   /** Beyond this count the older half becomes durable, as after a periodic journal commit. */
   private static final int MAXIMUM_OPERATION_COUNT = 256;
@@ -48,14 +46,18 @@ static final Journal EMPTY = createClean(Namespace.EMPTY, 0);
   }
 
   public static Journal createClean(Namespace namespace, long lastTransaction) {
-    return new Journal(new DurableNames(namespace), NO_OPERATIONS, lastTransaction, lastTransaction, namespace);
+    return new Journal(
+        new DurableNames(namespace), NO_OPERATIONS, lastTransaction, lastTransaction, namespace);
   }
 
   /** Returns the operations that the portable contract may lose, oldest first. */
   public List<Operation> getOperations() {
-    return Arrays.asList(operations); }
+    return Arrays.asList(operations);
+  }
 
-public int getOperationCount() { return operations.length; }
+  public int getOperationCount() {
+    return operations.length;
+  }
 
   public long getCommittedTransaction() {
     return committedTransaction;
@@ -74,16 +76,22 @@ public int getOperationCount() { return operations.length; }
 
   /** Returns the names after all operations but those at {@code droppedIndexes}. */
   public Namespace createNamespace(BitSet droppedIndexes) {
-    if (droppedIndexes.isEmpty()) { return getCurrentNamespace(); }
-List<Operation> kept = new ArrayList<>();
-for (int index = 0; index < operations.length; index++) { if (!droppedIndexes.get(index)) { kept.add(operations[index]); } }
-return durable.getNamespace().applyOperations(kept);
+    if (droppedIndexes.isEmpty()) {
+      return getCurrentNamespace();
+    }
+    List<Operation> kept = new ArrayList<>();
+    for (int index = 0; index < operations.length; index++) {
+      if (!droppedIndexes.get(index)) {
+        kept.add(operations[index]);
+      }
+    }
+    return durable.getNamespace().applyOperations(kept);
   }
 
   public Journal addOperation(Operation operation) {
     Operation[] extended = new Operation[operations.length + 1];
-System.arraycopy(operations, 0, extended, 0, operations.length);
-extended[operations.length] = operation;
+    System.arraycopy(operations, 0, extended, 0, operations.length);
+    extended[operations.length] = operation;
     Journal result =
         new Journal(durable, extended, committedTransaction, operation.transaction(), null);
     if (extended.length <= MAXIMUM_OPERATION_COUNT) {
@@ -148,41 +156,57 @@ extended[operations.length] = operation;
 
   private Journal persistOperations(Predicate<Operation> isSelected) {
     // Both lists are newest first.
-List<Operation> persisted = new ArrayList<>(operations.length);
-List<Operation> remaining = new ArrayList<>(0);
-for (int index = operations.length - 1; index >= 0; index--) {
-  Operation operation = operations[index];
-  (isSelected.test(operation) || isRequiredBy(operation, persisted) ? persisted : remaining).add(operation);
-}
-if (persisted.isEmpty()) { return this; }
-Collections.reverse(remaining);
-DurableNames names = remaining.isEmpty() && current != null ? new DurableNames(current) : durable.addOperations(persisted);
-return new Journal(names, remaining.toArray(NO_OPERATIONS), committedTransaction, lastTransaction, current);
-}
-
-private static boolean isRequiredBy(Operation operation, List<Operation> laterOperations) {
-  for (int index = 0; index < laterOperations.size(); index++) { if (laterOperations.get(index).dependsOn(operation)) { return true; } }
-  return false;
-}
-
-/** Adds to {@code indexes} every operation that one of them depends on. */
-public void addDependencies(BitSet indexes) {
-  List<Operation> selected = new ArrayList<>();
-  for (int index = operations.length - 1; index >= 0; index--) {
-    if (indexes.get(index) || isRequiredBy(operations[index], selected)) { indexes.set(index); selected.add(operations[index]); }
+    List<Operation> persisted = new ArrayList<>(operations.length);
+    List<Operation> remaining = new ArrayList<>(0);
+    for (int index = operations.length - 1; index >= 0; index--) {
+      Operation operation = operations[index];
+      (isSelected.test(operation) || isRequiredBy(operation, persisted) ? persisted : remaining)
+          .add(operation);
+    }
+    if (persisted.isEmpty()) {
+      return this;
+    }
+    Collections.reverse(remaining);
+    DurableNames names =
+        remaining.isEmpty() && current != null
+            ? new DurableNames(current)
+            : durable.addOperations(persisted);
+    return new Journal(
+        names, remaining.toArray(NO_OPERATIONS), committedTransaction, lastTransaction, current);
   }
-}
 
-/** Adds to {@code indexes} every operation that depends on one of them. */
-public void addDependents(BitSet indexes) {
-  for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
-    for (int later = indexes.nextClearBit(index); later < operations.length; later = indexes.nextClearBit(later + 1)) {
-      indexes.set(later, operations[later].dependsOn(operations[index]));
+  private static boolean isRequiredBy(Operation operation, List<Operation> laterOperations) {
+    for (int index = 0; index < laterOperations.size(); index++) {
+      if (laterOperations.get(index).dependsOn(operation)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Adds to {@code indexes} every operation that one of them depends on. */
+  public void addDependencies(BitSet indexes) {
+    List<Operation> selected = new ArrayList<>();
+    for (int index = operations.length - 1; index >= 0; index--) {
+      if (indexes.get(index) || isRequiredBy(operations[index], selected)) {
+        indexes.set(index);
+        selected.add(operations[index]);
+      }
     }
   }
-}
 
-/** Returns whether {@code inode}, which has no name, could have one after a crash. */
+  /** Adds to {@code indexes} every operation that depends on one of them. */
+  public void addDependents(BitSet indexes) {
+    for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+      for (int later = indexes.nextClearBit(index);
+          later < operations.length;
+          later = indexes.nextClearBit(later + 1)) {
+        indexes.set(later, operations[later].dependsOn(operations[index]));
+      }
+    }
+  }
+
+  /** Returns whether {@code inode}, which has no name, could have one after a crash. */
   public boolean referencesInode(int inode) {
     return findLastTransaction(operation -> operation.affectsInode(inode)) != 0;
   }

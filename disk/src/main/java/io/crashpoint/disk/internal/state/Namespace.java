@@ -8,17 +8,17 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable set of directory entries, in an array sorted by slot. Namespaces share their unchanged entries.
+ * An immutable set of directory entries, in an array sorted by slot. Namespaces share their
+ * unchanged entries.
  */
 public final class Namespace {
   public static final int ROOT_INODE = 0;
   public static final String ROOT_PATH = ".";
   private static final int NO_INODE = -1;
-static final Namespace EMPTY = new Namespace(new Entry[0]);
+  static final Namespace EMPTY = new Namespace(new Entry[0]);
 
   /** A name that is reachable from the root. */
   public record Link(String path, long pathHash, Slot slot, int inode) {}
@@ -61,33 +61,51 @@ static final Namespace EMPTY = new Namespace(new Entry[0]);
   }
 
   /** Returns the namespace after {@code operations}, of which only each slot's last matters. */
-Namespace applyOperations(List<Operation> operations) {
-  if (operations.isEmpty()) { return this; }
-  Map<Slot, Entry> lastChanges = new HashMap<>();
-  for (Operation operation : operations) {
-    if (operation.removed() != null) { lastChanges.put(operation.removed(), new Entry(operation.removed(), NO_INODE)); }
-    if (operation.added() != null) { lastChanges.put(operation.added(), new Entry(operation.added(), operation.inode())); }
+  Namespace applyOperations(List<Operation> operations) {
+    if (operations.isEmpty()) {
+      return this;
+    }
+    Map<Slot, Entry> lastChanges = new HashMap<>();
+    for (Operation operation : operations) {
+      if (operation.removed() != null) {
+        lastChanges.put(operation.removed(), new Entry(operation.removed(), NO_INODE));
+      }
+      if (operation.added() != null) {
+        lastChanges.put(operation.added(), new Entry(operation.added(), operation.inode()));
+      }
+    }
+    Entry[] changes = lastChanges.values().toArray(new Entry[0]);
+    Arrays.sort(
+        changes,
+        (first, second) -> compareSlot(first.slot, second.slot.inode(), second.slot.name()));
+    Entry[] merged = new Entry[entries.length + changes.length];
+    int mergedCount = 0;
+    int start = 0;
+    for (Entry change : changes) {
+      int position = findPosition(start, change.slot.inode(), change.slot.name());
+      System.arraycopy(entries, start, merged, mergedCount, position - start);
+      mergedCount += position - start;
+      start =
+          position < entries.length && entries[position].slot.equals(change.slot)
+              ? position + 1
+              : position;
+      if (change.inode != NO_INODE) {
+        merged[mergedCount++] = change;
+      }
+    }
+    System.arraycopy(entries, start, merged, mergedCount, entries.length - start);
+    return new Namespace(Arrays.copyOf(merged, mergedCount + entries.length - start));
   }
-  Entry[] changes = lastChanges.values().toArray(new Entry[0]);
-  Arrays.sort(changes, (first, second) -> compareSlot(first.slot, second.slot.inode(), second.slot.name()));
-  Entry[] merged = new Entry[entries.length + changes.length];
-  int mergedCount = 0;
-  int start = 0;
-  for (Entry change : changes) {
-    int position = findPosition(start, change.slot.inode(), change.slot.name());
-    System.arraycopy(entries, start, merged, mergedCount, position - start);
-    mergedCount += position - start;
-    start = position < entries.length && entries[position].slot.equals(change.slot) ? position + 1 : position;
-    if (change.inode != NO_INODE) { merged[mergedCount++] = change; }
+
+  private static int compareSlot(Slot slot, int directory, String name) {
+    return slot.inode() == directory
+        ? slot.name().compareTo(name)
+        : Integer.compare(slot.inode(), directory);
   }
-  System.arraycopy(entries, start, merged, mergedCount, entries.length - start);
-  return new Namespace(Arrays.copyOf(merged, mergedCount + entries.length - start));
-}
 
-private static int compareSlot(Slot slot, int directory, String name) { return slot.inode() == directory ? slot.name().compareTo(name) : Integer.compare(slot.inode(), directory); }
-
-/** Returns the position of the first entry that is not before the given slot. */
-  private int findPosition(int start, int directory, String name) { int low = start;
+  /** Returns the position of the first entry that is not before the given slot. */
+  private int findPosition(int start, int directory, String name) {
+    int low = start;
     int high = entries.length;
     while (low < high) {
       int middle = (low + high) >>> 1;

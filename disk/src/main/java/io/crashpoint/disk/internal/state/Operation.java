@@ -3,7 +3,6 @@ package io.crashpoint.disk.internal.state;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.internal.content.Hashes;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,23 +15,39 @@ import org.jspecify.annotations.Nullable;
  * @param removed the name that it removes
  * @param added the name that it points at {@code inode}
  * @param unlinkedInode the inode that loses a name, whose entries must be removed first
- * @param targetAncestors the directories that must have their names first, or a move into them would make {@code inode} unreachable
+ * @param targetAncestors the directories that must have their names first, or a move into them
+ *     would make {@code inode} unreachable
  */
-public record Operation(StorageCall call, long transaction, int inode, @Nullable Slot removed, @Nullable Slot added, @Nullable Integer unlinkedInode, List<Integer> targetAncestors) {
+public record Operation(
+    StorageCall call,
+    long transaction,
+    int inode,
+    @Nullable Slot removed,
+    @Nullable Slot added,
+    @Nullable Integer unlinkedInode,
+    List<Integer> targetAncestors) {
 
-public static Operation createTruncation(StorageCall call, long transaction, int inode) { return new Operation(call, transaction, inode, null, null, null, List.of()); }
+  public static Operation createTruncation(StorageCall call, long transaction, int inode) {
+    return new Operation(call, transaction, inode, null, null, null, List.of());
+  }
 
-/** Returns whether this operation can persist only if {@code earlier} does. */
-boolean dependsOn(Operation earlier) {
-  if (isTruncation() || earlier.isTruncation()) { return inode == earlier.inode && isTruncation() == earlier.isTruncation(); }
-  return inode == earlier.inode || earlier.changesSlot(removed) || earlier.changesSlot(added)
-     || (unlinkedInode != null && earlier.changesDirectory(unlinkedInode))
-     || (!targetAncestors.isEmpty() && targetAncestors.contains(earlier.inode));
-}
+  /** Returns whether this operation can persist only if {@code earlier} does. */
+  boolean dependsOn(Operation earlier) {
+    if (isTruncation() || earlier.isTruncation()) {
+      return inode == earlier.inode && isTruncation() == earlier.isTruncation();
+    }
+    return inode == earlier.inode
+        || earlier.changesSlot(removed)
+        || earlier.changesSlot(added)
+        || (unlinkedInode != null && earlier.changesDirectory(unlinkedInode))
+        || (!targetAncestors.isEmpty() && targetAncestors.contains(earlier.inode));
+  }
 
-private boolean changesSlot(@Nullable Slot slot) { return slot != null && (slot.equals(removed) || slot.equals(added)); }
+  private boolean changesSlot(@Nullable Slot slot) {
+    return slot != null && (slot.equals(removed) || slot.equals(added));
+  }
 
-boolean affectsInode(int id) {
+  boolean affectsInode(int id) {
     return inode == id || (unlinkedInode != null && unlinkedInode == id);
   }
 
