@@ -34,6 +34,13 @@ public final class Page {
     this.identity = identity;
   }
 
+  /** Creates a full bulk page. */
+  Page(PackedBytes packed, long identity) {
+    this.packed = packed;
+    this.identity = identity;
+    fillPosition = BULK_SIZE;
+  }
+
   int getFillPosition() {
     return fillPosition;
   }

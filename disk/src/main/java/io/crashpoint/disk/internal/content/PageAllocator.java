@@ -2,6 +2,7 @@ package io.crashpoint.disk.internal.content;
 
 import io.crashpoint.disk.GeneratedBytes;
 import java.lang.ref.WeakReference;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,7 +51,7 @@ public final class PageAllocator {
 
   /** Frees the array of a full bulk page, if {@code packer} or an equal page can stand for it. */
   void compactPage(Page page, @Nullable PagePacker packer) {
-    PackedBytes packed = packer == null ? null : packer.packBytes(page.getBytes());
+    PackedBytes packed = packer == null ? null : packer.packBytes(ByteBuffer.wrap(page.getBytes()));
     if (packed == null) {
       deduplicatePage(page);
     } else {

@@ -28,35 +28,36 @@ final class PagePacker {
   }
 
   /** Returns {@code bytes} packed, or null if more than half of them are literal. */
-  @Nullable PackedBytes packBytes(byte[] bytes) {
+  @Nullable PackedBytes packBytes(ByteBuffer bytes) {
     IntStream.Builder runEnds = IntStream.builder();
     LongStream.Builder runSources = LongStream.builder();
     ByteArrayOutputStream literals = new ByteArrayOutputStream();
-    for (int offset = 0; offset < bytes.length; ) {
+    for (int offset = 0; offset < bytes.limit(); ) {
       int generatedStart = findGeneratedBytes(bytes, offset);
+      if (literals.size() + generatedStart - offset > bytes.limit() / 2) {
+        skipGeneratedBytes(bytes, generatedStart);
+        return null;
+      }
       runSources.add(literals.size()).add(nextPosition);
-      literals.write(bytes, offset, generatedStart - offset);
+      byte[] literal = new byte[generatedStart - offset];
+      bytes.get(offset, literal);
+      literals.writeBytes(literal);
       offset = skipGeneratedBytes(bytes, generatedStart);
       runEnds.add(generatedStart).add(offset);
     }
-    return literals.size() > bytes.length / 2
-        ? null
-        : new PackedBytes(
-            generator,
-            runEnds.build().toArray(),
-            runSources.build().toArray(),
-            literals.toByteArray());
+    return new PackedBytes(
+        generator, runEnds.build().toArray(), runSources.build().toArray(), literals.toByteArray());
   }
 
   /** Returns the offset of the next generated word and sets its position; or else the length. */
-  private int findGeneratedBytes(byte[] bytes, int start) {
-    ByteBuffer words = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+  private int findGeneratedBytes(ByteBuffer bytes, int start) {
+    ByteBuffer words = bytes.duplicate().order(ByteOrder.LITTLE_ENDIAN);
     long nextWord = 0;
     if (nextPosition != NO_POSITION) {
       generator.copyBytes(nextPosition, Long.BYTES, expected.clear());
       nextWord = expected.getLong(0);
     }
-    for (int offset = start; offset <= bytes.length - Long.BYTES; offset++) {
+    for (int offset = start; offset <= bytes.limit() - Long.BYTES; offset++) {
       long word = words.getLong(offset);
       long position =
           nextPosition != NO_POSITION && word == nextWord
@@ -67,17 +68,17 @@ final class PagePacker {
         return offset;
       }
     }
-    return bytes.length;
+    return bytes.limit();
   }
 
   /**
    * Returns the offset of the first byte from {@code start} that differs from the generated one.
    */
-  private int skipGeneratedBytes(byte[] bytes, int start) {
+  private int skipGeneratedBytes(ByteBuffer bytes, int start) {
     int equalCount =
-        start == bytes.length
+        start == bytes.limit()
             ? 0
-            : generator.countEqualBytes(nextPosition, ByteBuffer.wrap(bytes).position(start));
+            : generator.countEqualBytes(nextPosition, bytes.duplicate().position(start));
     nextPosition += equalCount;
     return start + equalCount;
   }

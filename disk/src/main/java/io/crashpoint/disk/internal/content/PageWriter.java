@@ -32,15 +32,14 @@ public final class PageWriter {
         writtenCount += zeroCount;
         continue;
       }
-      if (page == null || page.getFillPosition() == page.getCapacity()) {
-        page = allocatePage(page == null ? 0 : page.getCapacity(), length - writtenCount);
+      int remainingCount = length - writtenCount;
+      int pageOffset = page == null ? 0 : page.getFillPosition() % page.getCapacity();
+      if (page == null || pageOffset == 0) {
+        page = startPage(page == null ? 0 : page.getCapacity(), source, remainingCount);
+      } else {
+        fillPage(page, source, remainingCount, packer);
       }
-      int pageOffset = page.getFillPosition();
-      int count = Math.min(length - writtenCount, page.getCapacity() - pageOffset);
-      page.appendBytes(source, count);
-      if (page.getFillPosition() == Page.BULK_SIZE) {
-        allocator.compactPage(page, packer);
-      }
+      int count = page.getFillPosition() - pageOffset;
       result = result.addExtent(offset + writtenCount, count, page, pageOffset);
       writtenCount += count;
     }
@@ -59,12 +58,31 @@ public final class PageWriter {
     return mismatch < 0 ? length : mismatch;
   }
 
-  private Page allocatePage(int previousCapacity, int neededBytes) {
-    int capacity = Math.max(MINIMUM_PAGE_SIZE, Math.max(2 * previousCapacity, neededBytes));
+  /** Returns a new page with as many of the next {@code length} bytes of {@code source} as fit. */
+  private Page startPage(int previousCapacity, ByteBuffer source, int length) {
+    int capacity = Math.max(MINIMUM_PAGE_SIZE, Math.max(2 * previousCapacity, length));
     if (capacity < BULK_THRESHOLD) {
-      return new Page(new byte[capacity], 0);
+      return fillPage(new Page(new byte[capacity], 0), source, length, null);
     }
-    identity = Hashes.combineHashes(identity, neededBytes);
-    return allocator.allocateBulkPage(identity);
+    identity = Hashes.combineHashes(identity, length);
+    if (packer == null || length < Page.BULK_SIZE) {
+      return fillPage(allocator.allocateBulkPage(identity), source, length, packer);
+    }
+    // A whole page is packed in place, which saves its copy.
+    PackedBytes packed = packer.packBytes(source.slice(source.position(), Page.BULK_SIZE));
+    if (packed == null) {
+      return fillPage(allocator.allocateBulkPage(identity), source, length, null);
+    }
+    source.position(source.position() + Page.BULK_SIZE);
+    return new Page(packed, identity);
+  }
+
+  private Page fillPage(
+      Page target, ByteBuffer source, int length, @Nullable PagePacker pagePacker) {
+    target.appendBytes(source, Math.min(length, target.getCapacity() - target.getFillPosition()));
+    if (target.getFillPosition() == Page.BULK_SIZE) {
+      allocator.compactPage(target, pagePacker);
+    }
+    return target;
   }
 }
