@@ -78,11 +78,10 @@ public final class DirectoryCalls {
     if (isTooLong(name)) {
       throw new FileSystemException(path.toString(), null, "File name too long");
     }
-    return switch (name) {
-      case "." -> directory;
-      case ".." -> directory.parent == null ? directory : directory.parent;
-      default -> directory.findChild(name);
-    };
+    if (name.length() <= 2 && (name.equals(".") || name.equals(".."))) {
+      return name.length() == 1 || directory.parent == null ? directory : directory.parent;
+    }
+    return directory.findChild(name);
   }
 
   /** Returns whether {@code path} leads from the root to an entry; "." and ".." never do. */
@@ -113,7 +112,9 @@ public final class DirectoryCalls {
   public void updateAttributes(Location location, UnaryOperator<Attributes> update)
       throws IOException {
     Inode inode = statInode(location);
-    volume.updateInode(inode, inode.state.replaceAttributes(update.apply(inode.getAttributes())));
+    Attributes attributes = update.apply(inode.getAttributes());
+    inode.modifiedMillis = attributes.modifiedMillis();
+    volume.updateInode(inode, inode.state.replaceAttributes(attributes));
   }
 
   /** Returns the names in a directory, in an order that depends only on the names. */

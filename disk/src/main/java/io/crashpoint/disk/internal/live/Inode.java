@@ -6,6 +6,7 @@ import io.crashpoint.disk.internal.state.InodeState;
 import io.crashpoint.disk.internal.state.Namespace;
 import java.nio.channels.FileLock;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** A file or directory of a running disk. */
 public final class Inode {
   final int id;
-  final Map<String, Inode> children = new HashMap<>();
+  final Map<String, Inode> children;
   final List<FileLock> locks = new ArrayList<>();
   final List<Mapping> mappings = new ArrayList<>();
   final PageWriter writer;
@@ -30,6 +31,9 @@ public final class Inode {
   /** Null for an inode that had no name in the initial image. */
   @Nullable ReadRecorder recorder;
 
+  /** Changes with most writes, so {@link #getStateWithTime} copies it to the state on demand. */
+  long modifiedMillis;
+
   int openCount;
   int linkCount;
 
@@ -37,6 +41,8 @@ public final class Inode {
     this.state = state;
     this.writer = writer;
     id = state.id();
+    children = state.isDirectory() ? new HashMap<>() : Collections.emptyMap();
+    modifiedMillis = state.attributes().modifiedMillis();
   }
 
   public boolean isDirectory() {
@@ -75,7 +81,15 @@ public final class Inode {
   }
 
   public Attributes getAttributes() {
-    return state.attributes();
+    return getStateWithTime().attributes();
+  }
+
+  InodeState getStateWithTime() {
+    if (state.attributes().modifiedMillis() != modifiedMillis) {
+      state =
+          state.replaceAttributes(new Attributes(state.attributes().permissions(), modifiedMillis));
+    }
+    return state;
   }
 
   boolean hasName() {
@@ -125,6 +139,9 @@ public final class Inode {
 
   private void setPath(String newPath) {
     path = newPath;
+    if (children.isEmpty()) {
+      return;
+    }
     children.forEach(
         (name, child) -> {
           if (child.parent == this) {

@@ -7,6 +7,7 @@ import io.crashpoint.disk.internal.state.InodeState;
 import io.crashpoint.disk.internal.state.Namespace;
 import io.crashpoint.disk.internal.state.Observation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,7 +22,7 @@ final class ReadRecorder {
   private final boolean isDirectory;
   private final Attributes attributes;
   private final long listingHash;
-  private final Set<String> missingNames = new HashSet<>();
+  private Set<String> missingNames = Collections.emptySet();
   private final List<Range> ranges = new ArrayList<>();
   private final Content content;
   private boolean isFound;
@@ -44,6 +45,9 @@ final class ReadRecorder {
   /** After a listing, which shows every absence, nothing more is recorded. */
   void recordAbsence(String name) {
     if (!isListed) {
+      if (missingNames.isEmpty()) {
+        missingNames = new HashSet<>();
+      }
       missingNames.add(name);
     }
   }

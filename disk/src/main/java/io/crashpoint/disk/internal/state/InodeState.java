@@ -285,6 +285,9 @@ public record InodeState(
 
   /** Returns the state after a power loss that left {@code content}. */
   public InodeState recoverContent(Content content) {
+    if (!isDirty() && content == durable && content == current && modifiedTransaction == 0) {
+      return this;
+    }
     return new InodeState(
         id, isDirectory, attributes, content, content, content, null, getDamageLimit(), 0, damage);
   }

@@ -66,13 +66,10 @@ public final class Namespace {
       return this;
     }
     Map<Slot, Entry> lastChanges = new HashMap<>();
-    for (Operation operation : operations) {
-      if (operation.removed() != null) {
-        lastChanges.put(operation.removed(), new Entry(operation.removed(), NO_INODE));
-      }
-      if (operation.added() != null) {
-        lastChanges.put(operation.added(), new Entry(operation.added(), operation.inode()));
-      }
+    for (int index = operations.size() - 1; index >= 0; index--) {
+      Operation operation = operations.get(index);
+      addChange(lastChanges, operation.added(), operation.inode());
+      addChange(lastChanges, operation.removed(), NO_INODE);
     }
     Entry[] changes = lastChanges.values().toArray(new Entry[0]);
     Arrays.sort(
@@ -95,6 +92,12 @@ public final class Namespace {
     }
     System.arraycopy(entries, start, merged, mergedCount, entries.length - start);
     return new Namespace(Arrays.copyOf(merged, mergedCount + entries.length - start));
+  }
+
+  private static void addChange(Map<Slot, Entry> changes, @Nullable Slot slot, int inode) {
+    if (slot != null && !changes.containsKey(slot)) {
+      changes.put(slot, new Entry(slot, inode));
+    }
   }
 
   private static int compareSlot(Slot slot, int directory, String name) {
