@@ -19,8 +19,8 @@ import jdk.jfr.consumer.RecordingFile;
 /**
  * Measures this machine's copy, checksum and event rates, and compares a campaign of workload.yaml
  * with the floor that follows from them. Arguments: "workload" and the campaign's summary.json;
- * "small", its summary.json and a flight recording of it; or "scaling" for the rates of one core and
- * of all cores together.
+ * "small" or "default", its summary.json and a flight recording of it; or "scaling" for the rates
+ * of one core and of all cores together.
  *
  * <p>The counts are constants of the workload, so any further copy or event worsens the ratio.
  */
@@ -60,7 +60,7 @@ public final class Roofline {
   public static void main(String[] arguments) throws Exception {
     if (arguments[0].equals("scaling")) {
       printScaling();
-    } else if (arguments[0].equals("small")) {
+    } else if (!arguments[0].equals("workload")) {
       printSmallRatio(new ObjectMapper().readTree(new File(arguments[1])), Path.of(arguments[2]));
     } else {
       printRatio(new ObjectMapper().readTree(new File(arguments[1])));
