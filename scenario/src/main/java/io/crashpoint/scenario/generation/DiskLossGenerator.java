@@ -1,5 +1,9 @@
 package io.crashpoint.scenario.generation;
 
+import static io.crashpoint.scenario.generation.Distribution.Chance.HALF;
+import static io.crashpoint.scenario.generation.Distribution.Chance.RARELY;
+import static io.crashpoint.scenario.generation.Distribution.Chance.SOMETIMES;
+import static io.crashpoint.scenario.generation.Distribution.Chance.USUALLY;
 import static io.crashpoint.scenario.step.Nodes.ALL;
 import static io.crashpoint.scenario.step.Nodes.LEADER;
 
@@ -32,7 +36,7 @@ final class DiskLossGenerator {
    */
   void addLostDisk(Nodes voters) {
     Nodes node = random.drawNodes(voters, 1);
-    if (fullSize || random.drawPercent(40)) {
+    if (fullSize || steps.drawOption(SOMETIMES)) {
       if (!fullSize && random.nextBoolean()) {
         // What the leader remembers of a transfer must not outlive the disk that received it.
         steps.addLag(node);
@@ -55,28 +59,29 @@ final class DiskLossGenerator {
     Nodes voters = voterChanges.getVoters();
     Nodes node = random.drawNodes(voters, 1);
     steps.addStep(new Step.Heal(ALL));
-    if (!fullSize && random.drawPercent(15)) {
+    if (!fullSize && steps.drawOption(RARELY)) {
       addRollbackOfNewLeader(node);
       return;
     }
-    steps.addStepSometimes(30, new Step.Elect(node));
+    steps.addStep(SOMETIMES, new Step.Elect(node));
     Step copy = new Step.CopyDisk(node, drawEventCount());
-    if (random.drawPercent(30)) {
+    if (steps.drawOption(SOMETIMES)) {
       steps.insertStepAtRandom(copy);
     } else {
       steps.addStep(copy);
     }
-    steps.addStepSometimes(30, new Step.Elect(random.nextBoolean() ? ALL : node));
-    if (steps.drawOption(50)) {
+    steps.addStep(SOMETIMES, new Step.Elect(random.nextBoolean() ? ALL : node));
+    if (steps.drawOption(HALF)) {
       steps.addWrites(6, random.nextBoolean());
     }
-    steps.addStepSometimes(
-        fullSize ? 0 : 25, new Step.Snapshot(random.nextBoolean() ? ALL : LEADER));
-    if (fullSize || random.drawPercent(15)) {
+    steps.addStepIf(
+        !fullSize && steps.drawOption(SOMETIMES),
+        new Step.Snapshot(random.nextBoolean() ? ALL : LEADER));
+    if (fullSize || steps.drawOption(RARELY)) {
       steps.addStep(new Step.RollBackDisk(node, drawEventCount()));
-    } else if (settings.getLong(Setting.VOTER_CHANGES) > 0 && random.drawPercent(40)) {
+    } else if (settings.getLong(Setting.VOTER_CHANGES) > 0 && steps.drawOption(SOMETIMES)) {
       addRollbackAmongFormerVoters(node, voterChanges);
-    } else if (random.drawPercent(35)) {
+    } else if (steps.drawOption(SOMETIMES)) {
       addRollbackInElection(node, voters);
     } else {
       addRollbackAcrossPartition(node, voterChanges);
@@ -87,7 +92,7 @@ final class DiskLossGenerator {
    * Returns 0 for now, or a count of the node's next events that is more often small than large.
    */
   private long drawEventCount() {
-    return random.drawPercent(40) ? 0 : random.drawBetween(1, 1L << random.drawBetween(2, 8));
+    return steps.drawOption(SOMETIMES) ? 0 : random.drawBetween(1, 1L << random.drawBetween(2, 8));
   }
 
   /** Messages of the lost incarnation, and the replies to them, arrive after the rollback. */
@@ -95,15 +100,15 @@ final class DiskLossGenerator {
     Nodes delayed =
         random.drawNodes(
             voters.minus(node), 1 + random.nextInt(Math.max(1, voters.countNamed() / 2)));
-    steps.addStepSometimes(60, new Step.Pause(delayed, steps.drawElectionSpan()));
+    steps.addStep(HALF, new Step.Pause(delayed, steps.drawElectionSpan()));
     boolean duringElection = random.nextBoolean();
     Step election = new Step.Elect(random.nextBoolean() ? ALL : node);
     Step rollback =
         new Step.RollBackDisk(node, duringElection ? random.drawBetween(1, 40) : drawEventCount());
     steps.addStep(duringElection ? rollback : election);
     steps.addStep(duringElection ? election : rollback);
-    steps.addStepSometimes(50, new Step.Elect(node));
-    steps.addStepSometimes(50, new Step.Redeliver(ALL, random.drawBetween(1, 24)));
+    steps.addStep(HALF, new Step.Elect(node));
+    steps.addStep(HALF, new Step.Redeliver(ALL, random.drawBetween(1, 24)));
   }
 
   /**
@@ -120,7 +125,7 @@ final class DiskLossGenerator {
     steps.addWrites(3, true);
     steps.addStep(new Step.CatchUp(node));
     steps.addStep(new Step.CopyDisk(node, 0));
-    if (random.drawPercent(70)) {
+    if (steps.drawOption(USUALLY)) {
       steps.addStep(new Step.Transfer(node));
       steps.addStep(
           new Step.Wait(settings.getValue(Setting.NETWORK_DELAY).multipliedBy(3).dividedBy(2)));
@@ -137,7 +142,7 @@ final class DiskLossGenerator {
       steps.addCrash(node, FaultEffect.DEFAULT_DOWNTIME);
     }
     steps.addStep(pause);
-    steps.addStepSometimes(50, new Step.Heal(node));
+    steps.addStep(HALF, new Step.Heal(node));
     steps.addStep(new Step.Redeliver(node, random.drawBetween(1, 12)));
     steps.addStep(new Step.Wait(steps.drawDuration()));
     steps.addStep(new Step.Burst(1, node));
@@ -151,13 +156,13 @@ final class DiskLossGenerator {
     steps.addStep(new Step.Elect(random.drawNodes(voters, 1)));
     steps.addStep(new Step.Isolate(lagging));
     // A paused leader on the lagging side does not notice that it was deposed.
-    steps.addStepSometimes(30, new Step.Pause(lagging, steps.drawElectionSpan()));
+    steps.addStep(SOMETIMES, new Step.Pause(lagging, steps.drawElectionSpan()));
     steps.addStep(new Step.Elect(voters.minus(lagging)));
     steps.addWrites(6, true);
-    if (voterChanges.hasRemainingChange() && steps.drawOption(25)) {
+    if (voterChanges.hasRemainingChange() && steps.drawOption(SOMETIMES)) {
       voterChanges.addVoterChange(node);
     }
-    if (steps.drawOption(30)) {
+    if (steps.drawOption(SOMETIMES)) {
       steps.addCrash(lagging, steps.drawDuration());
     }
     addLossWithoutLeader(new Step.RollBackDisk(node, 0), node, lagging);
@@ -166,7 +171,7 @@ final class DiskLossGenerator {
   /** The voters change, and the node returns among some of the voters that its copy names. */
   private void addRollbackAmongFormerVoters(Nodes node, VoterChangeGenerator voterChanges) {
     Nodes formerPeers = voterChanges.getVoters().minus(node);
-    voterChanges.addResizes(random.drawPercent(80) ? node : Nodes.NONE);
+    voterChanges.addResizes(steps.drawOption(USUALLY) ? node : Nodes.NONE);
     Nodes reachable =
         random.nextBoolean() ? formerPeers : formerPeers.minus(voterChanges.getVoters());
     addLossWithoutLeader(new Step.RollBackDisk(node, 0), node, reachable);
@@ -178,7 +183,7 @@ final class DiskLossGenerator {
         new Step.Isolate(Nodes.createRange(settings.getNodeCount()).minus(node).minus(lagging)));
     steps.addStep(loss);
     steps.addStep(new Step.Heal(lagging));
-    if (steps.drawOption(30)) {
+    if (steps.drawOption(SOMETIMES)) {
       steps.addStep(new Step.Wait(steps.drawDuration()));
       steps.addStep(new Step.Burst(random.drawBetween(1, 4), ALL));
     }

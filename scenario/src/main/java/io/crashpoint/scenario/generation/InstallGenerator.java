@@ -1,5 +1,9 @@
 package io.crashpoint.scenario.generation;
 
+import static io.crashpoint.scenario.generation.Distribution.Chance.HALF;
+import static io.crashpoint.scenario.generation.Distribution.Chance.RARELY;
+import static io.crashpoint.scenario.generation.Distribution.Chance.SOMETIMES;
+import static io.crashpoint.scenario.generation.Distribution.Chance.USUALLY;
 import static io.crashpoint.scenario.step.Nodes.ALL;
 import static io.crashpoint.scenario.step.Nodes.LEADER;
 
@@ -35,29 +39,29 @@ final class InstallGenerator {
   void addInstall() {
     Nodes first = voterChanges.drawVoter();
     Nodes second =
-        voterChanges.getVoters().countNamed() >= 5 && steps.drawOption(fullSize ? 10 : 50)
+        voterChanges.getVoters().countNamed() >= 5 && steps.drawOption(fullSize ? RARELY : HALF)
             ? random.drawNodes(voterChanges.getVoters().minus(first), 1)
             : Nodes.NONE;
-    boolean diverged = steps.drawOption(30);
-    boolean down = steps.drawOption(fullSize ? 10 : 25);
-    steps.addStepSometimes(fullSize ? 0 : 30, new Step.Snapshot(first));
-    steps.addStepSometimes(diverged ? 100 : 0, new Step.Elect(first));
+    boolean diverged = steps.drawOption(SOMETIMES);
+    boolean down = steps.drawOption(fullSize ? RARELY : SOMETIMES, Setting.CRASHES);
+    steps.addStepIf(!fullSize && steps.drawOption(SOMETIMES), new Step.Snapshot(first));
+    steps.addStepIf(diverged, new Step.Elect(first));
     steps.addStep(new Step.Isolate(first));
-    steps.addStepSometimes(diverged ? 100 : 0, new Step.Burst(random.drawBetween(1, 30), first));
+    steps.addStepIf(diverged, new Step.Burst(random.drawBetween(1, 30), first));
     if (!second.isEmpty()) {
-      steps.addStepSometimes(50, new Step.Write(random.drawBetween(1, 5)));
+      steps.addStep(HALF, new Step.Write(random.drawBetween(1, 5)));
       steps.addStep(new Step.Isolate(second));
     }
     if (down) {
       steps.addCrash(first, StepList.UNTIL_RESTART);
     }
     steps.addStep(new Step.Write(random.drawBetween(4, 24)));
-    if (steps.drawOption(60) && voterChanges.hasRemainingChange()) {
+    if (steps.drawOption(HALF) && voterChanges.hasRemainingChange()) {
       voterChanges.addVoterChange(first.plus(second));
-      steps.addStepSometimes(70, new Step.Write(random.drawBetween(1, 12)));
+      steps.addStep(USUALLY, new Step.Write(random.drawBetween(1, 12)));
     }
     steps.addStep(new Step.Snapshot(fullSize || random.nextBoolean() ? LEADER : ALL));
-    steps.addStepSometimes(70, new Step.Write(random.drawBetween(1, 10), random.nextInt(2) == 1));
+    steps.addStep(USUALLY, new Step.Write(random.drawBetween(1, 10), random.nextInt(2) == 1));
     if (random.drawPercent(settings.getLong(Setting.INSTALL_CRASH_PERCENT))) {
       steps.addArmedFault(
           first,
@@ -65,8 +69,8 @@ final class InstallGenerator {
           settings.getSnapshotChunkCount() + 8,
           PhaseFilter.INSTALL);
     }
-    steps.addStepSometimes(down ? 100 : 0, new Step.Restart(first));
-    if (!fullSize && steps.drawOption(25)) {
+    steps.addStepIf(down, new Step.Restart(first));
+    if (!fullSize && steps.drawOption(SOMETIMES)) {
       // The node's own snapshot is still being written when the leader's arrives.
       steps.addStep(
           new Step.StallDisk(
@@ -76,7 +80,7 @@ final class InstallGenerator {
       steps.addStep(new Step.Snapshot(first, false));
     }
     steps.addStep(new Step.Heal(first));
-    if (!fullSize && steps.drawOption(25)) {
+    if (!fullSize && steps.drawOption(SOMETIMES)) {
       steps.addStep(
           new Step.Wait(
               Duration.ofMillis(
@@ -87,19 +91,20 @@ final class InstallGenerator {
       Nodes nodes = random.nextBoolean() ? first : ALL;
       steps.addStep(snapshot ? new Step.Snapshot(nodes) : new Step.Elect(nodes));
     }
-    if (!fullSize && steps.drawOption(15)) {
+    if (!fullSize && steps.drawOption(RARELY)) {
       addInterruptedTransfer(first);
     }
     steps.addStep(new Step.CatchUp(first));
     if (!second.isEmpty()) {
-      steps.addStepSometimes(70, new Step.Elect(first));
+      steps.addStep(USUALLY, new Step.Elect(first));
       steps.addStep(new Step.Heal(second));
     }
-    if (!fullSize && steps.drawOption(30)) {
+    steps.addSuccessorCheck(SOMETIMES, first);
+    if (!fullSize && steps.drawOption(SOMETIMES)) {
       steps.addWrites(6, random.nextBoolean());
       steps.addStep(new Step.Redeliver(first, random.nextInt(8)));
     }
-    if (!fullSize && steps.drawOption(25)) {
+    if (!fullSize && steps.drawOption(SOMETIMES)) {
       // What the install left in memory shows in the node's next snapshot.
       steps.addWrites(4, true);
       steps.addStep(new Step.Snapshot(first));

@@ -1,5 +1,10 @@
 package io.crashpoint.scenario.generation;
 
+import static io.crashpoint.scenario.generation.Distribution.Chance.HALF;
+import static io.crashpoint.scenario.generation.Distribution.Chance.RARELY;
+import static io.crashpoint.scenario.generation.Distribution.Chance.SOMETIMES;
+import static io.crashpoint.scenario.generation.Distribution.Chance.USUALLY;
+
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.scenario.step.ChangeStage;
 import io.crashpoint.scenario.step.Nodes;
@@ -89,32 +94,33 @@ final class LifecycleGenerator {
    */
   private void addCleanStop() {
     Nodes node = voterChanges.drawVoter();
-    Nodes stopped = random.drawPercent(15) ? Nodes.ALL : node;
+    Nodes stopped = steps.drawOption(RARELY) ? Nodes.ALL : node;
     boolean isolated = random.nextBoolean();
-    if (isolated && random.drawPercent(60)) {
+    if (isolated && steps.drawOption(HALF)) {
       steps.addStep(new Step.Elect(node));
       steps.addStep(new Step.Isolate(node));
       steps.addStep(new Step.Burst(random.drawBetween(1, 12), node));
-      steps.addStepSometimes(70, new Step.Wait(steps.drawDuration()));
+      steps.addStep(USUALLY, new Step.Wait(steps.drawDuration()));
     } else {
-      steps.addStepSometimes(isolated ? 100 : 0, new Step.Isolate(node));
+      steps.addStepIf(isolated, new Step.Isolate(node));
       steps.addWrites(8, random.nextBoolean());
-      steps.addStepSometimes(30, new Step.Snapshot(node, false));
+      steps.addStep(SOMETIMES, new Step.Snapshot(node, false));
       steps.addStep(
           new Step.Wait(
               random.drawMicros(settings.getValue(Setting.DISK_LATENCY).multipliedBy(4))));
     }
-    if (random.drawPercent(25)) {
+    if (steps.drawOption(SOMETIMES)) {
       addArmedCrash(node, 4, PhaseFilter.STOP);
     }
     steps.addStep(new Step.Stop(stopped, steps.drawDuration(), true));
     if (isolated) {
       steps.addStep(new Step.Elect(voterChanges.getVoters().minus(node)));
       steps.addWrites(6, true);
-      steps.addStepSometimes(25, new Step.Snapshot(Nodes.LEADER));
+      steps.addStep(SOMETIMES, new Step.Snapshot(Nodes.LEADER));
     }
-    if (random.drawPercent(60)) {
-      addArmedCrash(node, 8, random.drawPercent(30) ? PhaseFilter.RECOVERY : PhaseFilter.FOLLOWER);
+    if (steps.drawOption(HALF)) {
+      addArmedCrash(
+          node, 8, steps.drawOption(SOMETIMES) ? PhaseFilter.RECOVERY : PhaseFilter.FOLLOWER);
     }
     steps.addStep(new Step.Heal(node));
     steps.addStep(new Step.CatchUp(node));
@@ -139,7 +145,7 @@ final class LifecycleGenerator {
   /** Restarts {@code nodes} together or one at a time; a first recovery may be interrupted. */
   private void addRollout(Nodes nodes) {
     List<Nodes> groups = new ArrayList<>();
-    if (random.drawPercent(30)) {
+    if (steps.drawOption(SOMETIMES)) {
       groups.add(nodes);
     } else {
       Arrays.stream(NodeSet.toArray(nodes.named()))
@@ -148,19 +154,19 @@ final class LifecycleGenerator {
     }
     while (!groups.isEmpty()) {
       Nodes group = groups.remove(random.nextInt(groups.size()));
-      if (random.drawPercent(30)) {
+      if (steps.drawOption(SOMETIMES)) {
         addArmedCrash(group, 12, PhaseFilter.RECOVERY);
       }
       addRestart(group);
       steps.addWrites(4, random.nextBoolean());
-      steps.addStepSometimes(70, new Step.CatchUp(group));
+      steps.addStep(USUALLY, new Step.CatchUp(group));
     }
   }
 
   private void addUpgrade(Nodes nodes) {
     if (!nodes.isEmpty()) {
-      steps.addStepSometimes(
-          50,
+      steps.addStep(
+          HALF,
           new Step.Snapshot(
               random.nextBoolean() ? Nodes.ALL : voterChanges.drawVoter(), random.nextBoolean()));
       steps.addStep(new Step.Upgrade(nodes));
@@ -169,7 +175,7 @@ final class LifecycleGenerator {
   }
 
   private void addReconfiguration() {
-    Nodes nodes = random.drawNodes(voterChanges.getVoters(), random.drawPercent(70) ? 1 : 3);
+    Nodes nodes = random.drawNodes(voterChanges.getVoters(), steps.drawOption(USUALLY) ? 1 : 3);
     addSettingChanges(nodes);
     addRollout(nodes);
   }
@@ -193,10 +199,10 @@ final class LifecycleGenerator {
     Nodes node = voterChanges.drawVoter();
     steps.addStep(new Step.Heal(Nodes.ALL));
     steps.addStep(new Step.ChangeVoters(voters.minus(node), ChangeStage.COMMITTED));
-    steps.addStepSometimes(50, new Step.Write(random.drawBetween(1, 8)));
-    steps.addStepSometimes(30, new Step.Snapshot(Nodes.LEADER));
+    steps.addStep(HALF, new Step.Write(random.drawBetween(1, 8)));
+    steps.addStep(SOMETIMES, new Step.Snapshot(Nodes.LEADER));
     steps.addStep(new Step.LoseDisk(node));
-    steps.addStepSometimes(30, new Step.Redeliver(Nodes.ALL, random.drawBetween(1, 16)));
+    steps.addStep(SOMETIMES, new Step.Redeliver(Nodes.ALL, random.drawBetween(1, 16)));
     steps.addStep(new Step.ChangeVoters(voters, ChangeStage.COMMITTED));
     steps.addStep(new Step.CatchUp(node));
   }
@@ -204,7 +210,7 @@ final class LifecycleGenerator {
   /** A running node's data is damaged, and the first to read it is a transfer to a lagging peer. */
   private void addLatentDamage() {
     Nodes node = voterChanges.drawVoter();
-    if (random.drawPercent(70)) {
+    if (steps.drawOption(USUALLY)) {
       steps.addLag(node);
     } else {
       steps.addStep(new Step.Isolate(node));
@@ -223,9 +229,9 @@ final class LifecycleGenerator {
       return;
     }
     steps.addStep(new Step.ChangeLearners(learners, false));
-    steps.addStepSometimes(70, new Step.CatchUp(learners));
-    switch (random.nextInt(6)) {
-      case 0 -> steps.addLag(learners);
+    steps.addStep(USUALLY, new Step.CatchUp(learners));
+    switch (random.nextInt(7)) {
+      case 0, 5 -> addLaggingLearners(learners);
       case 1 -> steps.addStep(new Step.Snapshot(Nodes.ALL));
       case 2 -> steps.addStep(new Step.Transfer(learners));
       case 3, 4 -> addSplitWithLearners(learners);
@@ -233,7 +239,8 @@ final class LifecycleGenerator {
         // The learners must not complete a quorum for a commit, a read or an election.
         steps.addStep(
             new Step.Isolate(
-                learners.plus(random.drawPercent(70) ? Nodes.LEADER : voterChanges.drawVoter())));
+                learners.plus(
+                    steps.drawOption(USUALLY) ? Nodes.LEADER : voterChanges.drawVoter())));
         steps.addWrites(8, false);
         steps.addStep(new Step.Wait(steps.drawElectionSpan()));
       }
@@ -243,8 +250,23 @@ final class LifecycleGenerator {
     }
     steps.addStep(new Step.Heal(Nodes.ALL));
     steps.addWrites(4, true);
-    steps.addStepSometimes(
-        30, new Step.ChangeLearners(random.drawNodes(spares, random.nextInt(2)), false));
+    steps.addStep(
+        SOMETIMES, new Step.ChangeLearners(random.drawNodes(spares, random.nextInt(2)), false));
+  }
+
+  /** The learners need a snapshot, which may also be all that tells them of their promotion. */
+  private void addLaggingLearners(Nodes learners) {
+    steps.addStep(new Step.Isolate(learners));
+    boolean changed = steps.drawOption(HALF, Setting.VOTER_CHANGES);
+    if (changed) {
+      voterChanges.addChange(Nodes.NONE, ChangeStage.COMMITTED);
+    }
+    steps.addLag(learners);
+    if (changed) {
+      steps.addStep(new Step.Heal(Nodes.ALL));
+      steps.addStep(new Step.CatchUp(learners));
+      steps.addSuccessorCheck(USUALLY, learners);
+    }
   }
 
   /**
@@ -268,16 +290,16 @@ final class LifecycleGenerator {
     }
     steps.addStep(new Step.Elect(peers));
     steps.addStep(new Step.Write(1));
-    steps.addStep(new Step.Burst(random.drawBetween(1, 3), node, random.drawPercent(70)));
+    steps.addStep(new Step.Burst(random.drawBetween(1, 3), node, steps.drawOption(USUALLY)));
     steps.addStep(new Step.Wait(settings.getValue(Setting.HEARTBEAT_INTERVAL)));
   }
 
   private void addLostFile() {
     Nodes node = voterChanges.drawVoter();
-    steps.addStepSometimes(50, new Step.Snapshot(node));
+    steps.addStep(HALF, new Step.Snapshot(node));
     steps.addWrites(12, true);
     steps.addStep(new Step.LoseFile(node, false));
-    steps.addStepSometimes(50, new Step.Elect(node));
+    steps.addStep(HALF, new Step.Elect(node));
   }
 
   private void addStateMachineError() {
@@ -289,11 +311,11 @@ final class LifecycleGenerator {
 
   /** Names, orders and leases that depend on the wall clock show at the next snapshot or start. */
   private void addClockJump() {
-    Nodes node = random.drawPercent(30) ? Nodes.LEADER : voterChanges.drawVoter();
-    steps.addStepSometimes(50, new Step.Snapshot(node));
+    Nodes node = steps.drawOption(SOMETIMES) ? Nodes.LEADER : voterChanges.drawVoter();
+    steps.addStep(HALF, new Step.Snapshot(node));
     steps.addClockJump(node);
     steps.addWrites(6, true);
-    steps.addStepSometimes(50, new Step.Snapshot(node));
+    steps.addStep(HALF, new Step.Snapshot(node));
     if (random.nextBoolean()) {
       addRestart(node);
     }
@@ -306,8 +328,8 @@ final class LifecycleGenerator {
       timeoutCount *= 2;
     }
     Nodes node = voterChanges.drawVoter();
-    steps.addStepSometimes(30, new Step.Isolate(node));
-    steps.addStepSometimes(30, new Step.Snapshot(Nodes.ALL));
+    steps.addStep(SOMETIMES, new Step.Isolate(node));
+    steps.addStep(SOMETIMES, new Step.Snapshot(Nodes.ALL));
     Duration period = settings.getValue(Setting.ELECTION_TIMEOUT).multipliedBy(timeoutCount);
     steps.addStep(new Step.Wait(Collections.min(List.of(period, Duration.ofHours(1)))));
     steps.addStep(new Step.Heal(node));

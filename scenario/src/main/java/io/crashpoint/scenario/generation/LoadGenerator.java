@@ -1,5 +1,8 @@
 package io.crashpoint.scenario.generation;
 
+import static io.crashpoint.scenario.generation.Distribution.Chance.HALF;
+import static io.crashpoint.scenario.generation.Distribution.Chance.SOMETIMES;
+import static io.crashpoint.scenario.generation.Distribution.Chance.USUALLY;
 import static io.crashpoint.scenario.step.Nodes.ALL;
 import static io.crashpoint.scenario.step.Nodes.LEADER;
 
@@ -29,13 +32,13 @@ final class LoadGenerator {
    */
   void addLargeWrites() {
     Nodes node = voterChanges.drawVoter();
-    boolean lagging = random.drawPercent(plan.entryCount() > 1 ? 75 : 50);
+    boolean lagging = steps.drawOption(plan.entryCount() > 1 ? USUALLY : HALF);
     steps.addStep(new Step.Heal(ALL));
     if (lagging) {
-      boolean diverged = random.drawPercent(25);
-      steps.addStepSometimes(diverged ? 100 : 0, new Step.Elect(node));
+      boolean diverged = steps.drawOption(SOMETIMES);
+      steps.addStepIf(diverged, new Step.Elect(node));
       steps.addStep(new Step.Isolate(node));
-      steps.addStepSometimes(diverged ? 100 : 0, new Step.Burst(plan.entryCount(), node));
+      steps.addStepIf(diverged, new Step.Burst(plan.entryCount(), node));
     }
     if (plan.commandBytes() > 0) {
       steps.addStep(new Step.WriteSized(plan.commandBytes(), plan.entryCount(), false));
@@ -45,9 +48,9 @@ final class LoadGenerator {
       steps.addStep(new Step.Write(1));
       steps.addStep(new Step.Burst(plan.entryCount(), LEADER));
     }
-    steps.addStepSometimes(70, new Step.Write(random.drawBetween(1, 4)));
-    boolean snapshotFirst = random.drawPercent(20);
-    steps.addStepSometimes(snapshotFirst ? 100 : 0, new Step.Snapshot(ALL));
+    steps.addStep(USUALLY, new Step.Write(random.drawBetween(1, 4)));
+    boolean snapshotFirst = steps.drawOption(SOMETIMES);
+    steps.addStepIf(snapshotFirst, new Step.Snapshot(ALL));
     if (lagging) {
       steps.addStep(new Step.Heal(node));
       steps.addStep(new Step.CatchUp(node));
@@ -56,7 +59,7 @@ final class LoadGenerator {
       steps.addCrash(random.nextBoolean() ? ALL : node.plus(LEADER), steps.drawDuration());
     }
     steps.addWrites(4, true);
-    steps.addStepSometimes(snapshotFirst ? 0 : 50, new Step.Snapshot(ALL));
+    steps.addStepIf(!snapshotFirst && steps.drawOption(HALF), new Step.Snapshot(ALL));
   }
 
   /** One snapshot is written, sent, installed, and loaded by a recovery. */
@@ -86,7 +89,7 @@ final class LoadGenerator {
 
   /** A node, or a new voter, needs the snapshot of a leader that keeps writing and compacting. */
   void addCatchUpUnderLoad() {
-    if (random.drawPercent(70)) {
+    if (steps.drawOption(USUALLY)) {
       steps.addStep(new Step.Isolate(voterChanges.drawVoter()));
       steps.addStep(new Step.Write(random.drawBetween(4, 24)));
       steps.addStep(new Step.Snapshot(ALL));

@@ -1,5 +1,9 @@
 package io.crashpoint.scenario.generation;
 
+import static io.crashpoint.scenario.generation.Distribution.Chance.HALF;
+import static io.crashpoint.scenario.generation.Distribution.Chance.SOMETIMES;
+import static io.crashpoint.scenario.generation.Distribution.Chance.USUALLY;
+
 import io.crashpoint.scenario.step.ChangeStage;
 import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.RandomStream;
@@ -37,7 +41,7 @@ final class MajorityGenerator {
     if (minority.isEmpty()) {
       return;
     }
-    if (random.drawPercent(70)) {
+    if (steps.drawOption(USUALLY)) {
       steps.addStep(new Step.Heal(Nodes.ALL));
       steps.addStep(new Step.Elect(minority));
       steps.addWrites(3, true);
@@ -47,21 +51,23 @@ final class MajorityGenerator {
     // A removed voter may be switched off.
     Nodes others =
         Nodes.createRange(settings.getNodeCount()).minus(voters).minus(voterChanges.getVoters());
-    steps.addStepSometimes(others.isEmpty() ? 0 : 50, new Step.Isolate(others));
-    boolean failedRequest = random.drawPercent(30);
+    steps.addStepIf(!others.isEmpty() && steps.drawOption(HALF), new Step.Isolate(others));
+    boolean failedRequest = steps.drawOption(SOMETIMES);
     if (failedRequest) {
       addRequestForFailedNode(minority, others);
     }
     steps.addStep(new Step.SettleMajority(minority.plus(others)));
     if (failedRequest && profile.isPermitted(Setting.STEADY_STATE_PERCENT)) {
-      steps.addStepSometimes(50, new Step.CheckSteadyState());
+      steps.addStep(HALF, new Step.CheckSteadyState());
     }
   }
 
   /** An operator who does not know of the failure names a failed voter or spare. */
   private void addRequestForFailedNode(Nodes minority, Nodes spares) {
     steps.addWrites(2, true);
-    if (profile.isPermitted(Setting.VOTER_CHANGES) && !spares.isEmpty() && random.drawPercent(70)) {
+    if (profile.isPermitted(Setting.VOTER_CHANGES)
+        && !spares.isEmpty()
+        && steps.drawOption(USUALLY)) {
       steps.addStep(new Step.Isolate(spares));
       steps.addStep(
           new Step.ChangeVoters(
@@ -84,7 +90,7 @@ final class MajorityGenerator {
       case 3 -> steps.addStep(new Step.Isolate(node));
       default -> steps.addStep(new Step.Burst(random.drawBetween(1, 8), Nodes.LEADER));
     }
-    if (settings.getLong(Setting.VOTER_CHANGES) > 0 && random.drawPercent(30)) {
+    if (settings.getLong(Setting.VOTER_CHANGES) > 0 && steps.drawOption(SOMETIMES)) {
       voterChanges.addUnfinishedChange(node);
     }
     steps.addStep(

@@ -1,5 +1,7 @@
 package io.crashpoint.scenario.generation;
 
+import static io.crashpoint.scenario.generation.Distribution.Chance.HALF;
+import static io.crashpoint.scenario.generation.Distribution.Chance.SOMETIMES;
 import static io.crashpoint.scenario.step.Nodes.ALL;
 import static io.crashpoint.scenario.step.Nodes.LEADER;
 
@@ -26,10 +28,10 @@ final class RandomStepGenerator {
 
   void addRandomSteps() {
     for (int index = 0; index < settings.getInt(Setting.RANDOM_STEPS); index++) {
-      Nodes node = random.drawPercent(30) ? LEADER : voterChanges.drawVoter();
+      Nodes node = steps.drawOption(SOMETIMES) ? LEADER : voterChanges.drawVoter();
       switch (random.nextInt(16)) {
         case 0, 1 -> steps.addStep(new Step.Isolate(node));
-        case 2, 3, 4 -> steps.addStep(new Step.Heal(random.drawPercent(60) ? ALL : node));
+        case 2, 3, 4 -> steps.addStep(new Step.Heal(steps.drawOption(HALF) ? ALL : node));
         case 5, 6 -> steps.addWrites(8, random.nextBoolean());
         case 7 -> steps.addStep(new Step.Burst(random.drawBetween(1, 10), LEADER));
         case 8, 9 -> steps.addStep(new Step.Snapshot(node, random.nextInt(2) == 1));

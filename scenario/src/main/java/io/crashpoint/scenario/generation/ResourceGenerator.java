@@ -1,5 +1,10 @@
 package io.crashpoint.scenario.generation;
 
+import static io.crashpoint.scenario.generation.Distribution.Chance.HALF;
+import static io.crashpoint.scenario.generation.Distribution.Chance.RARELY;
+import static io.crashpoint.scenario.generation.Distribution.Chance.SOMETIMES;
+import static io.crashpoint.scenario.generation.Distribution.Chance.USUALLY;
+
 import io.crashpoint.disk.Loss;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
@@ -43,7 +48,7 @@ final class ResourceGenerator {
         new ArrayList<>(
             Collections.nCopies(settings.getInt(Setting.RESOURCE_LIMITS), this::addLimit));
     if (random.drawPercent(settings.getLong(Setting.CYCLE_PERCENT))) {
-      templates.add(random.drawPercent(30) ? this::addPersistentFault : this::addCycle);
+      templates.add(steps.drawOption(SOMETIMES) ? this::addPersistentFault : this::addCycle);
     }
     return templates;
   }
@@ -51,7 +56,7 @@ final class ResourceGenerator {
   /** The limit is reached by an append, a snapshot, an install or a recovery. */
   private void addLimit() {
     Nodes node = voterChanges.drawVoter();
-    Nodes limited = random.drawPercent(10) ? Nodes.ALL : node;
+    Nodes limited = steps.drawOption(RARELY) ? Nodes.ALL : node;
     int work = random.nextInt(4);
     if (work == 0) {
       steps.addLag(node);
@@ -67,7 +72,7 @@ final class ResourceGenerator {
       case 0 -> steps.addStep(new Step.Heal(node));
       case 1 -> steps.addStep(new Step.Snapshot(node, false));
       case 2 -> lifecycle.addRestart(node);
-      default -> steps.addStepSometimes(50, new Step.Elect(node));
+      default -> steps.addStep(HALF, new Step.Elect(node));
     }
     steps.addWrites(12, false);
     steps.addStep(new Step.Wait(duration));
@@ -101,28 +106,28 @@ final class ResourceGenerator {
         addInterruption(node, 12, random.nextBoolean() ? PhaseFilter.RECOVERY : PhaseFilter.ANY);
         steps.addWrites(4, true);
       }
-      default -> lifecycle.addRestart(random.drawPercent(30) ? Nodes.ALL : node);
+      default -> lifecycle.addRestart(steps.drawOption(SOMETIMES) ? Nodes.ALL : node);
     }
-    steps.addStep(new Step.RepeatCycle(drawRepetitionCount(), true, random.drawPercent(85)));
+    steps.addStep(new Step.RepeatCycle(drawRepetitionCount(), true, steps.drawOption(USUALLY)));
   }
 
   /** Writes continue while a node stays away, which it began to do at any stage of catching up. */
   private void addPersistentFault() {
     Nodes node = voterChanges.drawVoter();
     steps.addStep(new Step.Heal(Nodes.ALL));
-    if (random.drawPercent(70)) {
+    if (steps.drawOption(USUALLY)) {
       addStalledTransfer(node);
     }
     steps.addStep(new Step.Isolate(node));
     steps.addStep(new Step.StartCycle());
     steps.addStep(new Step.Write(random.drawBetween(8, 24)));
-    steps.addStep(new Step.RepeatCycle(drawRepetitionCount(), false, random.drawPercent(70)));
+    steps.addStep(new Step.RepeatCycle(drawRepetitionCount(), false, steps.drawOption(USUALLY)));
     steps.addStep(new Step.Heal(Nodes.ALL));
   }
 
   private long drawRepetitionCount() {
     long count = MIN_REPETITION_COUNT;
-    while (count < MAX_REPETITION_COUNT && random.drawPercent(40)) {
+    while (count < MAX_REPETITION_COUNT && steps.drawOption(SOMETIMES)) {
       count *= 2;
     }
     return count;
@@ -131,7 +136,7 @@ final class ResourceGenerator {
   /** The transfer stalls on the node's disk, and the link or the leader changes meanwhile. */
   private void addAbandonedTransfer(Nodes node) {
     addStalledTransfer(node);
-    steps.addStepSometimes(40, new Step.Elect(voterChanges.getVoters().minus(node)));
+    steps.addStep(SOMETIMES, new Step.Elect(voterChanges.getVoters().minus(node)));
     steps.addLag(node);
   }
 
@@ -141,18 +146,19 @@ final class ResourceGenerator {
         settings.getValue(Setting.HEARTBEAT_INTERVAL).multipliedBy(random.drawBetween(2, 4));
     steps.addStep(
         new Step.StallDisk(
-            node, stall.multipliedBy(2), random.drawPercent(70) ? 0 : steps.drawExecutor()));
+            node, stall.multipliedBy(2), steps.drawOption(USUALLY) ? 0 : steps.drawExecutor()));
     steps.addStep(new Step.Heal(node));
     steps.addStep(new Step.Wait(stall));
   }
 
   private void addInterruption(Nodes node, long callCount, PhaseFilter phase) {
-    if (settings.getLong(Setting.IO_ERRORS) > 0 && random.drawPercent(30)) {
+    if (settings.getLong(Setting.IO_ERRORS) > 0 && steps.drawOption(SOMETIMES)) {
       steps.addArmedFault(
           node, FaultEffect.drawIoError(FaultKind.ENOSPC, random), callCount, phase);
     } else if (settings.getLong(Setting.CRASHES) > 0) {
       // A power loss mostly takes the unsynced files that would be left over.
-      boolean kill = settings.getLong(Setting.PROCESS_KILL_PERCENT) > 0 && random.drawPercent(70);
+      boolean kill =
+          settings.getLong(Setting.PROCESS_KILL_PERCENT) > 0 && steps.drawOption(USUALLY);
       FaultEffect effect =
           kill
               ? FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL)

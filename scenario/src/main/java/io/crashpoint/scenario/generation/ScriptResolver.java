@@ -80,7 +80,8 @@ final class ScriptResolver {
     }
     Set<Capability> capabilities = resolved.target().getCapabilities();
     RandomStream random = new RandomStream(seed, "random-faults", 0);
-    StepList drawn = new StepList(settings.withValue(Setting.PROCESS_KILL_PERCENT, 30L), random);
+    StepList drawn =
+        new StepList(settings.withValue(Setting.PROCESS_KILL_PERCENT, 30L), random, resolved);
     List<Step> steps = new ArrayList<>();
     for (Step step : script) {
       if (!(step instanceof Step.RandomFaults faults)) {

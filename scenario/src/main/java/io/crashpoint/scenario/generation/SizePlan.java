@@ -12,7 +12,8 @@ import java.util.SortedMap;
  * @param entryCount the number of commands of {@code commandBytes}, or else of small ones in a long
  *     series; 0 for none
  * @param underLoad whether the run ends with a catch-up under load
- * @param hugeSnapshot whether snapshots are so large that the run takes only one
+ * @param shortened whether the size is so large that the run has few other steps
+ * @param singleSnapshot whether snapshots are so large that the run takes only one
  */
 record SizePlan(
     Settings settings,
@@ -20,4 +21,5 @@ record SizePlan(
     long commandBytes,
     long entryCount,
     boolean underLoad,
-    boolean hugeSnapshot) {}
+    boolean shortened,
+    boolean singleSnapshot) {}

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import org.apache.commons.rng.core.source64.SplitMix64;
 
 /**
@@ -45,6 +46,16 @@ public final class RandomStream extends SplitMix64 {
 
   public <T> T drawElement(List<T> choices) {
     return choices.get(nextInt(choices.size()));
+  }
+
+  /** Returns one of {@code choices}, with a probability in proportion to its weight. */
+  public <T> T drawWeighted(List<T> choices, ToIntFunction<T> weightOfChoice) {
+    int remainingWeight = nextInt(choices.stream().mapToInt(weightOfChoice).sum());
+    int index = -1;
+    while (remainingWeight >= 0) {
+      remainingWeight -= weightOfChoice.applyAsInt(choices.get(++index));
+    }
+    return choices.get(index);
   }
 
   /** Returns a duration in whole microseconds, from 1 through {@code maximum}. */

@@ -67,7 +67,7 @@ class IneffectiveKeysTest {
       strings = {
         "{steps: [heal], faults: {crashes: 0, io_errors: 0, slow_calls: 0}, full_size: true}",
         "{faults: {crashes: 5}, profiles: [{name: a}, {name: b, steps: [heal]}]}",
-        "{strategy: random, search: {round_lag: 2}}",
+        "{strategy: random, search: {swarm_percent: 20}}",
         "{strategy: exhaustive, sweep: {nodes: B}}"
       })
   void acceptsAKeyThatTakesEffect(String text) {

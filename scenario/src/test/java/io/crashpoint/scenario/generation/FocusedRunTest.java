@@ -29,7 +29,7 @@ class FocusedRunTest {
 
   private static List<Scenario> listScenarios(String text, Target target) {
     ScenarioFactory factory = createFactory(text, target);
-    return IntStream.range(0, 150)
+    return IntStream.range(0, 600)
         .mapToObj(
             seed -> factory.createScenario(Schedule.createFresh(0, seed | FocusedRun.SEED_BIT)))
         .toList();
@@ -46,6 +46,28 @@ class FocusedRunTest {
                 .filter(Step.WaitFor.class::isInstance)
                 .map(step -> ((Step.WaitFor) step).event()))
         .contains(Trigger.values());
+  }
+
+  @Test
+  void theDistributionHasARowForEachGeneratorInputAndOnlyForSettings() {
+    List<Setting<?>> settings = Setting.listSettings();
+    assertThat(Distribution.listKeys())
+        .isSubsetOf(settings.stream().map(Setting::getKey).toList())
+        .containsAll(
+            settings.stream()
+                .filter(setting -> setting.isGeneratorInput() && !setting.equals(Setting.FULL_SIZE))
+                .map(Setting::getKey)
+                .toList());
+  }
+
+  @Test
+  void oneRunCombinesSeveralRareFeatures() {
+    assertThat(listScenarios("seed: 1", TARGET))
+        .map(scenario -> scenario.steps().stream().map(Action::findAction).toList())
+        .anyMatch(
+            actions ->
+                actions.containsAll(
+                    List.of(Action.CHANGE_LEARNERS, Action.STOP, Action.ROLL_BACK_DISK)));
   }
 
   @Test

@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SizePlannerTest {
   private static final String LARGE = "traffic: {large_size_percent: 100}\n";
@@ -77,6 +79,36 @@ class SizePlannerTest {
         .hasSizeBetween(5, 30)
         .anyMatch(run -> run.settings().getLong(Setting.SNAPSHOT_BYTES) > 1L << 32)
         .allMatch(run -> run.steps().stream().filter(Step.Snapshot.class::isInstance).count() == 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", value_bytes: 9KB"})
+  void theProductsOfSizesAndCountsAreBounded(String givenSetting) {
+    Target unlimited =
+        new TestTarget(Capability.values()) {
+          @Override
+          public SizeLimits getSizeLimits() {
+            return new SizeLimits(16 << 20, Long.MAX_VALUE, 1 << 20, 70_000);
+          }
+        };
+    ScenarioFactory factory =
+        createFactory("traffic: {large_size_percent: 100" + givenSetting + "}", unlimited);
+    long maxBurstCount = 0;
+    for (long seed = 0; seed < 5_000; seed++) {
+      Scenario run = factory.createScenario(Schedule.createFresh(0, seed | Swarm.SEED_BIT));
+      long burstCount =
+          run.steps().stream()
+              .mapToLong(step -> step instanceof Step.Burst burst ? burst.count() : 0)
+              .max()
+              .orElseThrow();
+      maxBurstCount = Math.max(maxBurstCount, burstCount);
+      assertThat(burstCount * run.settings().getLong(Setting.VALUE_BYTES)).isLessThan(32L << 20);
+      if (run.settings().getLong(Setting.SNAPSHOT_BYTES) > 8 << 20
+          || run.settings().getSnapshotChunkCount() > 2_000) {
+        assertThat(run.steps()).filteredOn(Step.Snapshot.class::isInstance).hasSize(1);
+      }
+    }
+    assertThat(maxBurstCount).isGreaterThan(3_000);
   }
 
   @Test

@@ -55,14 +55,14 @@ class SeedTokenTest {
   void keepsTheFormatOfItsVersion() {
     assertThat(TOKEN)
         .hasToString(
-            "s275uvBbQkA_n__________wEAAQkB0gkBAQIB8ccCCKwCAQQCoJwBgICAgCACAAIBAAIAxwL76g");
+            "s375uvBbQkA_n__________wEAAQkB0gkBAQIB8ccCCKwCAQQCoJwBgICAgCACAAIBAAIAxwL76g");
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
         "s1z_DpBfdKAaWm78eRugoAAQEBAY88AQEAAQCgnAEAgLABPwMgMEAjfA",
-        "s3z_DpBfdKAaWm78eRugoA"
+        "s2z_DpBfdKAaWm78eRugoA"
       })
   void refusesASeedOfAnotherGeneratorVersion(String seed) {
     assertThatThrownBy(() -> SeedToken.parse(seed))

@@ -1,0 +1,245 @@
+package io.crashpoint.scenario.generation;
+
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Setting;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * How often the generator draws each thing. A plain run uses the defaults in {@link Setting}; this
+ * class holds all other frequencies.
+ *
+ * <p>The numbers are deliberately rough: weights that were fitted to known bugs found other bugs
+ * later (journal/combined-features.md).
+ */
+final class Distribution {
+  /**
+   * The choices of a setting in each {@link RunKind}, and its extreme values in a {@link Swarm}
+   * run. Each listed value is equally likely, and {@code 0*3} lists 0 three times. A quotation mark
+   * repeats the cell to its left, and an empty cell leaves the setting as it was drawn.
+   */
+  private static final String SETTINGS =
+      """
+      setting                       | RACES                  | MIXED    | LARGE_SIZE | CYCLE | extreme
+      cluster.voters                | 1 2 3*13 4*2 5*4       | "        | "          | "     |
+      traffic.operations            | 2 6                    | 2*3 6 16 | "          | "     |
+      traffic.clients               |                        |          |            |       | 16 32
+      traffic.read_percent          |                        |          |            |       | 60 90
+      traffic.value_bytes           |                        |          |            |       | 1 5000 9000
+      traffic.large_size_percent    | 0                      | 0        | 100        | 0     |
+      traffic.load_percent          | 0                      | 15       | 0          | 0     |
+      snapshot.bytes                |                        |          |            |       | 0 100KB
+      snapshot.interval             |                        |          |            |       | 1 2 4
+      disk.latency                  | 200us*3 1ms*2 2ms 10ms | "        |            |       |
+      disk.stall_percent            | 0*3 1                  | "        | "          | "     | 4 15
+      network.loss_percent          | 0*3 2                  | "        | "          | "     |
+      network.duplicate_percent     |                        |          |            |       | 15 50
+      network.reorder_percent       |                        |          |            |       | 15 50
+      clock.skew_percent            | 0*3 5*2 25             | "        | "          | "     |
+      faults.crashes                | 0*2 1 2                | 0 1*3 2  | "          | "     | 12 30
+      faults.process_kill_percent   |                        |          |            |       | 80
+      faults.group_crash_percent    |                        |          |            |       | 60
+      faults.recovery_crash_percent |                        |          |            |       | 80
+      faults.install_crash_percent  | 0                      | 0        | 0          | 0     | 100
+      faults.io_errors              | 0                      | 0*2 1 4  | 0*2 1      | "     | 8 20
+      faults.slow_calls             | 0                      | 0        | 0          | 0     | 8 20
+      faults.partitions             | 0                      | 0        | 0          | 0     | 4
+      faults.pauses                 | 0                      | 0        | 0          | 0     | 5
+      faults.leader_changes         | 0*2 1                  | 0 2 4    | 0*2 1      | "     | 3 6
+      faults.installs               | 0                      | 0*2 1    | 0          | 0     | 3 5
+      faults.voter_changes          | 0                      | 0 1 2    | 0*2 1      | "     | 3 6
+      faults.learner_changes        | 0                      | 0*2 2    | 0          | 0     |
+      faults.rejoin_percent         | 0                      | 15       | 0          | 0     |
+      faults.lost_disk_percent      | 0                      | 25       | 0          | 0     | 100
+      faults.disk_rollback_percent  | 0                      | 40       | 0          | 0     | 100
+      faults.clean_stops            | 0                      | 0*2 2    | 0          | 0     | 2 5
+      faults.reconfigurations       | 0                      | 0*2 1    | 0          | 0     | 2 4
+      faults.resource_limits        | 0                      | 0*2 1    | 0          | 0     | 2 4
+      faults.state_machine_errors   | 0                      | 0*3 1    | 0          | 0     |
+      faults.clock_jumps            | 0                      | 0*3 1    | 0          | 0     |
+      faults.idle_percent           | 0                      | 5        | 0          | 0     |
+      faults.cycle_percent          | 0                      | 0        | 0          | 100   | 50
+      faults.majority_percent       | 0                      | 60       | 0          | 0     |
+      faults.random_steps           | 0                      | 0        | 0          | 0     |
+      faults.steady_state_percent   | 10                     | 30       | 10         | 10    |
+      """;
+
+  private static final Map<String, List<List<String>>> CELLS_BY_KEY = parseTable();
+
+  /** The kinds of {@link FocusedRun}. */
+  enum RunKind {
+    /** Only races. */
+    RACES(36, Setting.RANDOM_STEPS, 3, 5),
+    /** Several rare features, each drawn independently. */
+    MIXED(40, Setting.RANDOM_STEPS, 0, 1),
+    /** One large size. It has a kind of its own, because it multiplies the cost of other steps. */
+    LARGE_SIZE(13, Setting.LARGE_SIZE_PERCENT, 1, 1),
+    /** One fault, repeated. */
+    CYCLE(11, Setting.CYCLE_PERCENT, 0, 1);
+
+    final int weight;
+
+    /** A profile that gives this setting gets {@link #RACES} in place of this kind. */
+    @SuppressWarnings("ImmutableEnumChecker") // A setting is immutable.
+    final Setting<Long> setting;
+
+    final int minRaceCount;
+    final int maxRaceCount;
+
+    RunKind(int weight, Setting<Long> setting, int minRaceCount, int maxRaceCount) {
+      this.weight = weight;
+      this.setting = setting;
+      this.minRaceCount = minRaceCount;
+      this.maxRaceCount = maxRaceCount;
+    }
+  }
+
+  /** A focused run draws its library settings this many more times, for a short retained log. */
+  static final int LIBRARY_REDRAW_COUNT = 2;
+
+  /** A {@link Swarm} run switches each fault off with one of these probabilities. */
+  static final List<Integer> SWARM_OFF_PERCENTS = List.of(20, 40, 60, 80);
+
+  /** It gives each setting an extreme value with one of these. */
+  static final List<Integer> SWARM_EXTREME_PERCENTS = List.of(5, 10, 15, 25);
+
+  /** The probability of an option within a step template. */
+  enum Chance {
+    RARELY(10),
+    SOMETIMES(25),
+    HALF(50),
+    USUALLY(75);
+
+    final int percent;
+
+    Chance(int percent) {
+      this.percent = percent;
+    }
+
+    boolean drawOutcome(RandomStream random) {
+      return random.drawPercent(percent);
+    }
+  }
+
+  /**
+   * Each small run multiplies the probabilities below a half by one of these, up to a half, because
+   * three rare options would seldom coincide.
+   */
+  static final List<Integer> OPTION_FACTORS = List.of(1, 1, 2, 3);
+
+  /** A count is uniform up to one of these. Two small counts are often equal or adjacent. */
+  static final List<Long> MAX_COUNTS = List.of(1L, 1L, 2L, 2L, 3L, 3L, 3L, 4L, 4L, 8L, 40L);
+
+  /** The function of a {@link RacePart}, which determines the meaning of its weight. */
+  enum Role {
+    /** A race has one activity, drawn by weight. */
+    ACTIVITY,
+    /** It leaves the activity running, so each is drawn alone; its weight is a percentage. */
+    OVERLAP,
+    /** Half of the triggers have one interruption, drawn by weight. */
+    INTERRUPTION
+  }
+
+  /** The parts of which a {@link RaceGenerator} composes a race. */
+  enum RacePart {
+    INSTALL(Role.ACTIVITY, 8, Setting.INSTALLS),
+    TRUNCATION(Role.ACTIVITY, 6, Setting.LEADER_CHANGES),
+    ELECTION(Role.ACTIVITY, 4, Setting.LEADER_CHANGES),
+    VOTER_CHANGE(Role.ACTIVITY, 2, Setting.VOTER_CHANGES),
+    SNAPSHOT(Role.ACTIVITY, 2, Setting.RANDOM_STEPS),
+    REPLICATION(Role.ACTIVITY, 3, Setting.WRITES),
+
+    STALL(Role.OVERLAP, 25, Setting.PAUSES),
+    STATE_MACHINE_ERROR(Role.OVERLAP, 3, Setting.STATE_MACHINE_ERRORS),
+    RESOURCE_LIMIT(Role.OVERLAP, 2, Setting.RESOURCE_LIMITS),
+    CLOCK_JUMP(Role.OVERLAP, 5, Setting.CLOCK_JUMPS),
+    STALLED_SNAPSHOT(Role.OVERLAP, 15, Setting.PAUSES),
+    OWN_SNAPSHOT(Role.OVERLAP, 15, Setting.RANDOM_STEPS),
+    PEER_SNAPSHOT(Role.OVERLAP, 15, Setting.RANDOM_STEPS),
+    LATE_DELIVERY(Role.OVERLAP, 20, Setting.REORDER_PERCENT),
+    REDELIVERY(Role.OVERLAP, 10, Setting.DUPLICATE_PERCENT),
+    WRITES(Role.OVERLAP, 15, Setting.WRITES),
+
+    CRASH(Role.INTERRUPTION, 8, Setting.CRASHES),
+    RESTART_AS_LEADER(Role.INTERRUPTION, 3, Setting.CRASHES),
+    NEW_ELECTION(Role.INTERRUPTION, 6, Setting.LEADER_CHANGES),
+    SLOW_CALL(Role.INTERRUPTION, 4, Setting.SLOW_CALLS),
+    IO_ERROR(Role.INTERRUPTION, 2, Setting.IO_ERRORS),
+    PARTITION(Role.INTERRUPTION, 2, Setting.PARTITIONS),
+    NEW_VOTER_CHANGE(Role.INTERRUPTION, 1, Setting.VOTER_CHANGES),
+    LEADER_SNAPSHOT(Role.INTERRUPTION, 1, Setting.RANDOM_STEPS),
+    PAUSE(Role.INTERRUPTION, 1, Setting.PAUSES),
+    CLEAN_STOP(Role.INTERRUPTION, 2, Setting.CLEAN_STOPS),
+    DISK_LOSS(Role.INTERRUPTION, 1, Setting.LOST_DISK_PERCENT),
+    DISK_ROLLBACK(Role.INTERRUPTION, 1, Setting.DISK_ROLLBACK_PERCENT);
+
+    final Role role;
+    final int weight;
+
+    /** A profile forbids the part by giving this setting only the value 0. */
+    @SuppressWarnings("ImmutableEnumChecker") // A setting is immutable.
+    final Setting<Long> setting;
+
+    RacePart(Role role, int weight, Setting<Long> setting) {
+      this.role = role;
+      this.weight = weight;
+      this.setting = setting;
+    }
+  }
+
+  /** A run sometimes multiplies a part's weight by this, so that the part also meets itself. */
+  static final int FAVORED_PART_FACTOR = 5;
+
+  /** The share of large snapshots that exceed 32-bit offsets. Each takes seconds of CPU time. */
+  static final int HUGE_SNAPSHOT_PERCENT = 1;
+
+  private Distribution() {}
+
+  /** Returns the choices of {@code setting} in a run of {@code kind}; empty leaves it as drawn. */
+  static List<String> listChoices(Setting<?> setting, RunKind kind) {
+    return listCell(setting, kind.ordinal());
+  }
+
+  /** Returns the extreme values of {@code setting}, which may be none. */
+  static List<String> listExtremes(Setting<?> setting) {
+    return listCell(setting, RunKind.values().length);
+  }
+
+  private static List<String> listCell(Setting<?> setting, int column) {
+    List<List<String>> cells = CELLS_BY_KEY.get(setting.getKey());
+    return cells == null ? List.of() : cells.get(column);
+  }
+
+  private static Map<String, List<List<String>>> parseTable() {
+    Map<String, List<List<String>>> cellsByKey = new HashMap<>();
+    for (String line : SETTINGS.lines().skip(1).toList()) {
+      String[] cells = line.split("\\|", -1);
+      List<List<String>> row = new ArrayList<>();
+      for (int index = 1; index < cells.length; index++) {
+        String cell = cells[index].strip();
+        row.add(cell.equals("\"") ? row.get(index - 2) : parseCell(cell));
+      }
+      cellsByKey.put(cells[0].strip(), row);
+    }
+    return cellsByKey;
+  }
+
+  private static List<String> parseCell(String cell) {
+    List<String> values = new ArrayList<>();
+    for (String term : cell.isEmpty() ? new String[0] : cell.split(" ", -1)) {
+      String[] factors = term.split("\\*", -1);
+      values.addAll(
+          Collections.nCopies(factors.length == 1 ? 1 : Integer.parseInt(factors[1]), factors[0]));
+    }
+    return values;
+  }
+
+  /** Returns the keys of the settings that have a row. */
+  static Set<String> listKeys() {
+    return CELLS_BY_KEY.keySet();
+  }
+}
