@@ -8,7 +8,7 @@ package io.crashpoint.explorer;
  *     crash
  * @param recoveries recoveries that probes executed
  * @param reusedRecoveries probes that reused a recovery of an equal disk
- * @param audited probes of points that the context filter had skipped
+ * @param audited probes of points that the context sampler had skipped
  * @param auditDifferences those of them that gave a new signature or a violation
  */
 public record CrashPointCounts(

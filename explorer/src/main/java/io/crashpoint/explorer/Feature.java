@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 public record Feature(Kind kind, long hash) {
   /** What {@code hash} describes. A key has room for 16 kinds. */
   public enum Kind {
-    /** A crash point that was probed, at one level of detail. */
+    /** The context of a crash point that was probed. */
     CRASH_CONTEXT,
     /** A point of a probe's recovery at which the node was crashed again. */
     RECOVERY_CONTEXT,

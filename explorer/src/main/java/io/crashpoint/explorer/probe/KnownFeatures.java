@@ -1,29 +1,37 @@
 package io.crashpoint.explorer.probe;
 
 import io.crashpoint.explorer.Feature;
+import io.crashpoint.explorer.SearchState;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 
-/**
- * The features that one run knows: the campaign's as of the run's round, and those that it adds.
- */
+/** The features that one run knows: those of earlier runs, and those that it reports. */
 public final class KnownFeatures {
-  private final Predicate<Feature> knownBefore;
+  private final SearchState state;
   private final Set<Feature> addedFeatures = new LinkedHashSet<>();
 
-  public KnownFeatures(Predicate<Feature> knownBefore) {
-    this.knownBefore = knownBefore;
+  public KnownFeatures(SearchState state) {
+    this.state = state;
   }
 
   public boolean containsFeature(Feature feature) {
-    return knownBefore.test(feature) || addedFeatures.contains(feature);
+    return state.isKnown(feature) || addedFeatures.contains(feature);
   }
 
   /** Adds {@code feature}, and returns whether it is new. */
   public boolean addFeature(Feature feature) {
-    return !knownBefore.test(feature) && addedFeatures.add(feature);
+    return !state.isKnown(feature) && addedFeatures.add(feature);
+  }
+
+  /** Returns how many earlier runs reported {@code feature}. */
+  public int getCount(Feature feature) {
+    return state.getCount(feature);
+  }
+
+  /** Reports {@code feature} even if it is known, and returns whether this run had not yet. */
+  public boolean reportFeature(Feature feature) {
+    return addedFeatures.add(feature);
   }
 
   public List<Feature> listAddedFeatures() {

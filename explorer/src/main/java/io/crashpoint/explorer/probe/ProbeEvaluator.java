@@ -2,6 +2,7 @@ package io.crashpoint.explorer.probe;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.FileSummary;
+import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.CrashPointCounts;
 import io.crashpoint.explorer.Feature;
@@ -9,6 +10,7 @@ import io.crashpoint.explorer.Signature;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.node.IsolatedNode;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
@@ -22,8 +24,11 @@ import java.util.Set;
 
 /** Probes the crashes of one run, and collects the new signatures and violations that they show. */
 public final class ProbeEvaluator {
-  /** Losses to try at the end of a recovery; within it, only the two extreme ones. */
-  private static final int MAX_END_CRASH_COUNT = 8;
+  /** The crashes that a new context gets before any random one. */
+  private static final int REVEALING_CRASH_COUNT = 2;
+
+  /** However often it was probed, a context of a recovery gets one of this many visits. */
+  private static final int MAX_SECOND_CRASH_INTERVAL = 16;
 
   // The damage classes of a signature. Torn data has one for each size class of the unsynced bytes.
   private static final int WHOLE_OPERATIONS_CLASS = 0;
@@ -35,6 +40,7 @@ public final class ProbeEvaluator {
   private final KnownFeatures contexts;
   private final KnownFeatures signatures;
 
+  private final RandomStream random;
   private final boolean positional;
   private final long secondCrashBudget;
   private final Set<CallAddress> probedAddresses = new HashSet<>();
@@ -44,18 +50,20 @@ public final class ProbeEvaluator {
   private long secondRecoveryCount;
 
   /**
-   * {@code secondCrashBudget} is the number of recoveries that may follow a crash in a recovery. If
-   * {@code positional}, a signature includes its node and step.
+   * {@code secondCrashBudget} is the number of recoveries that may follow a crash in a recovery, or
+   * twice as many for new contexts. If {@code positional}, a signature includes its node and step.
    */
   public ProbeEvaluator(
       Prober prober,
       DiskModel model,
       KnownFeatures contexts,
       KnownFeatures signatures,
+      RandomStream random,
       boolean positional,
       long secondCrashBudget) {
     this.positional = positional;
     this.prober = prober;
+    this.random = random;
     this.model = model;
     this.contexts = contexts;
     this.signatures = signatures;
@@ -96,27 +104,27 @@ public final class ProbeEvaluator {
   }
 
   /**
-   * Cuts the power at each new context of {@code probe}'s recovery. Its end goes first, and has
-   * half of the budget to itself: whatever is unsynced there is what the node goes on to rely on.
+   * Crashes {@code probe}'s recovery at each of its contexts, with a probability that falls with
+   * the number of runs that did so. Its end goes first: whatever is unsynced there is what the node
+   * goes on to rely on.
    */
   private void probeSecondCrashes(
       CapturedCrashPoint crashPoint, FaultEffect effect, Prober.Probe probe) {
     List<IsolatedNode.RecoveryPoint> points = probe.points();
     for (int index = points.size() - 1; index >= 0; index--) {
       boolean end = index == points.size() - 1;
-      if (secondRecoveryCount >= (end ? secondCrashBudget : secondCrashBudget / 2)) {
-        return;
-      }
       IsolatedNode.RecoveryPoint point = points.get(index);
-      if (contexts.addFeature(
+      Feature context =
           new Feature(
               Feature.Kind.RECOVERY_CONTEXT,
-              Digests.combine(
-                  point.contextHash(), (end ? probe.repairs() : 0) + model.ordinal())))) {
-        List<FaultEffect> crashes = CrashContext.listCrashes(point.disk(), model);
-        int crashCount = Math.max(1, Math.min(end ? MAX_END_CRASH_COUNT : 2, crashes.size() - 1));
+              Digests.combine(point.contextHash(), end ? probe.repairs() : 0));
+      int count = contexts.getCount(context);
+      if (secondRecoveryCount < (count == 0 ? 2 : 1) * secondCrashBudget
+          && random.nextInt(Math.min(count + 1, MAX_SECOND_CRASH_INTERVAL)) == 0
+          && contexts.reportFeature(context)) {
         long previousCount = prober.getRecoveryCount();
-        for (FaultEffect crash : crashes.subList(0, crashCount)) {
+        for (FaultEffect crash :
+            drawCrashes(point.disk(), count == 0 ? REVEALING_CRASH_COUNT : 1, count == 0)) {
           Prober.Probe second = prober.probeCrash(crashPoint, point.disk(), crash);
           if (!second.findingId().isEmpty()) {
             addViolation(
@@ -124,12 +132,29 @@ public final class ProbeEvaluator {
                     second.findingId(),
                     crashPoint,
                     effect,
-                    new UnconfirmedViolation.SecondCrash(index, crash)));
+                    new UnconfirmedViolation.SecondCrash(point.callIndex(), crash)));
           }
         }
         secondRecoveryCount += prober.getRecoveryCount() - previousCount;
       }
     }
+  }
+
+  /**
+   * Returns up to {@code maxCount} crashes of {@code disk} in random order, except that in a {@code
+   * newContext} the most revealing ones come first.
+   */
+  public List<FaultEffect> drawCrashes(DiskState disk, long maxCount, boolean newContext) {
+    List<FaultEffect> remaining = CrashContext.listCrashes(disk, model);
+    List<FaultEffect> drawn = new ArrayList<>();
+    while (drawn.size() < maxCount && !remaining.isEmpty()) {
+      drawn.add(
+          remaining.remove(
+              newContext && drawn.size() < REVEALING_CRASH_COUNT
+                  ? 0
+                  : random.nextInt(remaining.size())));
+    }
+    return drawn;
   }
 
   private boolean addViolation(UnconfirmedViolation found) {
@@ -147,8 +172,8 @@ public final class ProbeEvaluator {
   }
 
   /**
-   * The class says where the node crashed and what recovery had to repair; the signature adds the
-   * recovered state, leftovers and peers.
+   * The class says where the node crashed and what recovery had to repair; the state says what was
+   * recovered from which kind of damage. It omits where the node crashed, so that it repeats.
    */
   private Signature computeSignature(
       CapturedCrashPoint crashPoint, FaultEffect effect, Prober.Probe probe) {
@@ -169,9 +194,8 @@ public final class ProbeEvaluator {
         Digests.combine(
             probe.repairs(),
             ((long) address.role().hashCode() << 3 | address.phase().ordinal()) * 8 + damage);
-    long state =
-        Digests.combine(Digests.combine(probe.shape(), probe.leftovers()), crashPoint.peers());
-    return new Signature(classKey, Digests.combine(classKey, state));
+    return new Signature(
+        classKey, Digests.combine(Digests.combine(probe.shape(), probe.repairs()), damage));
   }
 
   /** Returns the recoveries that probes executed, without those after a second crash. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tracks which I/O errors the library survives. One that carries on after an error has handled it
  * or hidden it, so such a site gets many more errors, and the crash points that follow are probed
- * first.
+ * more often.
  */
 final class ErrorTracker {
   /** Mutating calls after an error, beyond which the node counts as running and not as stopping. */

@@ -13,7 +13,6 @@ import io.crashpoint.simulator.run.NodeSetup;
  * A crash point, captured so that it can be probed after the run.
  *
  * @param chosenFaultCount the faults that the run's fault policy injected before it
- * @param peers see {@link CrashContext#describePeers}
  * @param storageSiteIndex see {@link CoverageRecorder#getStorageSiteIndex}
  */
 public record CapturedCrashPoint(
@@ -24,7 +23,6 @@ public record CapturedCrashPoint(
     FileRoles roles,
     TraceValidator validator,
     RecoveryObligation obligation,
-    long peers,
     int storageSiteIndex,
     NodeSetup nextSetup) {
   public static CapturedCrashPoint capturePoint(CrashPoint point, RunPosition position) {
@@ -37,7 +35,6 @@ public record CapturedCrashPoint(
         point.roles(),
         point.validator(),
         point.validator().captureObligation(node),
-        CrashContext.describePeers(point.validator(), node),
         CoverageRecorder.getCurrent().getStorageSiteIndex(),
         point.nextSetup());
   }

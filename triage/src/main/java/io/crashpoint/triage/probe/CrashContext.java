@@ -4,7 +4,6 @@ import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.model.NodeView;
-import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
@@ -21,7 +20,6 @@ import java.util.List;
  * raw index, term, name or payload.
  */
 public final class CrashContext {
-  private static final int DURABILITY_BIT_COUNT = 7;
 
   private CrashContext() {}
 
@@ -60,7 +58,6 @@ public final class CrashContext {
         view.configurationIndex() > view.commitIndex(),
         view.configurationIndex() > view.snapshotIndex(),
         NodeSet.contains(configuration.voters(), node),
-        // The durability bits are the lowest.
         view.lastIndex() > view.durableIndex(),
         view.acknowledgedIndex() > view.durableIndex(),
         view.diverged(),
@@ -68,31 +65,6 @@ public final class CrashContext {
         view.truncationPending(),
         view.term() > view.lastTerm(),
         view.term() > view.lastTerm() && view.votedFor() != NodeSet.NO_NODE);
-  }
-
-  /** Returns the bits of a {@link #describeNode} result that say what must survive a crash. */
-  public static long selectDurabilityBits(long description) {
-    return description & ((1 << DURABILITY_BIT_COUNT) - 1);
-  }
-
-  /** Returns bits that describe how the node's peers and the saved history relate to it. */
-  public static long describePeers(TraceValidator validator, int node) {
-    NodeView own = validator.getNodeView(node);
-    Configuration saved = validator.getSavedConfiguration();
-    boolean lagging = false;
-    boolean diverged = false;
-    boolean laterTerm = false;
-    for (int peer :
-        NodeSet.toArray(
-            (saved.voters() | saved.outgoingVoters()) & ~NodeSet.createSingleton(node))) {
-      NodeView view = validator.getNodeView(peer);
-      lagging |=
-          view.commitIndex() + 2 < validator.getSavedIndex()
-              && view.lastIndex() + 2 < validator.getSavedIndex();
-      diverged |= view.diverged();
-      laterTerm |= view.term() > own.term();
-    }
-    return packBits(lagging, diverged, laterTerm, saved.voters() != own.configuration().voters());
   }
 
   /**
