@@ -1,0 +1,32 @@
+# The cache of rewritten classes
+
+Every command, and every confirming JVM, rewrote the same classes.
+
+## Key
+
+| Option | Why not |
+|---|---|
+| The class's own bytes (the prototype) | Goes stale: a call is rewritten according to its callee's superclasses |
+| The build id | Every mutant or new build misses all entries |
+| The bytes and origin of every class that the rewriting looked up, the policy, and the sandbox's jars | Chosen |
+
+An entry is stored only if all of those classes equal the installed library's, so the cache holds nothing of a build under test.
+
+Two constants depended on the order of loading. The index of a class's static fields is now allocated by its holder's initializer.
+Coverage site indexes are placeholders in the constant pool, patched at each load. They are floats, because the preemption rewriter
+adds arbitrary integers and could collide with an integer placeholder.
+
+## Files
+
+One file for each class, with a checksum and no lock. A reader that meets a half-written file rewrites the class. A single archive
+would need a merge at exit, and a confirming JVM would not see its parent's entries. A new entry overwrites the stale one, so the size is bounded.
+
+## Measurements
+
+The first measurement showed no gain on six mutants (10.4 against 10.4 CPU seconds), but 4.4 against 2.8 for a Ratis replay.
+`mutants/build` compiled string concatenation differently from Maven, so many classes differed from the installed ones, and so did
+the inputs of their callers. With equal options, the cache alone gives 0.92 of the time on those mutants, and 0.64 on the replay.
+The prototype had reported 0.85.
+
+The mutants were `ack-before-log-sync`, `self-vote-not-durable`, `torn-tail-treated-as-fatal`, `snapshot-published-unsynced`,
+`install-ignores-snapshot-voters` and `segment-rename-without-dir-sync`.
