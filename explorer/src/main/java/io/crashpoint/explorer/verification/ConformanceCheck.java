@@ -48,6 +48,8 @@ record ConformanceCheck(
               Event.StorageCalled.class,
               "there is no crash point: keep files in NodeEnvironment.getDataDirectory, or use DeclaredStore"));
 
+  static final String INSTALL_NAME = "snapshot install";
+
   /** Returns the further checks for a target with {@code capabilities} at {@code level}. */
   static List<ConformanceCheck> listFeatureChecks(Set<Capability> capabilities, ClaimLevel level) {
     List<ConformanceCheck> checks = new ArrayList<>();
@@ -82,7 +84,7 @@ record ConformanceCheck(
             expectRecovery(state -> state.snapshot() != null, "a snapshot")));
     checks.add(
         createCheck(
-            "snapshot install",
+            INSTALL_NAME,
             true,
             "steps: [{elect: A}, {isolate: B}, {write: 200}, {snapshot: {nodes: all, optional: true}}, {wait: 1s}, {write: 2}, {heal: all}]",
             expectMessage(Kind.SNAPSHOT_CHUNK),

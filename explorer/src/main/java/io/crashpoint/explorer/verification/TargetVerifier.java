@@ -1,7 +1,9 @@
 package io.crashpoint.explorer.verification;
 
 import io.crashpoint.explorer.WatchedTask;
+import io.crashpoint.model.Rule;
 import io.crashpoint.model.RuleCoverage;
+import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
@@ -118,8 +120,30 @@ public final class TargetVerifier {
   }
 
   private boolean runConformanceCheck(ConformanceCheck check) {
-    return addResult(
-        check.name(), () -> check.judgeRun(recordScript(check.script()), getClaimLevel()));
+    return addResult(check.name(), () -> judgeCheck(check));
+  }
+
+  /**
+   * A snapshot of one chunk still shows the adapter's part of an install, if a longer one never
+   * ends.
+   */
+  private CheckResult judgeCheck(ConformanceCheck check) {
+    RecordedRun run = recordScript(check.script());
+    CheckResult result = check.judgeRun(run, getClaimLevel());
+    Violation violation = run.outcome().violation();
+    if (check.name().equals(ConformanceCheck.INSTALL_NAME)
+        && violation != null
+        && violation.rule() == Rule.NO_PROGRESS) {
+      RecordedRun oneChunk = recordScript("snapshot: {chunk_bytes: 64KiB}\n" + check.script());
+      if (check.judgeRun(oneChunk, getClaimLevel()).status() == CheckResult.Status.PASSED) {
+        return new CheckResult(
+            check.name(),
+            CheckResult.Status.UNCOVERED,
+            "only a snapshot of one chunk is installed; with several, " + run.getProblem());
+      }
+      lastScenarioText = formatScript(check.script());
+    }
+    return result;
   }
 
   private boolean runCheck(String name, Supplier<@Nullable String> problemFinder) {

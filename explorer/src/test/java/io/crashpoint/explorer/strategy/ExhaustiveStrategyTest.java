@@ -19,6 +19,7 @@ import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.Phase;
+import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -63,8 +64,16 @@ class ExhaustiveStrategyTest {
 
   @Test
   void secondCrashesCoverTheNextRecoveryAndEndThere() {
+    LoadedTarget target =
+        addStartHook(
+            directory -> {
+              if (Files.exists(directory.resolve("first-start"))) {
+                createUnsafely(directory, "second-start");
+              }
+              createUnsafely(directory, "first-start");
+            });
     RunExecutor executor =
-        createExecutor(CORRECT, "sweep: {nodes: B, phase: follower, recovery: true}" + STEPS);
+        createExecutor(target, "sweep: {nodes: B, phase: follower, recovery: true}" + STEPS);
     Fault first = executeFirstRun(executor).corpusCandidates().get(0).fault();
     Schedule crashed = Schedule.createFresh(0, 1).withFault(first, null);
     RunResult result = executor.executeRun(new RunTask(1, crashed, 1), new SearchState());
@@ -72,13 +81,18 @@ class ExhaustiveStrategyTest {
     assertThat(addresses).allMatch(address -> address.node() == 1 && address.incarnation() == 2);
     assertThat(addresses.stream().filter(address -> address.phase() != Phase.RECOVERY).distinct())
         .hasSizeLessThan(2);
+    assertThat(result.crashPoints().recoveries() + result.crashPoints().reusedRecoveries())
+        .as("crashes that recovery alone examined")
+        .isGreaterThan(addresses.size() + 1);
     assertThat(result.recovery().data()).isEqualTo(Answer.CORRECT);
 
-    Schedule crashedTwice = crashed.withFault(result.corpusCandidates().get(0).fault(), null);
-    assertThat(
-            executor
-                .executeRun(new RunTask(2, crashedTwice, 1), new SearchState())
-                .corpusCandidates())
-        .isEmpty();
+    assertThat(result.corpusCandidates())
+        .map(candidate -> crashed.withFault(candidate.fault(), null))
+        .map(schedule -> executor.executeRun(new RunTask(2, schedule, 1), new SearchState()))
+        .allMatch(run -> run.corpusCandidates().isEmpty())
+        .anyMatch(
+            run ->
+                run.violation() != null
+                    && run.violation().message().contains("second-start is incomplete"));
   }
 }
