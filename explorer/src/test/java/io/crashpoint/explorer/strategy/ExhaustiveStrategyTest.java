@@ -95,4 +95,24 @@ class ExhaustiveStrategyTest {
                 run.violation() != null
                     && run.violation().message().contains("second-start is incomplete"));
   }
+
+  @Test
+  void onlyTheFirstCrashThatLeavesADiskGetsSecondCrashes() {
+    RunExecutor executor =
+        createExecutor(CORRECT, "sweep: {nodes: B, phase: follower, recovery: true}" + STEPS);
+    CorpusCandidate repeat =
+        executeFirstRun(executor).corpusCandidates().stream()
+            .filter(candidate -> candidate.signature().equals(CorpusCandidate.REPEATED_DISK))
+            .findFirst()
+            .orElseThrow();
+    Schedule crashed = Schedule.createFresh(0, 1).withFault(repeat.fault(), null);
+
+    RunResult result =
+        executor.executeRun(
+            new RunTask(1, crashed, repeat.signature().classHash()), new SearchState());
+
+    assertThat(repeat.isRequired()).isTrue();
+    assertThat(result.recovery().data()).isEqualTo(Answer.CORRECT);
+    assertThat(result.crashPoints().recoveries()).isZero();
+  }
 }

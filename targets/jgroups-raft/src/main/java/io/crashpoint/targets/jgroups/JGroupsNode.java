@@ -37,6 +37,9 @@ final class JGroupsNode implements TargetNode {
   /** Receives writes. Only {@link #redirect} forwards them to the leader. */
   private final Settable entryPoint;
 
+  /** Whether the operator waits until a new member is in the leader's view, as a learner. */
+  private final boolean addsAfterJoin;
+
   private final JChannel channel = new EmptyChannel();
 
   /** Joining and leaving block until messages arrive, so neither runs on the protocol executor. */
@@ -48,6 +51,9 @@ final class JGroupsNode implements TargetNode {
   JGroupsNode(NodeEnvironment environment) {
     raft = new ObservedRaft(environment);
     transport = new SimulatedTransport(environment, raft);
+    addsAfterJoin =
+        JGroupsTarget.supportsLearners()
+            && environment.getSettings().isLibraryEnabled("add_after_join");
     entryPoint = environment.getSettings().isLibraryEnabled("redirect") ? redirect : raft;
     operator.execute(
         () -> {
@@ -134,6 +140,9 @@ final class JGroupsNode implements TargetNode {
     if (memberChange.isDone() && voters != members) {
       String name =
           NodeSet.formatNode(NodeSet.toArray(missing != 0 ? missing : members & ~voters)[0]);
+      if (missing != 0 && addsAfterJoin && !raft.isInView(name)) {
+        return;
+      }
       memberChange =
           callLibrary(() -> missing != 0 ? raft.addServer(name) : raft.removeServer(name));
     }

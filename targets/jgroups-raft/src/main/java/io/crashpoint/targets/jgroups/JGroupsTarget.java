@@ -104,11 +104,18 @@ public final class JGroupsTarget implements Target {
     boolean preVote = RAFT.class.getResource("ELECTION2.class") != null;
     return new TreeMap<>(
         Map.of(
-            "election_protocol", preVote ? List.of("ELECTION", "ELECTION2") : List.of("ELECTION"),
-            "max_log_cache_size", List.of("1024", "0", "4"),
-            "processing_queue_max_size", List.of("9182", "9182", "16"),
-            "redirect", List.of("false", "true"),
-            "send_commits_immediately", List.of("false")));
+            "add_after_join",
+            supportsLearners() ? List.of("true", "true", "false") : List.of("false"),
+            "election_protocol",
+            preVote ? List.of("ELECTION", "ELECTION2") : List.of("ELECTION"),
+            "max_log_cache_size",
+            List.of("1024", "0", "4"),
+            "processing_queue_max_size",
+            List.of("9182", "9182", "16"),
+            "redirect",
+            List.of("false", "true"),
+            "send_commits_immediately",
+            List.of("false")));
   }
 
   @Override

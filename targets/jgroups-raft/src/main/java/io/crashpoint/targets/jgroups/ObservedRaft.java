@@ -181,6 +181,15 @@ final class ObservedRaft extends RAFT implements StateMachine {
     snapshotConfiguration = getConfiguration();
   }
 
+  boolean isInView(String name) {
+    return view != null
+        && view.getMembers().stream().anyMatch(address -> name.equals(getName(address)));
+  }
+
+  private static @Nullable String getName(@Nullable Address address) {
+    return address instanceof ExtendedUUID uuid ? Util.bytesToString(uuid.get(raft_id_key)) : null;
+  }
+
   Configuration getConfiguration() {
     return new Configuration(toNodeSet(members()) & ~getProvisionalMembers(), 0, 0);
   }
@@ -213,12 +222,9 @@ final class ObservedRaft extends RAFT implements StateMachine {
                 entry.internal() ? new Configuration(voters, 0, 0) : null));
       }
     }
-    Address candidate = log().votedFor();
     return new RecoveredState(
         currentTerm(),
-        candidate instanceof ExtendedUUID address
-            ? findNode(Util.bytesToString(address.get(raft_id_key)))
-            : NodeSet.NO_NODE,
+        findNode(getName(log().votedFor())),
         snapshot,
         startIndex,
         entries,
