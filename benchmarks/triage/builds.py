@@ -15,20 +15,6 @@ def build_library(patches: list[Path]) -> Path | None:
     return Path(process.stdout.strip()) if process.returncode == 0 else None
 
 
-def reformat_library(jar: Path, directory: Path) -> Path:
-    """Recompiles `jar` with moved lines, and with a new method and lambda in every top-level class."""
-    with zipfile.ZipFile(jar) as archive:
-        sources = [Path(archive.extract(name, directory)) for name in archive.namelist() if name.endswith(".java")]
-    for source in sources:
-        text = source.read_text().replace(";\n", ";\n\n")
-        addition = r"\g<0>  static Runnable createUnusedTask() { return () -> {}; }\n"
-        source.write_text(re.sub(r"^(public )?final class .*\{\n", addition, text, count=1, flags=re.MULTILINE))
-    command = ["javac", "-J-XX:TieredStopAtLevel=1", "-g", "-proc:none", "-cp", jar.with_name("jspecify.jar"), *sources]
-    subprocess.run(command, check=True)
-    subprocess.run(["jar", "--create", "--file", directory.with_suffix(".jar"), "-C", directory, "."], check=True)
-    return directory.with_suffix(".jar")
-
-
 def list_patched_methods(patch: Path, jar: Path) -> list[str]:
     """Returns `Class.method` of each member of a top-level class in which `patch` changes a line."""
     methods = set()
