@@ -1,18 +1,14 @@
 package io.crashpoint.explorer;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
-import com.fasterxml.jackson.annotation.JsonProperty;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.scenario.config.Situation;
-import io.crashpoint.scenario.seed.SeedToken;
 import io.crashpoint.simulator.node.ExceptionText;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.triage.finding.RunFinding;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,29 +40,10 @@ public record RunResult(
     long situations,
     CrashPointCounts crashPoints,
     long[] probedKeys,
-    @JsonProperty("discoveries") List<CorpusCandidate> corpusCandidates,
+    List<CorpusCandidate> corpusCandidates,
     @Nullable RecoveryAnswer recovery,
     long cpuNanos,
     RunFeedback feedback) {
-  /** A result that release 0.1.0 stored has no {@code feedback}, and is grouped by symptom. */
-  public RunResult {
-    if (findings == null) {
-      findings =
-          violation == null
-              ? List.of()
-              : List.of(
-                  new RunFinding(
-                      findingId,
-                      findingId,
-                      findingId,
-                      violation,
-                      seed,
-                      traceDigest,
-                      eventCount,
-                      List.of()));
-    }
-    feedback = Objects.requireNonNullElse(feedback, RunFeedback.NONE);
-  }
 
   /**
    * Returns the result of a run that could not be executed. It carries no signatures, and yields to
@@ -91,13 +68,6 @@ public record RunResult(
         null,
         0,
         RunFeedback.NONE);
-  }
-
-  /** Returns whether the run has masks, which avoid frequent findings. */
-  @JsonIgnore
-  public boolean isMasked() {
-    return findings.stream().anyMatch(finding -> !finding.seed().equals(seed))
-        && !SeedToken.parse(seed).schedule().masks().isEmpty();
   }
 
   /** Returns a hash of what every execution of the run must agree on. */

@@ -54,6 +54,11 @@ public record ReportedFinding(
   }
 
   FindingClues getClues() {
-    return new FindingClues(finding.cause(), getRule(), suspectedLocations, getRunCount());
+    return new FindingClues(
+        finding.cause(),
+        getRule(),
+        finding.group().symptomIds(),
+        suspectedLocations,
+        getRunCount());
   }
 }

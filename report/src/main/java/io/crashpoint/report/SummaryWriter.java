@@ -10,6 +10,7 @@ import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.seed.SeedToken;
 import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.triage.finding.CodeLocation;
@@ -36,7 +37,7 @@ public final class SummaryWriter {
             .put("trace_digest", RunResult.formatDigest(result.traceDigest()))
             .put("event_count", result.eventCount())
             .put("full_size", result.fullSize())
-            .put("masked", result.isMasked());
+            .put("masked", !SeedToken.parse(result.seed()).schedule().masks().isEmpty());
     result.findings().stream().map(RunFinding::id).forEach(line.putArray("finding_ids")::add);
     return Formats.formatJson(line, false);
   }

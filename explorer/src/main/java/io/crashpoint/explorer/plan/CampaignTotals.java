@@ -70,7 +70,7 @@ public final class CampaignTotals {
     deferredViolations.addResult(result);
     verdictCounts[result.verdict().ordinal()]++;
     fullSizeCount += result.fullSize() ? 1 : 0;
-    maskedCount += result.isMasked() ? 1 : 0;
+
     eventCount += result.eventCount();
     runCpuNanos += result.cpuNanos();
     crashPoints = crashPoints.addCounts(result.crashPoints());
@@ -88,6 +88,7 @@ public final class CampaignTotals {
   void addResult(CampaignConfig config, RunTask task, RunResult result, boolean productive) {
     addResult(result);
     profileRunCounts.merge(task.schedule().profileIndex(), 1L, Long::sum);
+    maskedCount += task.schedule().masks().isEmpty() ? 0 : 1;
     guidedCount += task.originSignature() == 0 ? 0 : 1;
     productiveRunCount += productive ? 1 : 0;
     if (config.isSweep()) {

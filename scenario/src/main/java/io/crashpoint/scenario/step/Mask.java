@@ -10,7 +10,7 @@ import java.util.stream.LongStream;
  * Takes a run past one known bug. Except for an allowed failure, a mask changes only the faults, so
  * every rule applies to the masked run.
  */
-public record Mask(Kind kind, long key) {
+public record Mask(Kind kind, long key) implements Comparable<Mask> {
   /** What a mask does to that which {@code key} identifies. */
   public enum Kind {
     /** Cancels the fault at one storage call. */
@@ -109,6 +109,11 @@ public record Mask(Kind kind, long key) {
     throw new IllegalArgumentException(
         "expected one of %s, a hyphen and 16 hexadecimal digits, but found '%s'"
             .formatted(Arrays.stream(Kind.values()).map(ValueType::formatName).toList(), text));
+  }
+
+  @Override
+  public int compareTo(Mask other) {
+    return kind == other.kind ? Long.compare(key, other.key) : kind.compareTo(other.kind);
   }
 
   @Override

@@ -89,7 +89,7 @@ final class CauseBuilder {
           repair);
     }
     // What recovery makes of removed data varies from run to run.
-    boolean removesData = action.isCall(CallKind.DELETE, CallKind.TRUNCATE);
+    boolean removesData = removesData(action);
     NodeAction request = start.request();
     if (removesData && request != null) {
       stacks.add(request.createStack("requested by", Cause.StackKind.ACTION));
@@ -120,12 +120,14 @@ final class CauseBuilder {
     // One handler in a recovery often catches the errors of many calls, and then removes data.
     boolean anyError =
         ioError.isInRecovery()
-            && action.isCall(CallKind.DELETE, CallKind.TRUNCATE)
+            && removesData(action)
             && !ioError.formatSite().equals(action.formatSite());
     String source = anyError ? " in recovery" : " on " + ioError.getRole();
     addAction("then", action);
     return createCause(
-        MISHANDLED_ERROR + source + ", then " + action.formatKey(),
+        MISHANDLED_ERROR
+            + source
+            + (removesData(action) ? ", then " + action.formatKey() : ": " + getRuleId(symptom)),
         "An I/O error" + source + " does not prevent the " + action.formatKey(),
         "After the failed %s, the node goes on to the %s, from which on a crash breaks %s."
             .formatted(ioError.getName(), action.getName(), getRuleId(symptom)),
@@ -244,6 +246,10 @@ final class CauseBuilder {
         repair,
         List.copyOf(masks),
         List.copyOf(stacks));
+  }
+
+  private static boolean removesData(NodeAction action) {
+    return action.isCall(CallKind.DELETE, CallKind.TRUNCATE);
   }
 
   private static String getRuleId(Symptom symptom) {

@@ -1,6 +1,7 @@
 package io.crashpoint.triage.finding;
 
 import io.crashpoint.model.Violation;
+import io.crashpoint.scenario.step.Mask;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -15,13 +16,15 @@ import java.util.stream.Stream;
  * @param firstRunId the first run that showed it
  * @param profiles the names of the profiles that it affects
  * @param symptomIds the ways in which its runs broke a rule
+ * @param masks those of all its runs
  */
 public record FindingGroup(
     List<RunFinding> examples,
     long firstRunId,
     long runCount,
     SortedSet<String> profiles,
-    SortedSet<String> symptomIds) {
+    SortedSet<String> symptomIds,
+    SortedSet<Mask> masks) {
 
   private static final int MAX_EXAMPLE_COUNT = 8;
 
@@ -32,7 +35,8 @@ public record FindingGroup(
         runId,
         1,
         new TreeSet<>(List.of(profile)),
-        new TreeSet<>(List.of(finding.symptomId())));
+        new TreeSet<>(List.of(finding.symptomId())),
+        new TreeSet<>(finding.masks()));
   }
 
   public RunFinding example() {
@@ -53,7 +57,7 @@ public record FindingGroup(
 
   /** Returns only the counts, which are of use to {@link #mergeGroup} alone. */
   public FindingGroup withoutExamples() {
-    return new FindingGroup(List.of(), firstRunId, runCount, profiles, symptomIds);
+    return new FindingGroup(List.of(), firstRunId, runCount, profiles, symptomIds, masks);
   }
 
   /** Returns the runs of both groups. The order of merges does not change the result. */
@@ -68,11 +72,12 @@ public record FindingGroup(
         Math.min(firstRunId, other.firstRunId),
         runCount + other.runCount,
         createUnion(profiles, other.profiles),
-        createUnion(symptomIds, other.symptomIds));
+        createUnion(symptomIds, other.symptomIds),
+        createUnion(masks, other.masks));
   }
 
-  private static SortedSet<String> createUnion(Set<String> first, Set<String> second) {
-    SortedSet<String> union = new TreeSet<>(first);
+  private static <T> SortedSet<T> createUnion(Set<T> first, Set<T> second) {
+    SortedSet<T> union = new TreeSet<>(first);
     union.addAll(second);
     return union;
   }

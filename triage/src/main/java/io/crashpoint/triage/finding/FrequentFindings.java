@@ -5,7 +5,6 @@ import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.RandomStream;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -13,11 +12,11 @@ import java.util.List;
  * would hide all that follows it.
  */
 public record FrequentFindings(List<Mask> masks) {
-  private static final int MIN_RUN_COUNT = 8;
+  private static final int MIN_RUN_COUNT = 2;
   private static final int MIN_RUN_PERCENT = 2;
 
   /** So many runs omit one mask, so that a second bug behind it is still found. */
-  private static final int OMISSION_PERCENT = 25;
+  private static final int OMISSION_PERCENT = 15;
 
   /**
    * Selects from {@code groups}, which the first {@code runCount} runs of a campaign have shown.
@@ -28,10 +27,9 @@ public record FrequentFindings(List<Mask> masks) {
             .filter(
                 group ->
                     group.runCount() >= Math.max(MIN_RUN_COUNT, runCount * MIN_RUN_PERCENT / 100))
-            .flatMap(group -> group.examples().stream())
-            .flatMap(example -> example.masks().stream())
+            .flatMap(group -> group.masks().stream())
             .distinct()
-            .sorted(Comparator.comparing(Mask::toString))
+            .sorted()
             .toList());
   }
 

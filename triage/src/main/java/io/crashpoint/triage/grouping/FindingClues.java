@@ -3,17 +3,36 @@ package io.crashpoint.triage.grouping;
 import io.crashpoint.model.Rule;
 import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.CodeLocation;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 
 /**
- * What suggests that two findings have one bug.
+ * What suggests that two findings have one bug. journal/groups.md compares other relations.
  *
  * @param suspects the most likely first
  */
-public record FindingClues(Cause cause, Rule rule, List<CodeLocation> suspects, long runCount) {
+public record FindingClues(
+    Cause cause, Rule rule, Set<String> symptomIds, List<CodeLocation> suspects, long runCount) {
+  /** A report shows so many suspects. */
+  private static final int SUSPECT_COUNT = 3;
+
   boolean isRelated(FindingClues other) {
-    return !suspects.isEmpty()
-        && !other.suspects.isEmpty()
-        && suspects.get(0).formatMethod().equals(other.suspects.get(0).formatMethod());
+    if (sharesSuspect(other, 1)) {
+      return true;
+    }
+    if (cause.isMissingSync() && other.cause.isMissingSync()) {
+      return false; // Each needs a repair of its own.
+    }
+    return !Collections.disjoint(symptomIds, other.symptomIds)
+        || (rule == other.rule && sharesSuspect(other, SUSPECT_COUNT));
+  }
+
+  private boolean sharesSuspect(FindingClues other, int count) {
+    return !Collections.disjoint(listMethods(count), other.listMethods(count));
+  }
+
+  private List<String> listMethods(int count) {
+    return suspects.stream().limit(count).map(CodeLocation::formatTopLevelMethod).toList();
   }
 }
