@@ -102,4 +102,14 @@ class SimulationTest {
     assertThatThrownBy(() -> Simulation.runScenario(TARGET, createScenario(SCRIPT), listener))
         .hasMessage("listener failed");
   }
+
+  @Test
+  void wrappedLackOfMemoryIsNotAFailureOfTheLibrary() {
+    RuntimeException wrapper = new IllegalStateException("stopped", new OutOfMemoryError("heap"));
+
+    assertThatThrownBy(
+            () ->
+                runScript(SCRIPT, environment -> environment.getObserver().reportFailure(wrapper)))
+        .isInstanceOf(OutOfMemoryError.class);
+  }
 }

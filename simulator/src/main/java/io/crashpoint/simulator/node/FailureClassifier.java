@@ -47,7 +47,7 @@ final class FailureClassifier {
 
   /** Returns whether {@code exception} is no failure of the library, and so must end the run. */
   static boolean isRunError(Throwable exception) {
-    return exception instanceof OutOfMemoryError
+    return findRootCause(exception) instanceof OutOfMemoryError
         || exception instanceof InvalidSettingException
         || findLinkageError(exception) != null;
   }
@@ -86,7 +86,7 @@ final class FailureClassifier {
 
   /** Throws {@code exception}, for which {@link #isRunError} holds. */
   static void throwRunError(Throwable exception) {
-    if (exception instanceof OutOfMemoryError error) {
+    if (findRootCause(exception) instanceof OutOfMemoryError error) {
       throw error;
     }
     if (exception instanceof InvalidSettingException badInput) {
@@ -105,7 +105,8 @@ final class FailureClassifier {
   /** Classifies an {@code exception} that the library threw or reported, as {@code kind} says. */
   static Failure classifyException(
       Event.FailureKind kind, Throwable exception, RunContext context) {
-    if (exception instanceof StackOverflowError || context.sandbox().isBudgetExceeded()) {
+    if (findRootCause(exception) instanceof StackOverflowError
+        || context.sandbox().isBudgetExceeded()) {
       return HANG;
     }
     recordMissingHostPath(exception, context);

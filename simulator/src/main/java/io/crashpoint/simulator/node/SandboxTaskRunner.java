@@ -98,7 +98,9 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
 
   @Override
   public void noteCaughtException(Throwable exception) {
-    if (FailureClassifier.isAdapterMismatch(exception, context.target())) {
+    // A library that catches a lack of memory would stall, depending on the heap.
+    if (exception instanceof OutOfMemoryError
+        || FailureClassifier.isAdapterMismatch(exception, context.target())) {
       handleTaskException(exception);
     }
     exceptions.addCaught(exception);
