@@ -90,10 +90,13 @@ public final class MajorityCheck {
         && isProgressRequired()) {
       long voters = connectedNodes & validator.getSavedConfiguration().voters();
       long leader = voters & cluster.resolveNodes(Nodes.LEADER);
-      liveness.failReplication(
-          cluster.getNode(Long.numberOfTrailingZeros(leader == 0 ? voters : leader)),
-          "a connected majority " + problem,
-          liveness.describeWaitEnd(timeoutMicros));
+      ClusterNode node = cluster.getNode(Long.numberOfTrailingZeros(leader == 0 ? voters : leader));
+      String detail = liveness.describeWaitEnd(timeoutMicros);
+      if (liveness.isWriteSaved()) {
+        liveness.failNode(node, "a connected majority " + problem, detail);
+      } else {
+        liveness.failReplication(node, "a connected majority " + problem, detail);
+      }
     }
   }
 
