@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.trace.Digests;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.Deflater;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -119,5 +124,24 @@ class KeyValueStateMachineTest {
     assertThat(lagging.getDigest()).isEqualTo(cleared.getDigest());
     assertThat(lagging.getValue("key1")).isNull();
     assertThat(restoreSnapshot(new byte[0], 1).getDigest().intact()).isFalse();
+  }
+
+  @Test
+  void streamsASnapshotThroughSeveralFiles(@TempDir Path directory) throws IOException {
+    KeyValueStateMachine original = new KeyValueStateMachine(1_000_000, event -> {});
+    original.applyCommand(1, new byte[] {1, 2, 3});
+    KeyValueStateMachine copy = new KeyValueStateMachine(1_000_000, event -> {});
+    SnapshotSource snapshot = original.captureSnapshot();
+    SnapshotSink sink = copy.beginRestore();
+    for (long expectedBytes : new long[] {600_000, 400_000, 0}) {
+      Path file = directory.resolve("part");
+      try (OutputStream output = Files.newOutputStream(file)) {
+        snapshot.writeTo(output, 600_000);
+      }
+      assertThat(file).hasSize(expectedBytes);
+      sink.readFile(file);
+    }
+    sink.finishRestore();
+    assertThat(copy.getDigest()).isEqualTo(original.getDigest());
   }
 }

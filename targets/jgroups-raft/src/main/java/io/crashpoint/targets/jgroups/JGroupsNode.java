@@ -120,7 +120,7 @@ final class JGroupsNode implements TargetNode {
   @Override
   public void proposeCommand(byte[] command, OperationCallback callback) {
     callback.reportOutcome(
-        callLibrary(() -> entryPoint.setAsync(command, 0, command.length))
+        callLeader(entryPoint, () -> entryPoint.setAsync(command, 0, command.length))
             .thenApply(index -> ByteBuffer.wrap(index).getLong()));
   }
 
@@ -129,7 +129,7 @@ final class JGroupsNode implements TargetNode {
   public void requestRead(OperationCallback callback) {
     byte[] command = Util.stringToBytes(ObservedRaft.READ_COMMAND);
     callback.reportOutcome(
-        callLibrary(() -> raft.getAsync(command, 0, command.length)).thenApply(reply -> 0L));
+        callLeader(raft, () -> raft.getAsync(command, 0, command.length)).thenApply(reply -> 0L));
   }
 
   /** The library queues changes, so the next is requested only when the last has ended. */
@@ -144,7 +144,7 @@ final class JGroupsNode implements TargetNode {
         return;
       }
       memberChange =
-          callLibrary(() -> missing != 0 ? raft.addServer(name) : raft.removeServer(name));
+          callLeader(raft, () -> missing != 0 ? raft.addServer(name) : raft.removeServer(name));
     }
   }
 
@@ -165,12 +165,20 @@ final class JGroupsNode implements TargetNode {
     return CompletableFuture.runAsync(channel::close, operator);
   }
 
-  /** A member that does not lead refuses a request by an exception. */
+  /** Makes {@code call} only if {@code receiver} can reach a leader. */
+  private CompletableFuture<byte[]> callLeader(
+      Settable receiver, Callable<CompletableFuture<byte[]>> call) {
+    return (receiver instanceof REDIRECT ? raft.leader() != null : raft.isLeader())
+        ? callLibrary(call)
+        : CompletableFuture.failedFuture(new IllegalStateException("no leader is reachable"));
+  }
+
+  /** The library refuses a request by an exception. */
   private <T> CompletableFuture<T> callLibrary(Callable<CompletableFuture<T>> call) {
     try {
-      return raft.recovered && raft.leader() != null
+      return raft.recovered
           ? call.call()
-          : CompletableFuture.failedFuture(new IllegalStateException("no leader is known"));
+          : CompletableFuture.failedFuture(new IllegalStateException("recovery has not ended"));
     } catch (Exception exception) {
       return CompletableFuture.failedFuture(exception);
     }
