@@ -89,7 +89,7 @@ test("a finished campaign shows its verdict and report on every coordinator", as
   assert.match(await page.innerText("h1"), /pass.*20 runs/is);
 });
 
-test("a time-limited campaign has no verdict until its limit, and its markup stays text", async () => {
+test("a time-limited campaign gets its verdict without its client, and its markup stays text", async () => {
   const config = path.join(outputRoot, "markup.yaml");
   fs.writeFileSync(config, "steps: [write: 2, crash: B]");
   const library = readOutput("mutants/build", "report/src/test/browser/markup.patch");
@@ -106,11 +106,20 @@ test("a time-limited campaign has no verdict until its limit, and its markup sta
   await assertMarkupIsText();
   await saveScreenshots("time-limited");
 
-  assert.equal(await check.exit, 1, check.output);
-  await page.goto(url);
-  assert.deepEqual(await page.locator("#verdict, #state").allTextContents(), ["violation", "time limit reached"]);
+  check.child.kill("SIGKILL");
+  await waitForText(url, "#verdict", /violation/);
+  assert.deepEqual(await page.locator("#verdict, #state").allTextContents(), ["violation", "finished"]);
   await assertMarkupIsText();
   await saveScreenshots("violation");
+
+  await page.locator("#files").getByText(/^findings\/.*yaml$/).click();
+  const scenario = (await page.innerText("body")).trim();
+  assert.match(scenario, /steps/);
+  await page.goto(url);
+  await page.getByText("Open the report").click();
+  const download = page.waitForEvent("download");
+  await page.locator(".scenario-file").click();
+  assert.equal(fs.readFileSync(await (await download).path(), "utf8").trim(), scenario);
 });
 
 test("a running campaign stalls, survives its coordinator, and is cancelled", async () => {
@@ -122,7 +131,7 @@ test("a running campaign stalls, survives its coordinator, and is cancelled", as
   await saveScreenshots("running");
 
   worker.child.kill("SIGSTOP");
-  await waitForText(url, "#stall", /No worker has contacted/);
+  await waitForText(url, "#stall", /No worker .* is in contact/);
   assert.deepEqual(await page.locator("#state, #rate, #workers, #time-left").allTextContents(), ["stalled", "0.0", "0 of 0", "unknown"]);
   await saveScreenshots("stalled");
   const stalledRuns = await page.textContent("#runs");
@@ -139,13 +148,9 @@ test("a running campaign stalls, survives its coordinator, and is cancelled", as
   await waitForText(survivorUrl, "#runs", new RegExp(`^(?!${stalledRuns})\\d`));
   await waitForText(survivorUrl, "#state", /^running$/);
 
-  check.child.kill("SIGSTOP");
   assert.equal(await startCommand("fleet", "cancel", id, ...coordinators).exit, 0);
-  await waitForText(survivorUrl, "#unreported", new RegExp(`--attach ${id}`));
+  await waitForText(survivorUrl, "#stop-cause", /was cancelled/);
   assert.deepEqual(await page.locator("#verdict, #state").allTextContents(), ["cancelled"]);
   await saveScreenshots("cancelled");
-  check.child.kill("SIGCONT");
   assert.equal(await check.exit, 3, check.output);
-  await page.goto(survivorUrl);
-  assert.deepEqual(await page.locator("#verdict, #state").allTextContents(), ["inconclusive", "cancelled"]);
 });

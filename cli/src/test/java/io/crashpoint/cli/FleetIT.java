@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crashpoint.ledger.Ledger;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -86,7 +88,7 @@ final class FleetIT {
     assertThat(
             fleet
                 .finishAndAuditCampaign(check, "first", "second")
-                .get("repeated_run_count")
+                .get("repeated_task_count")
                 .asLong())
         .isPositive();
   }
@@ -112,23 +114,18 @@ final class FleetIT {
     }
     try (Ledger ledger =
         Ledger.openUrl(Ledger.createSqliteUrl(directory.resolve("fleet/config/coordinator")))) {
-      List<Long> leasedRunIds =
+      List<Long> leasedTaskIds =
           ledger
               .database()
               .runTransaction(
                   transaction ->
                       transaction.queryRows(
-                          "SELECT first_run_id FROM pending_batch WHERE leased_at > 0",
-                          row -> row.getLong(1)));
-      assertThat(leasedRunIds).isEmpty();
+                          "SELECT id FROM open_task WHERE worker_id <> ''", row -> row.getLong(1)));
+      assertThat(leasedTaskIds).isEmpty();
     }
     fleet.startWorker("successor", route);
-    assertThat(
-            fleet
-                .finishAndAuditCampaign(check, "stopped", "successor")
-                .get("acknowledged_run_count")
-                .asLong())
-        .isEqualTo(100);
+    JsonNode audit = fleet.finishAndAuditCampaign(check, "stopped", "successor");
+    assertThat(audit.get("acknowledged_task_count")).isEqualTo(audit.get("ledger_task_count"));
   }
 
   @Test
@@ -136,7 +133,9 @@ final class FleetIT {
     fleet.startFleet("sqlite", 1, 0);
     Launcher launcher = fleet.getLauncher();
     String urls = fleet.getUrls();
-    launcher.runCommand("check", "--time-limit", "2s", "--coordinator", urls).assertStatus(3);
+    launcher
+        .runCommand("check", "--time-limit", "2s", "--contact-timeout", "4s", "--coordinator", urls)
+        .assertStatus(3);
     Launcher.Result queued =
         launcher
             .runCommand("check", "--contact-timeout", "2s", "--coordinator", urls)
@@ -155,7 +154,7 @@ final class FleetIT {
                 .runCommand("fleet", "prune", "--older-than", "0s", "--coordinator", urls)
                 .output()
                 .lines())
-        .hasSize(2);
+        .hasSize(1);
 
     Path failureLog = directory.resolve("worker.log");
     Path target = RaftVariantBundle.createBundle(directory, FailingTarget.class);
@@ -210,8 +209,8 @@ final class FleetIT {
         .writeFile(
             "large.yaml",
             """
-        runs: 12
-        search: { probes: 0}
+        runs: 48
+        search: {probes: 0}
         snapshot: {bytes: 80MB, interval: 0}
         cluster: {voters: 3, spares: 0}
         steps: [elect: A, write: 5, snapshot: A, write: 5, snapshot: B, write: 500]
@@ -264,7 +263,7 @@ final class FleetIT {
   @Test
   void resumesLocalCampaignAfterKill() throws Exception {
     Launcher launcher = fleet.getLauncher();
-    launcher.writeFile("campaign.yaml", TestFleet.SMALL_ROUNDS);
+    launcher.writeFile("campaign.yaml", TestFleet.SHORT_TASKS);
     Process interrupted =
         fleet.startCommand(
             "check",
@@ -276,7 +275,7 @@ final class FleetIT {
             1,
             "--output",
             "resumed");
-    // The ledger opens after five seconds, which the pause lets pass.
+    // The resume file is written from the fifth second, which the pause lets pass.
     TestFleet.waitUntil("the campaign has results", () -> fleet.countRuns("resumed") > 0);
     TestFleet.sendSignal("STOP", List.of(interrupted.toHandle()));
     assertThat(launcher.runCommand("check", "--output", "resumed").assertStatus(2).errors())
@@ -288,16 +287,16 @@ final class FleetIT {
     long pausedRunCount = fleet.countRuns("resumed");
     TestFleet.sendSignal("CONT", List.of(interrupted.toHandle()));
     TestFleet.waitUntil(
-        "more rounds are closed", () -> fleet.countRuns("resumed") > pausedRunCount + 2);
+        "more tasks have finished", () -> fleet.countRuns("resumed") > pausedRunCount + 16);
     interrupted.destroyForcibly().waitFor();
-    assertThat(directory.resolve("resumed/ledger.db")).exists();
+    assertThat(directory.resolve("resumed")).isDirectoryContaining("glob:**/resume-*.log");
 
     launcher
         .runCommand("check", "campaign.yaml", "--runs", 150, "--output", "resumed")
         .assertStatus(0);
     assertThat(launcher.readSummary("resumed").get("campaign_digest"))
         .isEqualTo(launcher.readSummary("whole").get("campaign_digest"));
-    assertThat(directory.resolve("resumed/ledger.db")).doesNotExist();
+    assertThat(directory.resolve("resumed")).isDirectoryNotContaining("glob:**/resume-*.log");
   }
 
   @Test
@@ -307,17 +306,20 @@ final class FleetIT {
     Path leftover =
         temporaryDirectory.resolve("sqlite-" + SQLiteJDBCLoader.getVersion() + "-other");
     Files.createDirectories(leftover.resolve("child"));
-    // An existing ledger is opened at once.
-    Files.createFile(Files.createDirectory(directory.resolve("output")).resolve("ledger.db"));
     Launcher launcher =
         new Launcher(
             directory, Map.of("JAVA_OPTS", "-Xmx600m -Djava.io.tmpdir=" + temporaryDirectory));
-    assertThat(
-            launcher
-                .runCommand("check", "--runs", 1, "--output", "output")
-                .assertStatus(0)
-                .errors())
-        .doesNotContain("Exception");
+    // The coordinator opens its ledger, and then exits because its port is in use.
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      assertThat(
+              launcher
+                  .runCommand("coordinator", "--data", "data", "--port", socket.getLocalPort())
+                  .assertStatus(2)
+                  .errors())
+          .contains("cannot listen")
+          .doesNotContainIgnoringCase("sqlite");
+    }
+    assertThat(directory.resolve("data/ledger.db")).exists();
     assertThat(temporaryDirectory.toFile().listFiles()).containsExactly(leftover.toFile());
   }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crashpoint.fleet.protocol.CoordinatorClient;
+import io.crashpoint.launcher.AccessToken;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -22,8 +24,8 @@ import java.util.stream.Stream;
 
 /** Real fleet processes in a test's directory. Closing it ends every process that it started. */
 final class TestFleet implements AutoCloseable {
-  /** Small rounds make small batches, so that there are many exchanges for faults to hit. */
-  static final String SMALL_ROUNDS = "search: {probes: 4}\n";
+  /** Few probes make short tasks, so that there are many exchanges for faults to hit. */
+  static final String SHORT_TASKS = "search: {probes: 4}\n";
 
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
@@ -37,6 +39,9 @@ final class TestFleet implements AutoCloseable {
               "-Xmx600m -XX:TieredStopAtLevel=1 -XX:+UseSerialGC",
               "CRASHPOINT_HOME",
               System.getProperty("crashpoint.home")));
+
+  private CoordinatorClient client;
+  private long runCount;
 
   TestFleet(Path directory) {
     this.directory = directory;
@@ -84,9 +89,14 @@ final class TestFleet implements AutoCloseable {
         "the fleet is ready",
         () -> Files.exists(directory.resolve("fleet/processes.json")) || !process.isAlive());
     assertThat(process.isAlive()).as(readLog("up")).isTrue();
-    environment.put(
-        "CRASHPOINT_TOKEN",
-        Files.readString(Path.of(readProcessFile().get("token_file").asText())));
+    Path tokenFile = Path.of(readProcessFile().get("token_file").asText());
+    environment.put("CRASHPOINT_TOKEN", Files.readString(tokenFile));
+    client =
+        new CoordinatorClient(
+            Arrays.stream(getUrls().split(",")).map(URI::create).toList(),
+            AccessToken.readOrCreateFile(tokenFile),
+            null,
+            "any");
     return process;
   }
 
@@ -131,19 +141,38 @@ final class TestFleet implements AutoCloseable {
         route.stream().map(FaultProxy::getUrl).collect(Collectors.joining(",")));
   }
 
-  /** Starts a campaign of {@link #SMALL_ROUNDS} on the fleet, with its reports in remote/. */
+  /** Starts a campaign of {@link #SHORT_TASKS} on the fleet, with its reports in remote/. */
   Process startCampaign(int runCount) throws IOException {
-    getLauncher().writeFile("campaign.yaml", SMALL_ROUNDS + "runs: " + runCount);
+    getLauncher().writeFile("campaign.yaml", SHORT_TASKS + "runs: " + runCount);
     return startCommand(
         "check", "check", "campaign.yaml", "--output", "remote", "--coordinator", getUrls());
   }
 
-  /** Waits until the campaign has closed more rounds than can have been open at the call. */
+  /**
+   * Waits until the ledger has merged more results twice, so that it has committed since the call.
+   */
   void waitForProgress() throws Exception {
-    long expectedCount = countRuns("remote") + 14;
-    waitUntil(
-        "the campaign has " + expectedCount + " results",
-        () -> countRuns("remote") >= expectedCount);
+    long previousCount = -1;
+    for (int step = 0; step < 3; step++) {
+      long exceededCount = previousCount;
+      waitUntil(
+          "the campaign has more than " + exceededCount + " results",
+          () -> updateRunCount() > exceededCount);
+      previousCount = runCount;
+    }
+  }
+
+  /** Returns the number of the newest campaign's merged runs, or -1 if the ledger does not tell. */
+  private long updateRunCount() throws InterruptedException {
+    try {
+      runCount =
+          client.listCampaigns().stream()
+              .mapToLong(status -> status.progress().runCount())
+              .reduce(-1, (older, newer) -> newer);
+      return runCount;
+    } catch (IOException unavailable) {
+      return -1;
+    }
   }
 
   long countRuns(String outputDirectory) throws IOException {
@@ -176,7 +205,7 @@ final class TestFleet implements AutoCloseable {
                     .toArray())
             .assertStatus(0)
             .parseOutput();
-    assertThat(audit.get("ledger_run_count").asLong()).isEqualTo(countRuns("local"));
+    assertThat(updateRunCount()).isEqualTo(countRuns("local"));
     return audit;
   }
 
