@@ -140,7 +140,7 @@ final class FleetIT {
         launcher
             .runCommand("check", "--contact-timeout", "2s", "--coordinator", urls)
             .assertStatus(3);
-    assertThat(queued.output()).contains("no worker contacted");
+    assertThat(queued.errors()).contains("no worker contacted");
     launcher
         .runCommand(
             "fleet",
