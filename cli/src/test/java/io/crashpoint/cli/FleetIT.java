@@ -3,7 +3,6 @@ package io.crashpoint.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crashpoint.ledger.Ledger;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -168,19 +167,28 @@ final class FleetIT {
         "--java-option=-Dfailure.log=" + failureLog,
         "--coordinator",
         urls);
-    launcher
-        .runCommand(
-            "check", "--target", target, "--runs", 1, "--output", "failing", "--coordinator", urls)
-        .assertStatus(3);
+    Launcher.Result failed =
+        launcher
+            .runCommand(
+                "check",
+                "--target",
+                target,
+                "--runs",
+                1,
+                "--output",
+                "failing",
+                "--coordinator",
+                urls)
+            .assertStatus(3);
     assertThat(Files.readAllLines(failureLog))
         .filteredOn(line -> line.contains("the executor JVM"))
         .anyMatch(line -> line.contains("exit status 42"))
         .anyMatch(line -> line.contains("exit status 3 "))
         .anyMatch(line -> line.contains("did not finish the run"))
         .hasSizeLessThanOrEqualTo(6);
-    JsonNode run = new ObjectMapper().readTree(directory.resolve("failing/runs.ndjson").toFile());
-    assertThat(run.get("verdict").asText()).isEqualTo("error");
-    launcher.runCommand("replay", "--target", target, run.get("seed").asText()).assertStatus(0);
+    assertThat(launcher.readSummary("failing").get("verdict").asText()).isEqualTo("error");
+    String seed = failed.output().replaceFirst("(?s).*? replay (s\\S+).*", "$1");
+    launcher.runCommand("replay", "--target", target, seed).assertStatus(0);
 
     Files.delete(failureLog);
     launcher
