@@ -28,7 +28,9 @@ classes, `SandboxGaps` therefore repeats the cast with the original classes.
 | Exempted, with a built-in test configuration | Chosen. Both frameworks prefer a test configuration to the library's own |
 
 Log4j's direct encoders let one run flush another's text, which the test showed on JDK 25; they are switched off. Netty and Kotlin
-coroutines keep pools and threads in static fields, so they are isolated. That worked at the first attempt.
+coroutines keep pools and threads in static fields, so they are isolated. The tests passed at once, but 150 incarnations on JDK 25
+grew the process by 355 MiB: there Netty allocates with `malloc`, and a killed node frees nothing. Netty now sees Java 17 on every JDK.
+A longer trial then failed after 600 to 900 incarnations on both JDKs, because Netty's shared count of direct memory only rose. That count is switched off.
 
 ## Why JDK 17 costs more
 

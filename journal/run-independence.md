@@ -25,6 +25,9 @@ probe counts and coverage sites. Release 0.2.0 differed in 1 of 40 Ratis runs (1
 | A logger's recursion guard is a real `ThreadLocal`, which a killed continuation leaves set | Reading | Logback and Log4j get simulated ones |
 | `Properties.store` sorts entries only from JDK 18 on; `String.format` reads the host's locale | Reading | Replaced |
 
+After the fixes, 200 generated runs with chosen faults ran on each of the six targets: in order on JDK 25, and in reverse order on
+JDK 17 with another locale and zone. All 1,200 traces and sets of coverage sites were equal. A Ratis campaign of 16 runs had one digest on both JDKs.
+
 ## Left alone
 
 `System.setProperty` still sets the JVM's property, which other runs can read. Hiding it would make a property that `formatNode`

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import java.io.File;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
+import java.lang.ref.Reference;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -95,5 +98,15 @@ class DependenciesTest {
     assertThatThrownBy(
             () -> new FixtureNode(1).callMethod(target, "DependentLibrary.useNettySelector"))
         .hasMessageContainingAll("escapes the simulation", "SelectorProvider.openSelector");
+  }
+
+  @Test
+  void directBufferOfAKilledNodeBelongsToTheGarbageCollector() {
+    Object buffer = new FixtureNode(1).callMethod(target, "DependentLibrary.leakDirectBuffer");
+
+    // This pool counts only the buffers of ByteBuffer.allocateDirect.
+    assertThat(ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class))
+        .anyMatch(pool -> pool.getName().equals("direct") && pool.getTotalCapacity() >= 1 << 24);
+    Reference.reachabilityFence(buffer);
   }
 }

@@ -21,6 +21,10 @@ public final class SystemProperties {
 
   @Replaces(System.class)
   public static @Nullable String getProperty(String name, @Nullable String defaultValue) {
+    // 0 disables Netty's count of direct memory, which all runs share and killed nodes never lower.
+    if (name.endsWith("io.netty.maxDirectMemory")) {
+      return "0";
+    }
     return DIRECTORY_NAMES.contains(name)
         ? "/"
         : ProcessState.getCurrent()
