@@ -164,7 +164,7 @@ class BaselineIT {
   }
 
   @Test
-  void muteSuppressesTheFailureUntilItExpires() throws IOException {
+  void muteGivesKnownViolationsUntilItExpires() throws IOException {
     Launcher launcher = new Launcher(directory);
     Path mutant = Launcher.buildMutant("ack-before-log-sync");
     String scenario = CRASH.formatted("none", "log/N.log", "data-sync") + "strategy: random\n";
@@ -184,9 +184,9 @@ class BaselineIT {
                     launcher.writeFile("active.yaml", mute.formatted("2999-01-01")),
                     "--library",
                     mutant)
-                .assertStatus(0)
+                .assertStatus(4)
                 .output())
-        .contains("muted until 2999-01-01: fix in review");
+        .contains("known-violations: ", "muted until 2999-01-01: fix in review");
     assertThat(directory.resolve("crashpoint-output/junit.xml"))
         .content()
         .contains("failures=\"0\"", "<skipped message=\"muted until");

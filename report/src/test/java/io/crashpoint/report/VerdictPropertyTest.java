@@ -1,0 +1,229 @@
+package io.crashpoint.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.explorer.Campaign;
+import io.crashpoint.explorer.CrashPointCounts;
+import io.crashpoint.explorer.RunFeedback;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.execution.SearchTaskRunner;
+import io.crashpoint.explorer.plan.CampaignTotals;
+import io.crashpoint.model.Answer;
+import io.crashpoint.model.Rule;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.model.Violation;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.triage.finding.Cause;
+import io.crashpoint.triage.finding.Finding;
+import io.crashpoint.triage.finding.FindingGroup;
+import io.crashpoint.triage.finding.FindingId;
+import io.crashpoint.triage.finding.RunFinding;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Draws violating runs, mutes, baselines and failed confirmations, and checks the verdict. */
+class VerdictPropertyTest {
+  private static final List<String> SIGNATURES =
+      List.of(
+          "no-progress: appends are rejected",
+          "no-progress: it's [stalled]",
+          "unsynced-write of log in Log.append");
+  private static final Instant TIME = Instant.parse("2027-02-01T23:59:00Z");
+  private static final Violation VIOLATION =
+      new Violation(
+          Rule.CANNOT_RESTART, 0, 1, 1, "", "", Answer.CORRECT, Answer.CORRECT, "", "", "", "");
+
+  @Test
+  void noMutesAndBaselineMakeAViolatingCampaignPass() {
+    Set<Verdict> verdicts = EnumSet.noneOf(Verdict.class);
+    for (int seed = 0; seed < 2_000; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      List<String> violated = drawSubset(random, SIGNATURES, 40);
+      List<String> rerunViolated = drawSubset(random, SIGNATURES, 15);
+      List<String> confirmed =
+          Stream.concat(drawSubset(random, violated, 90).stream(), rerunViolated.stream())
+              .distinct()
+              .toList();
+      Set<String> muted = new HashSet<>();
+      CampaignReport report =
+          createReport(drawMutes(random, muted), violated, confirmed, drawBaseline(random));
+
+      Verdict expected = confirmed.isEmpty() ? Verdict.PASS : Verdict.KNOWN_VIOLATIONS;
+      expected = confirmed.containsAll(violated) ? expected : Verdict.ERROR;
+      expected = muted.containsAll(confirmed) ? expected : Verdict.VIOLATION;
+      assertThat(report.getVerdict()).as("seed %d", seed).isEqualTo(expected);
+      assertThat(report.getVerdict() == Verdict.PASS)
+          .as("seed %d", seed)
+          .isEqualTo(violated.isEmpty() && rerunViolated.isEmpty());
+      verdicts.add(expected);
+    }
+    assertThat(verdicts).hasSize(4);
+  }
+
+  @Test
+  void printedMuteMatchesOnlyItsFinding() {
+    CampaignReport first = createReport("", SIGNATURES, SIGNATURES, null);
+    CampaignReport second =
+        createReport(
+            "muted:\n  " + first.formatMute(first.findings().get(1)), SIGNATURES, SIGNATURES, null);
+
+    assertThat(second.listMuteMatches())
+        .flatMap(MuteMatch::findings)
+        .map(ReportedFinding::getSignature)
+        .containsExactly(SIGNATURES.get(1));
+  }
+
+  @Test
+  void headlineCountsGroups() {
+    List<EarlierFinding> baseline =
+        List.of(
+            createEarlier(SIGNATURES.get(0), "stall", FindingStatus.NOT_REPRODUCED),
+            createEarlier("other stall", "stall", FindingStatus.FIXED),
+            createEarlier("first", "vote", FindingStatus.NOT_REPRODUCED),
+            createEarlier("second", "vote", FindingStatus.FIXED));
+
+    assertThat(createReport("", SIGNATURES, SIGNATURES, baseline).formatHeadline())
+        .isEqualTo("about 2 bugs (3 findings) in 4 runs; 1 new, 1 ongoing, 1 fixed");
+  }
+
+  /**
+   * Returns the key "muted", and adds the signatures that it covers at {@link #TIME} to {@code
+   * muted}.
+   */
+  private static String drawMutes(SplittableRandom random, Set<String> muted) {
+    Map<String, List<String>> signaturesByMute =
+        new TreeMap<>(
+            Map.of(
+                "signature: '*'",
+                SIGNATURES,
+                "signature: no-progress*",
+                SIGNATURES.subList(0, 2),
+                "signature: no-progress",
+                List.of()));
+    SIGNATURES.forEach(
+        signature ->
+            signaturesByMute.put("id: " + FindingId.hashSignature(signature), List.of(signature)));
+    List<String> mutes = new ArrayList<>();
+    for (Map.Entry<String, List<String>> mute :
+        drawSubset(random, signaturesByMute.entrySet(), 40)) {
+      boolean active = random.nextInt(4) > 0;
+      muted.addAll(active ? mute.getValue() : List.of());
+      mutes.add(
+          "{%s, reason: known, until: %s}"
+              .formatted(mute.getKey(), active ? "2027-02-01" : "2027-01-31"));
+    }
+    return mutes.isEmpty() ? "" : "muted: " + mutes;
+  }
+
+  private static @Nullable List<EarlierFinding> drawBaseline(SplittableRandom random) {
+    return random.nextBoolean()
+        ? null
+        : drawSubset(random, SIGNATURES, 60).stream()
+            .map(
+                signature ->
+                    createEarlier(signature, "group", FindingStatus.values()[random.nextInt(1, 4)]))
+            .toList();
+  }
+
+  private static EarlierFinding createEarlier(
+      String signature, String group, FindingStatus status) {
+    String id = FindingId.hashSignature(signature);
+    return new EarlierFinding(id, group, "", status, "", List.of(id));
+  }
+
+  private static <T> List<T> drawSubset(
+      SplittableRandom random, Collection<T> elements, int percent) {
+    return elements.stream().filter(element -> random.nextInt(100) < percent).toList();
+  }
+
+  private static CampaignReport createReport(
+      String mutes,
+      List<String> violated,
+      List<String> confirmed,
+      @Nullable List<EarlierFinding> baseline) {
+    CampaignConfig config = ConfigReader.parse("test", "runs: 4\n" + mutes);
+    CampaignTotals totals =
+        new SearchTaskRunner(
+                config, (run, state) -> createResult(run, violated), schedule -> "seed")
+            .runSearch(new SearchTaskRunner.Host() {});
+    ReplayCommands commands = new ReplayCommands("crashpoint", null, List.of());
+    return new CampaignReport(
+        new Campaign("raft", "build", config),
+        totals,
+        confirmed.stream().map(VerdictPropertyTest::createFinding).toList(),
+        baseline,
+        List.of(TotalsChecks.checkRuns("runs", totals)),
+        commands,
+        new Provenance(List.of(), null, commands),
+        new Usage(0, 0, 0, 0),
+        TIME,
+        null);
+  }
+
+  private static RunResult createResult(RunTask run, List<String> violated) {
+    List<RunFinding> findings =
+        violated.stream()
+            .skip(run.runId())
+            .limit(1)
+            .map(VerdictPropertyTest::createRunFinding)
+            .toList();
+    return new RunResult(
+        run.runId(),
+        "seed",
+        findings.isEmpty() ? Verdict.PASS : Verdict.VIOLATION,
+        0,
+        1,
+        false,
+        findings.isEmpty() ? null : VIOLATION,
+        "",
+        findings,
+        "",
+        -1L,
+        CrashPointCounts.ZERO,
+        new long[0],
+        List.of(),
+        null,
+        0,
+        RunFeedback.NONE);
+  }
+
+  private static RunFinding createRunFinding(String signature) {
+    return new RunFinding(
+        FindingId.hashSignature(signature),
+        signature,
+        signature.split(" ", 2)[0],
+        VIOLATION,
+        "seed",
+        0,
+        1,
+        List.of());
+  }
+
+  @SuppressWarnings("NullAway") // A verdict needs no scenario or evidence.
+  private static ReportedFinding createFinding(String signature) {
+    Finding finding =
+        new Finding(
+            FindingGroup.create(createRunFinding(signature), 0, "default"),
+            new Cause(signature, "", "", "", List.of(), List.of()),
+            "seed",
+            null,
+            VIOLATION,
+            0,
+            0);
+    return new ReportedFinding(finding, List.of(), null, Path.of("finding.yaml"), "", null, "", 0);
+  }
+}

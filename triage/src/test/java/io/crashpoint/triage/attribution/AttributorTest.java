@@ -1,0 +1,222 @@
+package io.crashpoint.triage.attribution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crashpoint.model.Verdict;
+import io.crashpoint.raft.RaftNode;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.target.ForwardingTarget;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.TargetNode;
+import io.crashpoint.targets.raft.RaftTarget;
+import io.crashpoint.trace.Event;
+import io.crashpoint.triage.finding.Cause;
+import io.crashpoint.triage.finding.CodeLocation;
+import java.io.IOException;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AttributorTest {
+  private static final String RESTART =
+      "{crash: {nodes: B, kind: %s}}, {restart: B}, {catch_up: B}";
+  private static final String KILL = RESTART.formatted("process-kill");
+  private static final String POWER_LOSS = RESTART.formatted("power-loss");
+
+  private static LoadedTarget raft;
+
+  private interface Bug {
+    void accessFiles(FaultyStorage storage) throws IOException;
+  }
+
+  /** The test classes count as part of the library, so that a cause can name their methods. */
+  @BeforeAll
+  static void loadTarget(@TempDir Path directory) throws URISyntaxException {
+    raft =
+        LoadedTarget.load(
+            new TargetBundle(
+                "raft",
+                List.of(createJar(RaftTarget.class, directory)),
+                List.of(
+                    createJar(RaftNode.class, directory),
+                    createJar(FaultyStorage.class, directory)),
+                List.of()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", "{write: 20},", "{crash: {nodes: C, kind: process-kill}}, {restart: C},"})
+  void missingSyncHasOneSignatureWhateverPrecedesIt(String earlierSteps) {
+    Cause cause =
+        findCause(
+            addBug(FaultyStorage::omitFileSync),
+            "steps: [elect, " + earlierSteps + POWER_LOSS + "]");
+
+    assertThat(cause.signature())
+        .isEqualTo("unsynced-write of identity in FaultyStorage.omitFileSync");
+    assertThat(cause.id()).isEqualTo("unsynced-write-ffd3d9f84a");
+    assertThat(cause.title())
+        .isEqualTo(
+            "Missing fsync after the write of identity in FaultyStorage.omitFileSync: a node cannot restart");
+  }
+
+  @Test
+  void maskOfAMissingSyncLetsAnotherRunPass() {
+    LoadedTarget target = addBug(FaultyStorage::omitFileSync);
+    Cause cause = findCause(target, "steps: [elect, " + POWER_LOSS + "]");
+    Scenario other = createScenario("steps: [{write: 3}, {crash: C}, {crash: A}]");
+
+    assertThat(runScenario(target, other).verdict()).isEqualTo(Verdict.VIOLATION);
+    assertThat(runScenario(target, other.withMasks(cause.masks())).verdict())
+        .isEqualTo(Verdict.PASS);
+  }
+
+  @Test
+  void lostRenameNeedsADirectorySync() {
+    Cause cause =
+        findCause(
+            addBug(FaultyStorage::omitDirectorySync),
+            "disk: {model: portable}\nsteps: [elect, " + POWER_LOSS + "]");
+
+    assertThat(cause.signature())
+        .isEqualTo("unsynced-rename of state/new in FaultyStorage.omitDirectorySync");
+    assertThat(cause.repair()).isEqualTo("a directory sync after this rename");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"create", "write"})
+  void windowIsNamedByTheCallThatOpensIt(String crashedCall) {
+    String config =
+        "steps: [elect, " + KILL + "]\n" + formatFault(2, "identity", crashedCall, "process-kill");
+
+    assertThat(findCause(addBug(FaultyStorage::deleteBeforeReplacing), config).signature())
+        .isEqualTo("crash-window after delete of identity in FaultyStorage.deleteBeforeReplacing");
+  }
+
+  @Test
+  void windowThatNeedsAnErrorIsAMishandledError() {
+    Cause cause =
+        findCause(
+            addBug(FaultyStorage::ignoreWriteError),
+            "steps: [elect, " + KILL + "]\n" + formatFault(1, "identity.tmp", "write", "eio"));
+
+    assertThat(cause.signature()).isEqualTo("mishandled-error on identity.tmp: cannot-restart");
+    assertThat(cause.stacks())
+        .filteredOn(stack -> stack.kind() == Cause.StackKind.FAULT)
+        .flatMap(Cause.Stack::frames)
+        .map(CodeLocation::method)
+        .startsWith("writeDurably", "ignoreWriteError");
+  }
+
+  @Test
+  void unrelatedErrorIsNoPartOfACause() {
+    String config =
+        "steps: [{elect: A}, {write: 3}, "
+            + POWER_LOSS
+            + "]\naddressed_faults: [{node: B, phase: follower, role: log/N.log, call: write, occurrence: 1, kind: short-write}]";
+
+    assertThat(findCause(addBug(FaultyStorage::omitFileSync), config).signature())
+        .isEqualTo("unsynced-write of identity in FaultyStorage.omitFileSync");
+  }
+
+  @Test
+  void violationWithoutACrashIsNamedByItsRule() {
+    LoadedTarget target =
+        raft.withTarget(
+            new ForwardingTarget(raft.getTarget()) {
+              @Override
+              public TargetNode startNode(NodeEnvironment environment) throws IOException {
+                environment
+                    .getProtocolExecutor()
+                    .schedule(
+                        () -> environment.getObserver().reportClaim(new Event.Committed(1 << 20)),
+                        150);
+                return super.startNode(environment);
+              }
+            });
+
+    Cause cause = findCause(target, "steps: [{wait: 1s}]");
+
+    assertThat(cause.signature()).startsWith("unsaved-entry-committed: ");
+    assertThat(cause.repair()).isEmpty();
+    assertThat(cause.masks()).isEmpty();
+  }
+
+  @Test
+  void runThatDoesNotReplayIsRefused() {
+    Scenario scenario = createScenario("steps: [elect, " + POWER_LOSS + "]");
+    RunOutcome outcome = runScenario(addBug(FaultyStorage::omitFileSync), scenario);
+
+    assertThatThrownBy(() -> Attributor.findCauses(raft, scenario, outcome))
+        .hasMessageContaining("not deterministic");
+  }
+
+  private static String formatFault(int incarnation, String role, String call, String kind) {
+    return "addressed_faults: [{node: B, incarnation: %d, phase: recovery, role: %s, call: %s, occurrence: 1, kind: %s}]"
+        .formatted(incarnation, role, call, kind);
+  }
+
+  private static Cause findCause(LoadedTarget target, String config) {
+    Scenario scenario = createScenario(config);
+    RunOutcome outcome = runScenario(target, scenario);
+    assertThat(outcome.verdict()).as(outcome.message()).isEqualTo(Verdict.VIOLATION);
+    List<Cause> causes = Attributor.findCauses(target, scenario, outcome);
+    assertThat(causes).hasSize(1);
+    return causes.get(0);
+  }
+
+  private static RunOutcome runScenario(LoadedTarget target, Scenario scenario) {
+    return Simulation.runScenario(target, scenario, RunListener.NONE);
+  }
+
+  private static Scenario createScenario(String config) {
+    return new ScenarioFactory(ConfigReader.parse("test", config), raft.getTarget(), "")
+        .createScenario(Schedule.createFresh(0, 1));
+  }
+
+  private static LoadedTarget addBug(Bug bug) {
+    return raft.withTarget(
+        new ForwardingTarget(raft.getTarget()) {
+          @Override
+          public TargetNode startNode(NodeEnvironment environment) throws IOException {
+            bug.accessFiles(new FaultyStorage(environment.getDataDirectory()));
+            return super.startNode(environment);
+          }
+
+          @Override
+          public String getFileRole(String path) {
+            return path.replaceFirst("^data/", "");
+          }
+        });
+  }
+
+  private static Path createJar(Class<?> type, Path directory) throws URISyntaxException {
+    Path source = Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI());
+    if (!Files.isDirectory(source)) {
+      return source;
+    }
+    Path jar = directory.resolve(type.getSimpleName() + ".jar");
+    assertThat(
+            ToolProvider.findFirst("jar")
+                .orElseThrow()
+                .run(System.out, System.err, "cf", jar.toString(), "-C", source.toString(), "."))
+        .isZero();
+    return jar;
+  }
+}

@@ -1,0 +1,92 @@
+package io.crashpoint.triage.attribution;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+
+/** Storage code with one bug a method. A node runs one of them at each start. */
+final class FaultyStorage {
+  private static final String CONTENT = "identity";
+
+  private final Path directory;
+  private final Path file;
+  private final Path temporaryFile;
+  private final Path marker;
+
+  FaultyStorage(Path directory) {
+    this.directory = directory;
+    file = directory.resolve("identity");
+    temporaryFile = directory.resolve("identity.tmp");
+    marker = directory.resolve("marker");
+  }
+
+  void omitFileSync() throws IOException {
+    if (!Files.exists(marker)) {
+      Files.writeString(file, CONTENT);
+      syncPath(directory);
+      createMarker();
+    }
+    checkFile();
+  }
+
+  void omitDirectorySync() throws IOException {
+    Path subdirectory = Files.createDirectories(directory.resolve("state"));
+    if (!Files.exists(marker)) {
+      syncPath(directory);
+      writeDurably(subdirectory.resolve("new"));
+      Files.move(
+          subdirectory.resolve("new"),
+          subdirectory.resolve("current"),
+          StandardCopyOption.ATOMIC_MOVE);
+      createMarker();
+    }
+    Files.readString(subdirectory.resolve("current"));
+  }
+
+  void deleteBeforeReplacing() throws IOException {
+    if (Files.exists(marker)) {
+      checkFile();
+      Files.delete(file);
+    }
+    writeDurably(file);
+    createMarker();
+  }
+
+  void ignoreWriteError() throws IOException {
+    if (Files.exists(file)) {
+      checkFile();
+      return;
+    }
+    try {
+      writeDurably(temporaryFile);
+    } catch (IOException ignored) { // The bug.
+    }
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    syncPath(directory);
+  }
+
+  private void checkFile() throws IOException {
+    if (!Files.exists(file) || !Files.readString(file).equals(CONTENT)) {
+      throw new IOException("the identity is damaged");
+    }
+  }
+
+  private void createMarker() throws IOException {
+    writeDurably(marker);
+  }
+
+  private static void writeDurably(Path path) throws IOException {
+    syncPath(Files.writeString(path, CONTENT));
+    syncPath(Objects.requireNonNull(path.getParent()));
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+}
