@@ -7,15 +7,15 @@ import java.util.HexFormat;
 import java.util.stream.LongStream;
 
 /**
- * Takes a run past one known bug. Except for an allowed failure, a mask changes only the faults, so
- * every rule applies to the masked run.
+ * Takes a run past a frequent finding, or omits a fault in a trial of the attribution. Except for
+ * an allowed failure, a mask changes only the faults, so every rule applies to the masked run.
  */
 public record Mask(Kind kind, long key) implements Comparable<Mask> {
   /** What a mask does to that which {@code key} identifies. */
   public enum Kind {
     /** Cancels the fault at one storage call. */
     SKIP_FAULT,
-    /** Makes the failures at one site legal; the node restarts as after a kill. */
+    /** Makes the failures at one site legal. Only a finding file of release 0.2.0 has it. */
     ALLOW_FAILURE,
     /** A power loss keeps the unsynced writes and names of the files with one role. */
     SYNC_FILES,
@@ -23,18 +23,13 @@ public record Mask(Kind kind, long key) implements Comparable<Mask> {
     SKIP_ERRORS,
     /** Cancels the crashes and clean stops of one incarnation. */
     SKIP_RESTARTS,
-    /** Kills one node's process before its tasks of one instant. */
+    /** Kills one node at one instant. Only a finding file of release 0.2.0 has it. */
     KILL_NODE,
     /** From one storage call on, no mask changes the faults of its node. */
     UNMASK_NODE,
-    /** No call on the files with one role fails. */
-    SKIP_FILE_ERRORS,
+
     /** No node crashes before one kind of call on the files with one role. */
     SKIP_FILE_CRASHES
-  }
-
-  public static Mask createSkippedFileErrors(String role) {
-    return createHashed(Kind.SKIP_FILE_ERRORS, role.chars().asLongStream());
   }
 
   public static Mask createSkippedFileCrashes(CallAddress address) {

@@ -26,7 +26,7 @@ final class CauseBuilder {
   CauseBuilder(NodeHistory history, Symptom observed, Collection<Mask> masks) {
     this.history = history;
     this.observed = observed;
-    this.masks = new ArrayList<>(masks);
+    this.masks = List.copyOf(masks);
   }
 
   /**
@@ -158,7 +158,7 @@ final class CauseBuilder {
   /** The recovery that met {@code ioError} passes without it. */
   Cause createRecoveryError(NodeAction ioError) {
     addAction("failed", ioError);
-    masks.add(Mask.createSkippedFileErrors(ioError.getRole()));
+
     return createCause(
         MISHANDLED_ERROR + " in recovery on " + ioError.getRole() + ioError.formatSite(),
         "Recovery ignores a failed " + ioError.formatKey(),
@@ -194,9 +194,7 @@ final class CauseBuilder {
       signature = rule + ": after " + change.getName();
       stacks.add(change.createStack("last change of its history", Cause.StackKind.ACTION));
     }
-    if (observed.violation().rule() == Rule.NODE_FAILED) {
-      masks.add(Mask.createAllowedFailure(observed.failureSite()));
-    }
+
     String consequence = Consequences.describeViolation(observed.violation().rule());
     String title =
         Character.toUpperCase(consequence.charAt(0))
@@ -207,7 +205,6 @@ final class CauseBuilder {
 
   private void addError(NodeAction ioError) {
     stacks.add(ioError.createStack("failed", Cause.StackKind.FAULT));
-    masks.add(Mask.createSkippedFileErrors(ioError.getRole()));
   }
 
   /**
@@ -244,7 +241,7 @@ final class CauseBuilder {
         title,
         summary,
         repair,
-        List.copyOf(masks),
+        masks,
         List.copyOf(stacks));
   }
 

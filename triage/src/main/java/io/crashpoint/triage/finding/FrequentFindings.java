@@ -1,11 +1,12 @@
 package io.crashpoint.triage.finding;
 
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.RandomStream;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The masks of a campaign's frequent findings. A run ends at its first violation, so a frequent bug
@@ -15,8 +16,8 @@ public record FrequentFindings(List<Mask> masks) {
   private static final int MIN_RUN_COUNT = 2;
   private static final int MIN_RUN_PERCENT = 2;
 
-  /** So many runs omit one mask, so that a second bug behind it is still found. */
-  private static final int OMISSION_PERCENT = 15;
+  /** So many runs get no mask, so that a second bug behind one is still found. */
+  private static final int UNMASKED_PERCENT = 10;
 
   /**
    * Selects from {@code groups}, which the first {@code runCount} runs of a campaign have shown.
@@ -38,14 +39,25 @@ public record FrequentFindings(List<Mask> masks) {
    * required faults keeps its own, because a mask changes the storage calls that they address.
    */
   public Schedule addMasks(Schedule schedule) {
-    if (masks.isEmpty() || (!schedule.faults().isEmpty() && !schedule.faultsOptional())) {
-      return schedule;
+    if (!schedule.faults().isEmpty() && !schedule.faultsOptional()) {
+      return unmaskLastFault(schedule);
     }
-    RandomStream random = new RandomStream(schedule.seed(), "masks", 0);
-    List<Mask> drawn = new ArrayList<>(masks);
-    if (random.drawPercent(OMISSION_PERCENT)) {
-      drawn.remove(random.nextInt(drawn.size()));
-    }
-    return schedule.withMasks(List.copyOf(drawn));
+    return masks.isEmpty()
+            || new RandomStream(schedule.seed(), "masks", 0).drawPercent(UNMASKED_PERCENT)
+        ? schedule
+        : schedule.withMasks(masks);
+  }
+
+  /**
+   * The search has chosen that fault for its new state, so the parent's masks must not cancel it.
+   */
+  private static Schedule unmaskLastFault(Schedule schedule) {
+    CallAddress address = schedule.faults().get(schedule.faults().size() - 1).address();
+    return schedule.masks().contains(Mask.createSkippedFileCrashes(address))
+        ? schedule.withMasks(
+            Stream.concat(schedule.masks().stream(), Stream.of(Mask.createUnmasking(address)))
+                .distinct()
+                .toList())
+        : schedule;
   }
 }

@@ -45,7 +45,7 @@ class FrequentFindingsTest {
   }
 
   @Test
-  void scheduleWithRequiredFaultsKeepsItsMasks() {
+  void scheduleWithRequiredFaultsKeepsItsMasksAndItsLastFault() {
     Fault fault =
         new Fault(
             new CallAddress(0, 1, Phase.LEADER, "log", CallKind.SYNC, 1),
@@ -53,6 +53,12 @@ class FrequentFindingsTest {
     Schedule schedule = Schedule.createFresh(0, 1).withFault(fault, null);
 
     assertThat(new FrequentFindings(List.of(LOG, VOTE)).addMasks(schedule)).isEqualTo(schedule);
+    Mask skipped = Mask.createSkippedFileCrashes(fault.address());
+    assertThat(
+            new FrequentFindings(List.of(LOG))
+                .addMasks(schedule.withMasks(List.of(skipped)))
+                .masks())
+        .containsExactly(skipped, Mask.createUnmasking(fault.address()));
   }
 
   private static FindingGroup createGroup(Mask mask, long runCount) {
