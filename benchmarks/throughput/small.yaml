@@ -1,8 +1,8 @@
-# Frozen small schedules, about as long as the mean run of the default campaign. Unlike default.yaml,
-# they do not follow the generator, so two versions can be compared on the same schedules.
+# Frozen small schedules of about 4,000 events, without probes. Unlike those of default.yaml,
+# they do not follow the search, so two versions can be compared on the same schedules.
 version: 1
 runs: 5000
-search: {guided_percent: 0}
+search: {guided_percent: 0, probes: 0, chosen_faults: false}
 
 cluster: {voters: 3, spares: 1}
 snapshot: {bytes: [1KB, 20KB], chunk_bytes: 4KiB, interval: 16}
