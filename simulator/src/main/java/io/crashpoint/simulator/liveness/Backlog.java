@@ -1,6 +1,5 @@
 package io.crashpoint.simulator.liveness;
 
-import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.ProgressTracker;
 import io.crashpoint.simulator.run.RunContext;
 
@@ -17,11 +16,11 @@ final class Backlog {
   private long indexSum;
   private long windowEndMicros;
 
-  Backlog(RunContext context, Recorder recorder, long lastIndex, long windowMicros) {
+  Backlog(RunContext context, ProgressTracker progress, long lastIndex, long windowMicros) {
     this.windowMicros = windowMicros;
     this.context = context;
     this.lastIndex = lastIndex;
-    progress = recorder.getBudget().getProgress();
+    this.progress = progress;
     indexSum = progress.sumIndexes(lastIndex);
   }
 

@@ -10,7 +10,8 @@ import io.crashpoint.simulator.run.RunContext;
  * with threads costs tens of microseconds.
  */
 public final class RetryThrottle {
-  private static final int FREE_MESSAGE_COUNT = 512;
+  private static final int FREE_MESSAGE_COUNT = 50_000;
+  private static final int FREE_THREADED_MESSAGE_COUNT = 512;
   private static final int FREE_MESSAGES_PER_CHUNK = 16;
   private static final int MICROS_PER_MESSAGE = 20;
   private static final int MAX_DELAYS_PER_ELECTION_TIMEOUT = 12;
@@ -19,15 +20,16 @@ public final class RetryThrottle {
 
   /** Returns the extra delay of the message after {@code quietMessageCount} without any effect. */
   public static long computeDelayMicros(RunContext context, long quietMessageCount) {
-    if (quietMessageCount <= FREE_MESSAGE_COUNT
-        || context.target().getThreadMode() != ThreadMode.SIMULATED) {
+    long freeCount =
+        context.target().getThreadMode() == ThreadMode.SIMULATED
+            ? FREE_THREADED_MESSAGE_COUNT
+            : FREE_MESSAGE_COUNT;
+    if (quietMessageCount <= freeCount) {
       return 0;
     }
     // A receiver may collect a snapshot in memory.
     long excessCount =
-        quietMessageCount
-            - FREE_MESSAGE_COUNT
-            - FREE_MESSAGES_PER_CHUNK * context.countSnapshotChunks();
+        quietMessageCount - freeCount - FREE_MESSAGES_PER_CHUNK * context.countSnapshotChunks();
     return Math.min(
         Math.max(0, excessCount) * MICROS_PER_MESSAGE,
         context.getMicros(Setting.ELECTION_TIMEOUT) / MAX_DELAYS_PER_ELECTION_TIMEOUT);

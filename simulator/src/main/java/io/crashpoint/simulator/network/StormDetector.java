@@ -3,23 +3,25 @@ package io.crashpoint.simulator.network;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.run.RunContext;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 
 /**
- * Detects messages that multiply: within one election timeout, the number in flight grows by far
- * more than the run's operations and snapshot chunks explain. Virtual time then all but stops, so
- * the run would never reach its liveness check.
+ * Detects messages that multiply: within one election timeout, the number of pending ones grows by
+ * far more than the run's operations and snapshot chunks explain. Virtual time then all but stops,
+ * so the run would never reach its liveness check. That growth is only a suspicion, which a far
+ * larger one must confirm.
  */
 public final class StormDetector {
-  private static final long MIN_GROWTH_LIMIT = 20_000;
-
-  /** The first growth is only a suspicion. */
-  private static final long CONFIRMING_GROWTH_LIMIT = 10 * MIN_GROWTH_LIMIT;
-
+  private static final long SUSPICIOUS_GROWTH = 20_000;
+  private static final long CONFIRMING_GROWTH = 10 * SUSPICIOUS_GROWTH;
   private static final long MESSAGES_PER_ITEM = 50;
+  private static final int DEPARTURES_PER_SAMPLE = 4_096;
 
   private final RunContext context;
   private IntConsumer listener = sender -> {};
-  private long inFlightCount;
+  private LongSupplier queuedCount = () -> 0;
+  private long departureCount;
+  private long arrivalCount;
   private long windowStartCount;
   private long windowEndMicros;
   private boolean congested;
@@ -34,6 +36,11 @@ public final class StormDetector {
     listener = stormListener;
   }
 
+  /** Sets what counts the messages that have arrived and wait for their receivers. */
+  public void setQueuedCount(LongSupplier counter) {
+    queuedCount = counter;
+  }
+
   /** A network that was congested duplicates no message, so that a storm is the library's own. */
   boolean wasCongested() {
     return congested;
@@ -45,42 +52,37 @@ public final class StormDetector {
   }
 
   void recordDeparture(int sender) {
-    if (++inFlightCount % MIN_GROWTH_LIMIT != 0) {
+    if (++departureCount % DEPARTURES_PER_SAMPLE != 0) {
       return;
     }
-    if (context.queue().getNowMicros() >= windowEndMicros) {
-      startWindow();
-    } else if (inFlightCount - windowStartCount > computeGrowthLimit()) {
+    long pendingCount = departureCount - arrivalCount + queuedCount.getAsLong();
+    if (!congested && context.queue().getNowMicros() >= windowEndMicros) {
+      windowStartCount = pendingCount;
+      windowEndMicros = context.queue().getNowMicros() + context.getElectionTimeouts(1);
+    } else if (pendingCount - windowStartCount > computeGrowthLimit()) {
       if (congested) {
         overflowing = true;
-        context
-            .queue()
-            .scheduleAfter(
-                0,
-                () -> {
-                  overflowing = false;
-                  listener.accept(sender);
-                });
+        context.queue().scheduleAfter(0, () -> reportStorm(sender));
       }
       congested = true;
-      startWindow();
+      windowStartCount = pendingCount;
     }
   }
 
   void recordArrival() {
-    inFlightCount--;
+    arrivalCount++;
   }
 
-  private void startWindow() {
-    windowStartCount = inFlightCount;
-    windowEndMicros = context.queue().getNowMicros() + context.getElectionTimeouts(1);
+  private void reportStorm(int sender) {
+    overflowing = false;
+    listener.accept(sender);
   }
 
   private long computeGrowthLimit() {
     long chunkCount =
         (context.getSetting(Setting.SNAPSHOT_BYTES) + context.getValueBytes())
             / context.startedSteps().getSmallestChunkBytes();
-    return (congested ? CONFIRMING_GROWTH_LIMIT : MIN_GROWTH_LIMIT)
+    return (congested ? CONFIRMING_GROWTH : SUSPICIOUS_GROWTH)
         + MESSAGES_PER_ITEM * (context.startedSteps().countOperations() + chunkCount);
   }
 }

@@ -119,6 +119,20 @@ class NetworkTest {
     assertThat(isStormReported("steps: [{burst: 10000}]")).isFalse();
   }
 
+  @Test
+  void messagesThatWaitAtTheirReceiverCountInAStorm() {
+    List<Integer> senders = new ArrayList<>();
+    createNetwork("steps: [{burst: 10}]");
+    network.getStormDetector().setListener(senders::add);
+    network.getStormDetector().setQueuedCount(deliveredIds::size);
+    for (int batch = 0; batch < 300; batch++) {
+      sendPackets(1_000, Message.Kind.APPEND_REQUEST, 0);
+      context.queue().advanceTime(2_000);
+    }
+
+    assertThat(senders).containsExactly(0);
+  }
+
   private boolean isStormReported(String yaml) {
     List<Integer> senders = new ArrayList<>();
     createNetwork(yaml);

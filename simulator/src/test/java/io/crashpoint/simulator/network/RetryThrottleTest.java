@@ -15,7 +15,8 @@ class RetryThrottleTest {
     "simulated, 528, 0",
     "simulated, 529, 20",
     "simulated, 100000, 16666",
-    "none, 100000, 0"
+    "none, 50000, 0",
+    "none, 100000, 16666"
   })
   void delayGrowsToATwelfthOfTheElectionTimeout(
       String threads, long quietMessageCount, long expectedMicros) {

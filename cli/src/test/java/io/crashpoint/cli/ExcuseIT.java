@@ -1,0 +1,46 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A fault excuses only the failures that it can have caused. */
+class ExcuseIT {
+  @TempDir Path directory;
+
+  @Test
+  void corruptModelExcusesNoLossOfUnsyncedData() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path config =
+        launcher.writeFile(
+            "config.yaml",
+            """
+            sweep: {nodes: B, phase: install}
+            disk: {model: corrupt}
+            steps: [{elect: A}, {write: 4}, {isolate: B}, {write: 20}, {snapshot: A}, {heal: B}, {catch_up: B}]
+            """);
+    Path mutant = Launcher.buildMutant("snapshot-published-unsynced");
+
+    launcher.runCommand("check", config, "--fail-fast", "--library", mutant).assertStatus(1);
+  }
+
+  @Test
+  void handledErrorExcusesNoLaterException() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path script =
+        launcher.writeFile(
+            "script.yaml",
+            """
+            steps: [{elect: A}, {write: 4}, {snapshot: B}, {write: 4}, {snapshot: B}, {wait: 5s},
+              {write: 4}, {snapshot: B}, {write: 4}]
+            addressed_faults: [{node: B, phase: follower, role: snapshot/N.snapshot, call: delete, kind: eio}]
+            """);
+    Path mutant = Launcher.buildMutant("kinds/exception-long-after-handled-error");
+
+    assertThat(launcher.runCommand("replay", script, "--library", mutant).assertStatus(1).output())
+        .contains("ConcurrentModificationException");
+  }
+}
