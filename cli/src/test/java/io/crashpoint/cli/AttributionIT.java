@@ -14,8 +14,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class AttributionIT {
   private static final String CAMPAIGN =
@@ -102,19 +100,15 @@ class AttributionIT {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"ack-before-log-sync", "unseen/snapshot-published-before-term-durable"})
-  void runsGetPastAMutedFindingAndReplayWithTheirMasks(String mutantName) throws IOException {
-    Path mutant = Launcher.buildMutant(mutantName);
-    // A violation in a probe needs no mask, so the runs' own crashes must be frequent.
-    String campaign =
-        CAMPAIGN.replace("faults: {", "faults: {crashes: 30, slow_calls: 8, ")
-            + "snapshot: {interval: 1}\n";
-    String muted = campaign + formatMutes(runCampaign(campaign, mutant, "first", 1));
+  @Test
+  void aFrequentFindingIsMaskedWhetherOrNotItIsMuted() throws IOException {
+    Path mutant = Launcher.buildMutant("ack-before-log-sync");
+    runCampaign(
+        CAMPAIGN + formatMutes(runCampaign(CAMPAIGN, mutant, "first", 1)), mutant, "second", 4);
+    Path config = directory.resolve("second.yaml");
 
-    Path config = launcher.writeFile("muted.yaml", muted);
-    launcher.runCommand("check", config, "--library", mutant, "--output", "second");
-
+    assertThat(launcher.readSummary("second").get("campaign_digest"))
+        .isEqualTo(launcher.readSummary("first").get("campaign_digest"));
     JsonNode runs = launcher.readSummary("second").get("runs");
     assertThat(runs.get("masked").asInt()).isPositive();
     assertThat(runs.get("inconclusive").asInt() + runs.get("errors").asInt()).isZero();
@@ -125,7 +119,7 @@ class AttributionIT {
                     .filter(line -> line.contains("\"masked\":true") && line.contains("\"pass\""))
                     .findFirst()
                     .orElseThrow());
-    assertThat(run.get("finding_ids")).isNotEmpty();
+
     String scenario =
         launcher
             .runCommand(

@@ -88,12 +88,13 @@ class ReplayIT {
             .output();
 
     String explanation = output.substring(0, output.indexOf("  replay "));
-    // Only check attributes a finding; it prints the cause between the headline and the promise.
-    assertThat(checkOutput.replaceFirst("(?ms)^  cause .*?(?=^  promise )", ""))
+    // Only check ranks the suspects.
+    assertThat(checkOutput.replaceFirst("(?ms)^  suspect .*?(?=^  passes with )", ""))
         .contains(explanation);
     assertThat(explanation)
         .containsSubsequence(
             "violation[durable-entry-lost]",
+            "  signature   unsynced-write of log/N.log",
             "promise",
             "node",
             "  crash ",

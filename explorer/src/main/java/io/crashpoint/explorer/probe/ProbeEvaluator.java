@@ -77,7 +77,8 @@ public final class ProbeEvaluator {
     probedSiteIndexes.add(crashPoint.storageSiteIndex());
     Prober.Probe probe = prober.probeCrash(crashPoint, effect);
     if (!probe.findingId().isEmpty()) {
-      return addViolation(new UnconfirmedViolation(probe.findingId(), crashPoint, effect, null));
+      return !isMasked(probe, crashPoint, crashPoint.disk(), effect)
+          && addViolation(new UnconfirmedViolation(probe.findingId(), crashPoint, effect, null));
     }
     probeSecondCrashes(crashPoint, effect, probe);
     Signature signature = computeSignature(crashPoint, effect, probe);
@@ -126,7 +127,7 @@ public final class ProbeEvaluator {
         for (FaultEffect crash :
             drawCrashes(point.disk(), count == 0 ? REVEALING_CRASH_COUNT : 1, count == 0)) {
           Prober.Probe second = prober.probeCrash(crashPoint, point.disk(), crash);
-          if (!second.findingId().isEmpty()) {
+          if (!second.findingId().isEmpty() && !isMasked(second, crashPoint, point.disk(), crash)) {
             addViolation(
                 new UnconfirmedViolation(
                     second.findingId(),
@@ -155,6 +156,13 @@ public final class ProbeEvaluator {
                   : random.nextInt(remaining.size())));
     }
     return drawn;
+  }
+
+  /** A confirmation costs several runs, so that of a frequent finding is left to unmasked runs. */
+  private boolean isMasked(
+      Prober.Probe violating, CapturedCrashPoint point, DiskState disk, FaultEffect crash) {
+    return signatures.getCount(Feature.createFinding(violating.findingId())) > 0
+        && prober.isMasked(point, disk, crash);
   }
 
   private boolean addViolation(UnconfirmedViolation found) {

@@ -81,7 +81,7 @@ public record UnconfirmedViolation(
 
   /**
    * Returns {@code planned} with the {@code chosenFaults} that precede the crash, the crash, and
-   * steps in which the node recovers before the run ends or replaces its disk. A probe knows no
+   * steps in which the node recovers before the run ends or replaces its disk. The probe had no
    * masks, so they end at the crash.
    */
   public Schedule createSchedule(Schedule planned, List<Fault> chosenFaults) {

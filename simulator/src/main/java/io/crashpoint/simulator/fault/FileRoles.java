@@ -1,11 +1,14 @@
 package io.crashpoint.simulator.fault;
 
 import io.crashpoint.disk.CallKind;
+import io.crashpoint.disk.LostEffect;
 import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.target.Target;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 
@@ -74,5 +77,12 @@ public final class FileRoles {
 
   public void resetCallCounts() {
     rolesByName.values().forEach(role -> Arrays.fill(role.callCounts(), 0));
+  }
+
+  /** Returns those of {@code effects} whose files {@code masks} treat as synced. */
+  public List<LostEffect> selectSyncedEffects(List<LostEffect> effects, List<Mask> masks) {
+    return effects.stream()
+        .filter(effect -> masks.contains(Mask.createSyncedFiles(getRole(effect.path()).name())))
+        .toList();
   }
 }

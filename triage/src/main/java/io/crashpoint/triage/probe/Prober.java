@@ -2,11 +2,13 @@ package io.crashpoint.triage.probe;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.FileSummary;
+import io.crashpoint.disk.LostEffect;
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.fault.FileRoles;
 import io.crashpoint.simulator.node.IsolatedNode;
@@ -76,9 +78,26 @@ public final class Prober {
    * promise and is released from none.
    */
   public Probe probeCrash(CapturedCrashPoint point, DiskState disk, FaultEffect effect) {
+    return probeCrash(point, disk, effect, List.of());
+  }
+
+  /** Returns whether the run's masks avoid the violation that this crash shows. */
+  public boolean isMasked(CapturedCrashPoint point, DiskState disk, FaultEffect effect) {
+    List<Mask> masks = scenario.masks();
+    if (masks.contains(Mask.createSkippedFileCrashes(point.address()))) {
+      return true;
+    }
+    DiskModel model = scenario.settings().getDiskModel(effect.kind());
+    List<LostEffect> synced =
+        point.roles().selectSyncedEffects(disk.listLostEffects(model, effect.loss()), masks);
+    return !synced.isEmpty() && probeCrash(point, disk, effect, synced).findingId().isEmpty();
+  }
+
+  private Probe probeCrash(
+      CapturedCrashPoint point, DiskState disk, FaultEffect effect, List<LostEffect> keptEffects) {
     DiskModel model = scenario.settings().getDiskModel(effect.kind());
     IsolatedNode.Recovery recovery =
-        recoverImage(point, effect.kind(), disk.createImage(model, effect.loss()));
+        recoverImage(point, effect.kind(), disk.createImage(model, effect.loss(), keptEffects));
     long leftovers = hashFiles(recovery.files(), point.roles());
     if (recovery.state() == null) {
       Event.Failed failure = Objects.requireNonNull(recovery.failure());
