@@ -39,6 +39,8 @@ Rollback detection moved to the workers, which echo the campaign's revision. A c
 - With 10,000 load clients a coordinator's live heap was 530 MiB. Jetty keeps a header cache for each connection; without it the heap is 35 to 41 MiB.
 - `plan_cache_mode = force_custom_plan` was meant to prevent stale plans, but it plans every row of a batch. Forbidding sequential scans serves the
   same end. Together with the header cache and a smaller index, the median answer fell from 370 to about 200 ms. The three were not measured apart.
+- On real machines an answer took 100 to 190 ms, because a cycle made about sixteen round trips to the store. Updates now travel with the next query.
+  With 96 load clients and 2.5 ms added to each round trip, the median fell from 139, 119 and 112 ms to 76, 64 and 61 ms, in alternating runs.
 - Cancelling all downloads from a coordinator when a heartbeat to it times out was built and removed: on a saturated link no download would ever end.
 
 The old load test's stop after 578 s was not diagnosed. Both suspects, a full disk and the reads of whole rounds, went with the stored runs.

@@ -64,20 +64,23 @@ final class BatchMigration {
   private void convertBatches() throws SQLException {
     List<Batch> batches = readBatches(-1, -1);
     while (!batches.isEmpty()) {
+      List<Object[]> rows = new ArrayList<>();
       for (Batch batch : batches) {
         Codec.decodeValue(batch.results(), JsonNode.class).forEach(this::countRun);
-        transaction.executeUpdate(
-            TaskTable.INSERT_SQL,
-            id,
-            batch.firstRunId(),
-            (batch.conflict() ? TaskTable.State.CONFLICT : TaskTable.State.COMPLETED).name(),
-            "",
-            batch.digest(),
-            false,
-            new byte[0],
-            batch.results(),
-            new byte[0]);
+        rows.add(
+            new Object[] {
+              id,
+              batch.firstRunId(),
+              (batch.conflict() ? TaskTable.State.CONFLICT : TaskTable.State.COMPLETED).name(),
+              "",
+              batch.digest(),
+              false,
+              new byte[0],
+              batch.results(),
+              new byte[0]
+            });
       }
+      transaction.deferRows(TaskTable.INSERT_SQL, rows);
       Batch last = batches.get(batches.size() - 1);
       batches = readBatches(last.roundIndex(), last.firstRunId());
     }

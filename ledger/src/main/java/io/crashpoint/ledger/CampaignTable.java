@@ -194,8 +194,8 @@ public final class CampaignTable {
         state.name(),
         cause,
         id);
-    transaction.executeUpdate("DELETE FROM open_task WHERE campaign_id = ?", id);
-    transaction.executeUpdate("DELETE FROM waiting_outcome WHERE campaign_id = ?", id);
+    transaction.deferUpdate("DELETE FROM open_task WHERE campaign_id = ?", id);
+    transaction.deferUpdate("DELETE FROM waiting_outcome WHERE campaign_id = ?", id);
   }
 
   /**

@@ -51,9 +51,9 @@ final class OpenTask {
   }
 
   static void saveTasks(Transaction transaction, Collection<OpenTask> tasks) throws SQLException {
-    transaction.executeBatch(
+    transaction.deferRows(
         """
-        INSERT INTO open_task (%s) VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT (campaign_id, id) DO UPDATE SET
+        INSERT INTO open_task (%s) VALUES %%s ON CONFLICT (campaign_id, id) DO UPDATE SET
           worker_id = excluded.worker_id, avoided_worker_id = excluded.avoided_worker_id,
           attempt_count = excluded.attempt_count, failure_count = excluded.failure_count,
           stopping = excluded.stopping, failure = excluded.failure, last_step = excluded.last_step

@@ -154,9 +154,11 @@ final class RunningCampaign {
   }
 
   void saveOutcomes() throws SQLException {
-    transaction.executeBatch("DELETE FROM open_task WHERE campaign_id = ? AND id = ?", closedKeys);
-    transaction.executeBatch(TaskTable.INSERT_SQL, finishedRows);
-    transaction.executeBatch("INSERT INTO waiting_outcome VALUES (?, ?, ?, ?, ?, ?)", outcomeRows);
+    transaction.deferRows(
+        "DELETE FROM open_task WHERE (campaign_id, id) IN (SELECT * FROM (VALUES %s) AS closed)",
+        closedKeys);
+    transaction.deferRows(TaskTable.INSERT_SQL, finishedRows);
+    transaction.deferRows("INSERT INTO waiting_outcome VALUES %s", outcomeRows);
     transaction.executeBatch(
         "UPDATE finished_task SET state = 'CONFLICT' WHERE campaign_id = ? AND id = ?",
         conflictKeys);
@@ -173,7 +175,7 @@ final class RunningCampaign {
     MergeHeader header = Codec.decodeValue(task.input, MergeHeader.class);
     closedKeys.add(task.key.toParameters());
     saveOutcomes();
-    transaction.executeUpdate(
+    transaction.deferUpdate(
         "DELETE FROM waiting_outcome WHERE campaign_id = ? AND sequence >= ? AND sequence < ?",
         id,
         schedule.mergedOutcomeCount,
@@ -193,7 +195,7 @@ final class RunningCampaign {
 
   void applyMerge(MergeResult result) throws SQLException {
     CampaignOutcome outcome = result.outcome();
-    transaction.executeUpdate(
+    transaction.deferUpdate(
         "UPDATE merge_result SET progress = ?, outcome = ?, merge_state = ? WHERE campaign_id = ?",
         Codec.encodeValue(result.progress()),
         outcome == null ? new byte[0] : Codec.encodeValue(outcome),
@@ -251,7 +253,7 @@ final class RunningCampaign {
     String droppedCondition = schedule.hasSearchEnded() ? "search AND attempt_count = 0" : "FALSE";
     String failedCondition = EXHAUSTED + (overdue ? " OR search" : "");
     if (countTasks(droppedCondition + " OR " + failedCondition) > 0) {
-      transaction.executeUpdate(
+      transaction.deferUpdate(
           "DELETE FROM open_task WHERE campaign_id = ? AND " + droppedCondition, id);
       for (OpenTask task :
           transaction.queryRows(
@@ -351,7 +353,7 @@ final class RunningCampaign {
     schedule.served = leasedCount > 0;
     byte[] encoded = Codec.encodeValue(schedule);
     if (!Arrays.equals(encoded, storedSchedule)) {
-      transaction.executeUpdate("UPDATE campaign SET schedule = ? WHERE id = ?", encoded, id);
+      transaction.deferUpdate("UPDATE campaign SET schedule = ? WHERE id = ?", encoded, id);
     }
   }
 }

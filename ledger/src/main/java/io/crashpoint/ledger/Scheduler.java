@@ -72,7 +72,7 @@ public final class Scheduler {
     long wallMillis = Math.max(0, tick.wallMillis());
     long availableMillis = Math.min(wallMillis, MAX_TICK_MILLIS);
     long clockMillis = tick.clockMillis() + availableMillis;
-    transaction.executeUpdate(
+    transaction.deferUpdate(
         "INSERT INTO clock VALUES (?, ?, ?) ON CONFLICT (checker_id) DO UPDATE SET millis = excluded.millis, ticked_at = clock.ticked_at + excluded.ticked_at",
         checkerId,
         clockMillis,

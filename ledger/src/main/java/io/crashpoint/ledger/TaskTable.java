@@ -14,7 +14,7 @@ import java.util.Optional;
 /** Reads finished tasks. A task's input and result never change once they are stored. */
 public final class TaskTable {
   static final String INSERT_SQL =
-      "INSERT INTO finished_task (campaign_id, id, state, worker_id, digest, stopped, input, summary, attachment) VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)";
+      "INSERT INTO finished_task (campaign_id, id, state, worker_id, digest, stopped, input, summary, attachment) VALUES %s";
   private static final int ATTACHMENTS_PER_PAGE = 64;
   private static final int DIGESTS_PER_PAGE = 10_000;
 

@@ -62,13 +62,13 @@ final class WorkerTable {
     transaction.executeBatch(
         "DELETE FROM worker WHERE id = ?",
         leaving.stream().map(session -> new Object[] {session.getWorkerId()}).toList());
-    transaction.executeUpdate(
+    transaction.deferUpdate(
         "DELETE FROM worker WHERE (checker_id = ? AND seen_at < ?) OR checker_id IN (SELECT checker_id FROM clock WHERE ticked_at < (SELECT ticked_at FROM clock WHERE checker_id = ?) - ?)",
         checkerId,
         clockMillis - CONTACT_TIMEOUT_MILLIS,
         checkerId,
         BUILD_TIMEOUT_MILLIS);
-    transaction.executeUpdate(
+    transaction.deferUpdate(
         "UPDATE open_task SET worker_id = '', stopping = FALSE WHERE worker_id <> '' AND worker_id NOT IN (SELECT id FROM worker)");
   }
 
@@ -82,8 +82,8 @@ final class WorkerTable {
   }
 
   void saveFreeThreads(List<WorkerSession> sessions) throws SQLException {
-    transaction.executeBatch(
-        "UPDATE worker SET free_thread_count = ? WHERE id = ?",
+    transaction.deferRows(
+        "UPDATE worker SET free_thread_count = column1 FROM (VALUES %s) AS counts WHERE id = column2",
         sessions.stream()
             .filter(session -> !session.leases.isEmpty())
             .map(session -> new Object[] {session.countFreeThreads(), session.getWorkerId()})

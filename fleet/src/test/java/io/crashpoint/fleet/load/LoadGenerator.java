@@ -91,7 +91,7 @@ public final class LoadGenerator {
     String id =
         host.submitCampaign(
             new Submission(
-                "load",
+                UUID.randomUUID().toString(),
                 new byte[0],
                 List.of(),
                 Map.of(),

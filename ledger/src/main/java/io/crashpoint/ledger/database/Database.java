@@ -38,7 +38,7 @@ public interface Database extends AutoCloseable {
   default <T> T runLockedTransaction(Work<T> work) {
     return runTransaction(
         transaction -> {
-          transaction.executeUpdate(getDialect().exclusiveLock());
+          transaction.deferUpdate(getDialect().exclusiveLock());
           return work.runStatements(transaction);
         });
   }

@@ -74,7 +74,9 @@ final class PostgresDatabase implements Database {
     HostSpec host = null;
     try (Connection connection = pool.getConnection()) {
       host = connection.unwrap(BaseConnection.class).getQueryExecutor().getHostSpec();
-      T value = work.runStatements(new Transaction(connection));
+      Transaction transaction = new Transaction(connection, true);
+      T value = work.runStatements(transaction);
+      transaction.flushUpdates();
       connection.clearWarnings();
       connection.commit();
       SQLWarning warning = connection.getWarnings();

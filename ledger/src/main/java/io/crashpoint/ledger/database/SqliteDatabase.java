@@ -28,7 +28,7 @@ final class SqliteDatabase implements Database {
     try {
       SqliteLibrary.loadLibrary();
       connection = config.createConnection(url);
-      Transaction statements = new Transaction(connection);
+      Transaction statements = new Transaction(connection, false);
       statements
           .queryFirst("PRAGMA database_list", row -> row.getString("file"))
           .filter(file -> !file.isEmpty())
@@ -72,7 +72,7 @@ final class SqliteDatabase implements Database {
 
   @Override
   public synchronized <T> T runTransaction(Work<T> work) {
-    Transaction transaction = new Transaction(connection);
+    Transaction transaction = new Transaction(connection, false);
     try {
       transaction.executeUpdate("BEGIN IMMEDIATE");
       try {

@@ -17,16 +17,62 @@ public final class Transaction {
     T mapRow(ResultSet row) throws SQLException;
   }
 
+  private static final int ROWS_PER_STATEMENT = 200;
   private static final int KEYS_PER_QUERY = 1_000;
+  private static final int MAX_DEFERRED_PARAMETER_COUNT = 5_000;
 
   private final Connection connection;
+  private final boolean pipelined;
+  private final List<String> deferredStatements = new ArrayList<>();
+  private final List<Object> deferredParameters = new ArrayList<>();
 
-  Transaction(Connection connection) {
+  /** {@code pipelined} says that {@code connection} accepts several statements in one. */
+  Transaction(Connection connection, boolean pipelined) {
     this.connection = connection;
+    this.pipelined = pipelined;
+  }
+
+  /** Runs {@code sql} before the next statement or the commit, without a round trip of its own. */
+  public void deferUpdate(String sql, Object... parameters) throws SQLException {
+    deferredStatements.add(sql);
+    deferredParameters.addAll(Arrays.asList(parameters));
+    if (!pipelined || deferredParameters.size() > MAX_DEFERRED_PARAMETER_COUNT) {
+      flushUpdates();
+    }
+  }
+
+  /** Defers {@code sql}, in which %s stands for a list of {@code rows}. */
+  public void deferRows(String sql, List<Object[]> rows) throws SQLException {
+    for (int start = 0; start < rows.size(); start += ROWS_PER_STATEMENT) {
+      List<Object[]> page = rows.subList(start, Math.min(rows.size(), start + ROWS_PER_STATEMENT));
+      deferUpdate(
+          sql.formatted(formatPlaceholders(page)), page.stream().flatMap(Arrays::stream).toArray());
+    }
+  }
+
+  void flushUpdates() throws SQLException {
+    if (!deferredStatements.isEmpty()) {
+      try (PreparedStatement statement =
+          connection.prepareStatement(String.join(";", deferredStatements))) {
+        executeDeferred(statement);
+      }
+    }
+  }
+
+  /** Leaves {@code statement} at the result of the last deferred statement. */
+  private void executeDeferred(PreparedStatement statement) throws SQLException {
+    bindParameters(statement, deferredParameters.toArray());
+    statement.execute();
+    for (int index = 1; index < deferredStatements.size(); index++) {
+      statement.getMoreResults();
+    }
+    deferredStatements.clear();
+    deferredParameters.clear();
   }
 
   /** Returns the number of changed rows. */
   public int executeUpdate(String sql, Object... parameters) throws SQLException {
+    flushUpdates();
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       bindParameters(statement, parameters);
       statement.execute();
@@ -41,6 +87,7 @@ public final class Transaction {
     if (rows.isEmpty()) {
       return new int[0];
     }
+    flushUpdates();
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       for (Object[] parameters : rows) {
         bindParameters(statement, parameters);
@@ -52,10 +99,13 @@ public final class Transaction {
 
   public <T> List<T> queryRows(String sql, RowMapper<T> mapper, Object... parameters)
       throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      bindParameters(statement, parameters);
+    deferredStatements.add(sql);
+    deferredParameters.addAll(Arrays.asList(parameters));
+    try (PreparedStatement statement =
+        connection.prepareStatement(String.join(";", deferredStatements))) {
+      executeDeferred(statement);
       List<T> values = new ArrayList<>();
-      try (ResultSet rows = statement.executeQuery()) {
+      try (ResultSet rows = statement.getResultSet()) {
         while (rows.next()) {
           values.add(mapper.mapRow(rows));
         }
@@ -79,14 +129,11 @@ public final class Transaction {
     List<T> values = new ArrayList<>();
     for (int start = 0; start < keys.size(); start += KEYS_PER_QUERY) {
       List<Object[]> page = keys.subList(start, Math.min(keys.size(), start + KEYS_PER_QUERY));
-      String placeholders =
-          String.join(
-              ", ",
-              Collections.nCopies(page.size(), "(?" + ", ?".repeat(page.get(0).length - 1) + ")"));
+
       values.addAll(
           queryRows(
               "SELECT %s FROM (VALUES %s) AS sought CROSS JOIN %s WHERE %s"
-                  .formatted(columns, placeholders, table, condition),
+                  .formatted(columns, formatPlaceholders(page), table, condition),
               mapper,
               page.stream().flatMap(Arrays::stream).toArray()));
     }
@@ -96,6 +143,11 @@ public final class Transaction {
   /** Replaces the character that PostgreSQL refuses in text. */
   public static String sanitizeText(String text) {
     return text.replace('\0', '?');
+  }
+
+  private static String formatPlaceholders(List<Object[]> rows) {
+    return String.join(
+        ", ", Collections.nCopies(rows.size(), "(?" + ", ?".repeat(rows.get(0).length - 1) + ")"));
   }
 
   private static void bindParameters(PreparedStatement statement, Object[] parameters)
