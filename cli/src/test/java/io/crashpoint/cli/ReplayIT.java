@@ -138,7 +138,7 @@ class ReplayIT {
 
   @Test
   void campaignDigestDoesNotDependOnThreadsOrJvm() throws IOException {
-    Path config = launcher.writeFile("small.yaml", "runs: 120");
+    Path config = launcher.writeFile("small.yaml", "runs: 120\nsearch: {focused_percent: 50}");
     launcher.runCommand("check", config, "--threads", 1, "--output", "one").assertStatus(0);
     new Launcher(
             directory,

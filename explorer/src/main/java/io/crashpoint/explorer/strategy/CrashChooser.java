@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * are.
  */
 final class CrashChooser implements FaultPolicy {
-  private static final int MAX_CRASH_COUNT = 30;
+  private static final int MAX_CRASH_COUNT = 8;
 
   /** Mutating calls that a recovered node makes before it crashes again. */
   private static final int MIN_CALL_COUNT = 15;

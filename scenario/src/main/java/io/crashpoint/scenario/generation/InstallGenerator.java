@@ -1,9 +1,9 @@
 package io.crashpoint.scenario.generation;
 
-import static io.crashpoint.scenario.generation.Distribution.Chance.HALF;
-import static io.crashpoint.scenario.generation.Distribution.Chance.RARELY;
-import static io.crashpoint.scenario.generation.Distribution.Chance.SOMETIMES;
-import static io.crashpoint.scenario.generation.Distribution.Chance.USUALLY;
+import static io.crashpoint.scenario.distribution.Distribution.Chance.HALF;
+import static io.crashpoint.scenario.distribution.Distribution.Chance.RARELY;
+import static io.crashpoint.scenario.distribution.Distribution.Chance.SOMETIMES;
+import static io.crashpoint.scenario.distribution.Distribution.Chance.USUALLY;
 import static io.crashpoint.scenario.step.Nodes.ALL;
 import static io.crashpoint.scenario.step.Nodes.LEADER;
 

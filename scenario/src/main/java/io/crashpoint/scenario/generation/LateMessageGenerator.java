@@ -1,7 +1,9 @@
 package io.crashpoint.scenario.generation;
 
-import static io.crashpoint.scenario.generation.Distribution.Chance.HALF;
-import static io.crashpoint.scenario.generation.Distribution.Chance.USUALLY;
+import static io.crashpoint.scenario.distribution.Distribution.Chance.HALF;
+import static io.crashpoint.scenario.distribution.Distribution.Chance.RARELY;
+import static io.crashpoint.scenario.distribution.Distribution.Chance.SOMETIMES;
+import static io.crashpoint.scenario.distribution.Distribution.Chance.USUALLY;
 import static io.crashpoint.scenario.step.Nodes.ALL;
 
 import io.crashpoint.scenario.step.FaultEffect;
@@ -14,8 +16,8 @@ import java.time.Duration;
 
 /**
  * Generates the step template in which messages of a leader's exchange arrive after they have
- * become obsolete. Which messages are held, what happens meanwhile and what clients request are
- * drawn independently.
+ * become obsolete. It draws which messages are held, what makes them obsolete, and what clients
+ * request.
  */
 final class LateMessageGenerator {
   private final Settings settings;
@@ -23,6 +25,7 @@ final class LateMessageGenerator {
   private final StepList steps;
   private final Nodes leader;
   private final Nodes followers;
+  private final boolean reelected;
   private final Step requests;
 
   LateMessageGenerator(
@@ -32,24 +35,29 @@ final class LateMessageGenerator {
     this.steps = steps;
     leader = voterChanges.drawVoter();
     followers = voterChanges.getVoters().minus(leader);
-    requests = new Step.Burst(random.drawBetween(1, 8), leader, /* reads= */ random.nextBoolean());
+    reelected = SOMETIMES.drawOutcome(random);
+    // A read ends with its leader's term, and only entries last into a later one.
+    boolean reads = !reelected && steps.drawOption(USUALLY);
+    requests = new Step.Burst(random.drawBetween(1, reads ? 3 : 12), leader, reads);
   }
 
   void addLateMessages() {
     if (followers.isEmpty()) {
       return;
     }
+    // The network holds few dropped messages, so those of earlier templates leave first.
+    steps.addStep(new Step.DeliverLate(ALL));
     steps.addStep(new Step.Elect(leader));
     steps.addWrites(2, true);
-    steps.addStep(USUALLY, new Step.CatchUp(ALL));
-    Nodes receiver = random.nextBoolean() ? holdResponses() : holdRequests();
-    // An exchange with one follower can fail while the leader stays in office.
-    if (!receiver.equals(leader) && steps.drawOption(USUALLY)) {
-      addTimeout();
-    } else if (random.nextBoolean()) {
+    steps.addStep(new Step.CatchUp(ALL));
+    Nodes receiver =
+        steps.drawOption(reelected ? USUALLY : HALF) ? holdResponses() : holdRequests();
+    if (reelected) {
+      addLaterTerm();
+    } else if (receiver.equals(leader)) {
       addSuccessor();
     } else {
-      addLaterTerm();
+      addTimeout();
     }
     // The leader cannot learn what the late messages cause.
     steps.addStep(new Step.Isolate(receiver.equals(leader) ? drawMinority() : leader));
@@ -65,7 +73,7 @@ final class LateMessageGenerator {
 
   /** The requests reach all followers or a minority; returns the receiver of the responses. */
   private Nodes holdResponses() {
-    steps.addStep(HALF, new Step.Isolate(drawMinority()));
+    steps.addStepIf(reelected || steps.drawOption(RARELY), new Step.Isolate(drawMinority()));
     steps.addStep(new Step.Block(ALL, leader));
     steps.addStep(requests);
     addLatencyWait(random.drawBetween(1, 4));

@@ -1,8 +1,8 @@
 package io.crashpoint.scenario.generation;
 
-import static io.crashpoint.scenario.generation.Distribution.Chance.HALF;
-import static io.crashpoint.scenario.generation.Distribution.Chance.SOMETIMES;
-import static io.crashpoint.scenario.generation.Distribution.Chance.USUALLY;
+import static io.crashpoint.scenario.distribution.Distribution.Chance.HALF;
+import static io.crashpoint.scenario.distribution.Distribution.Chance.SOMETIMES;
+import static io.crashpoint.scenario.distribution.Distribution.Chance.USUALLY;
 import static io.crashpoint.scenario.step.Nodes.ALL;
 import static io.crashpoint.scenario.step.Nodes.LEADER;
 
@@ -51,10 +51,8 @@ final class LoadGenerator {
     steps.addStep(USUALLY, new Step.Write(random.drawBetween(1, 4)));
     boolean snapshotFirst = steps.drawOption(SOMETIMES);
     steps.addStepIf(snapshotFirst, new Step.Snapshot(ALL));
-    if (lagging) {
-      steps.addStep(new Step.Heal(node));
-      steps.addStep(new Step.CatchUp(node));
-    }
+    // A crash would discard an entry that the leader cannot replicate.
+    steps.addStep(new Step.Settle());
     if (plan.settings().getLong(Setting.CRASHES) > 0) {
       steps.addCrash(random.nextBoolean() ? ALL : node.plus(LEADER), steps.drawDuration());
     }

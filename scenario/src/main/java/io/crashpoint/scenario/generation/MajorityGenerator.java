@@ -1,8 +1,8 @@
 package io.crashpoint.scenario.generation;
 
-import static io.crashpoint.scenario.generation.Distribution.Chance.HALF;
-import static io.crashpoint.scenario.generation.Distribution.Chance.SOMETIMES;
-import static io.crashpoint.scenario.generation.Distribution.Chance.USUALLY;
+import static io.crashpoint.scenario.distribution.Distribution.Chance.HALF;
+import static io.crashpoint.scenario.distribution.Distribution.Chance.SOMETIMES;
+import static io.crashpoint.scenario.distribution.Distribution.Chance.USUALLY;
 
 import io.crashpoint.scenario.step.ChangeStage;
 import io.crashpoint.scenario.step.Nodes;

@@ -1,5 +1,6 @@
 package io.crashpoint.scenario.generation;
 
+import io.crashpoint.scenario.distribution.Distribution;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;

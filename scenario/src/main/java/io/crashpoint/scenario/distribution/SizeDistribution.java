@@ -1,4 +1,4 @@
-package io.crashpoint.scenario.generation;
+package io.crashpoint.scenario.distribution;
 
 import io.crashpoint.scenario.step.RandomStream;
 import java.util.List;
@@ -12,7 +12,7 @@ import java.util.List;
  *
  * @param boundaries values at which the library may change its behaviour
  */
-record SizeDistribution(RandomStream random, List<Long> boundaries) {
+public record SizeDistribution(RandomStream random, List<Long> boundaries) {
   /** A record or a message adds a header of unknown size, up to about this. */
   private static final int MAX_OVERHEAD = 96;
 
@@ -21,7 +21,7 @@ record SizeDistribution(RandomStream random, List<Long> boundaries) {
    *
    * @param doublingValue the value that doubles the cost of a run
    */
-  long drawValue(long minimum, long maximum, long doublingValue) {
+  public long drawValue(long minimum, long maximum, long doublingValue) {
     if (maximum <= minimum) {
       return maximum;
     }
