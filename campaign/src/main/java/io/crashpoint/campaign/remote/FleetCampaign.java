@@ -60,9 +60,11 @@ public final class FleetCampaign {
       throws IOException, InterruptedException {
     CampaignConfig config = inputs.config();
     boolean mergeCheck =
-        config.isOpenEnded() && timeLimit != null
-            ? timeLimit.compareTo(MAX_MERGE_CHECK_TIME) <= 0
-            : config.isSweep() || config.getRequiredRunCount() <= MAX_MERGE_CHECK_RUN_COUNT;
+        config.isSweep()
+            || (config.getRequiredRunCount() <= MAX_MERGE_CHECK_RUN_COUNT
+                && (!config.isOpenEnded()
+                    || timeLimit == null
+                    || timeLimit.compareTo(MAX_MERGE_CHECK_TIME) <= 0));
     CampaignSpecification specification =
         CampaignSpecification.uploadJars(build.bundle(), inputs, host);
     SnapshotArtifacts snapshots = new SnapshotArtifacts(host);
