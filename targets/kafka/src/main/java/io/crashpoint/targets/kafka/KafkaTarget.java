@@ -117,10 +117,17 @@ public final class KafkaTarget implements Target {
         new SettingType.SizeRange(1, Integer.MAX_VALUE));
   }
 
-  /** Only Kafka's default retention keeps a snapshot for the length of a slow download. */
+  /**
+   * Only Kafka's default retention keeps a snapshot for the length of a slow download, and only a
+   * dynamic quorum changes its voters.
+   */
   @Override
   public Map<String, String> getLoadSettings() {
-    return Map.of(MetadataLogConfig.METADATA_MAX_RETENTION_BYTES_CONFIG, DEFAULT_RETENTION_BYTES);
+    return Map.of(
+        MetadataLogConfig.METADATA_MAX_RETENTION_BYTES_CONFIG,
+        DEFAULT_RETENTION_BYTES,
+        KafkaSettings.STATIC_QUORUM,
+        "false");
   }
 
   @Override
