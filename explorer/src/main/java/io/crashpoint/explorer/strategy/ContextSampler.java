@@ -48,7 +48,7 @@ final class ContextSampler {
 
   /**
    * Keeps up to {@code capacity} contexts, which must be positive. If {@code positional}, a context
-   * also holds the node, the step, the node's promises and the shape of unsynced data.
+   * also holds the node, the step and the node's promises.
    */
   ContextSampler(KnownFeatures features, RandomStream random, long capacity, boolean positional) {
     this.features = features;
@@ -70,12 +70,15 @@ final class ContextSampler {
         (view.installing() ? 1 : 0) | (view.truncationPending() ? 2 : 0) | (afterError ? 4 : 0);
     long hash =
         Digests.combine(CrashContext.hashSite(point), activity << 1 | (view.diverged() ? 1 : 0));
+    if (activity != 0 || positional) {
+      // A missing sync shows as a rare shape. Appends have too many shapes for that.
+      hash = Digests.combine(hash, point.disk().getUnsyncedShape(point.roles().getHashFunction()));
+    }
     if (positional) {
       hash =
           Digests.combine(
               hash + CrashContext.hashPosition(node, position.stepIndex()),
-              point.disk().getUnsyncedShape(point.roles().getHashFunction())
-                  + CrashContext.describeNode(view, node));
+              CrashContext.describeNode(view, node));
     }
     int pointCount = pointCounts.incrementCount(hash);
     if (random.nextInt(pointCount) != 0) {
