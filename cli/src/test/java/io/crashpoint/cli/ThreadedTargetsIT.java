@@ -3,11 +3,15 @@ package io.crashpoint.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.campaign.library.Build;
+import io.crashpoint.disk.CallKind;
+import io.crashpoint.disk.Loss;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
@@ -19,6 +23,7 @@ import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import io.crashpoint.triage.attribution.Attributor;
 import io.crashpoint.triage.finding.Cause;
+import io.crashpoint.triage.probe.RecordingFaultPolicy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -213,6 +218,30 @@ class ThreadedTargetsIT {
 
     assertThat(outcome.violation()).isNull();
     assertThat(outcome.unreachedFaultCount()).isZero();
+  }
+
+  @Test
+  void recordsNoFullDiskAtAnOverwriteWhereAReplayWouldInjectNone() {
+    Scenario scenario =
+        createJGroupsScenario("{cluster: {voters: 1, spares: 0}, steps: [{write: 3}]}");
+    List<String> overwrittenPaths = new ArrayList<>();
+    RecordingFaultPolicy policy =
+        new RecordingFaultPolicy(
+            point -> {
+              if (point.call().kind() != CallKind.WRITE || point.call().needsSpace()) {
+                return null;
+              }
+              overwrittenPaths.add(point.call().path());
+              return FaultEffect.create(FaultKind.ENOSPC, Loss.NONE);
+            });
+    LoadedTarget target = loadBuild("jgroups-raft").target();
+
+    RunOutcome outcome = Simulation.runScenario(target, scenario, RunListener.NONE, policy);
+
+    assertThat(overwrittenPaths).isNotEmpty();
+    assertThat(policy.getFaults()).isEmpty();
+    assertThat(outcome.traceDigest())
+        .isEqualTo(Simulation.runScenario(target, scenario, RunListener.NONE).traceDigest());
   }
 
   private static Scenario createJGroupsScenario(String text) {

@@ -4,6 +4,7 @@ import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.simulator.run.NodeSetup;
 import org.jspecify.annotations.Nullable;
@@ -29,4 +30,10 @@ public record CrashPoint(
     SimulatedDisk disk,
     FileRoles roles,
     TraceValidator validator,
-    NodeSetup nextSetup) {}
+    NodeSetup nextSetup) {
+
+  /** Returns whether {@code effect} can happen at this call, and so replays from its address. */
+  public boolean canInject(FaultEffect effect) {
+    return FaultInjector.isApplicable(effect, address, call.needsSpace());
+  }
+}

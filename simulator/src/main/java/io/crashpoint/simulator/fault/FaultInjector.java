@@ -89,7 +89,7 @@ public final class FaultInjector {
                 : "that kind of call cannot fail with this kind of error");
   }
 
-  private static boolean isApplicable(FaultEffect effect, CallAddress address, boolean needsSpace) {
+  static boolean isApplicable(FaultEffect effect, CallAddress address, boolean needsSpace) {
     IoFault error = effect.kind().getIoFault();
     return error == null
         || (error.isApplicableTo(address.call()) && (needsSpace || error != IoFault.ENOSPC));

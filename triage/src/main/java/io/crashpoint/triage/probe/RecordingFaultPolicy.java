@@ -21,9 +21,10 @@ public final class RecordingFaultPolicy implements FaultPolicy {
   @Override
   public @Nullable FaultEffect chooseFault(CrashPoint point) {
     FaultEffect effect = delegate.chooseFault(point);
-    if (effect != null) {
-      faults.add(new Fault(point.address(), effect));
+    if (effect == null || !point.canInject(effect)) {
+      return null;
     }
+    faults.add(new Fault(point.address(), effect));
     return effect;
   }
 

@@ -108,7 +108,7 @@ final class StepRelativeRun implements RunListener {
             address.phase() == Phase.RECOVERY
                 ? firstOfNode && address.occurrence() == fault.address().occurrence()
                 : ++pending.callCount >= fault.callCount();
-        due = reached && due == null ? pending : due;
+        due = reached && due == null && point.canInject(fault.effect()) ? pending : due;
       }
       firstOfNode &= fault.node() != address.node();
     }
