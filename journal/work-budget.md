@@ -51,3 +51,32 @@ What a library itself keeps on the heap cannot be counted, so a lack of memory i
   stood still, the descriptor limit never ended, and the loop budget reported `node-hung`. After 256 failures, each now takes 1 ms.
 - `settle_under_load` required a voter change that Ratis refuses, because half of the voters are new. A control without load would
   also have excused a leader that is stuck. Instead, a change that the leader does not begin is requested one voter at a time.
+
+## An exhausted budget is only a suspicion
+
+A night reported a livelock on the good library: its leader was writing 29,000 entries in one batch, one file each. The bucket's capacity followed the steps'
+operations, but the run had made far more calls than its steps name, and appending earned no credit. A legal variant that scans a preallocated 4 MiB segment was a hang.
+
+| Option | Result |
+|---|---|
+| One more credit, for appended entries | Not built. Each credit guesses what a correct library spends, and the next library spends more |
+| Repeat the run with a larger budget | Not built. Going on in the same run gives the same trace for less |
+| Any progress refills the whole budget; a check goes on for 10 more budgets | Chosen. The credits for operations, snapshots and crashes are gone |
+
+Siblings, all fixed the same way:
+
+- The timeout in virtual time counted only the steps' operations too. It now counts calls, and starts again while nodes work off the commands that existed at its start.
+- A task gets 16 more loop budgets, then four passes over its node's files. A factor of 100 was rejected on an estimate: an endless loop that adds to a list would
+  fill the heap and become an `error`. An endless loop of writes ends after 256 MiB.
+- 16 million silent tasks, not one million; 4,000 frames, not 500; a storm needs a further growth by 200,000 messages.
+- An `OutOfMemoryError` that the library wrapped or caught was a failure or a stall of the node. It is now an `error`.
+
+Wrong guess: that a larger budget costs only time. `entry-above-batch-limit-never-sent` then exhausted 2,400 MiB with over 4 million messages that waited in their
+receiver's executor, where the storm detector did not count them. With them counted, its campaign takes 83 CPU seconds, against the release's 136 (one seed).
+
+The cost: `snapshot-not-resent-after-disk-loss` repeats rejected appends, one more chain for each heartbeat. Its campaign did not end in 240 s, against 73 CPU seconds
+in the release. `RetryThrottle` now applies to targets without threads too, after 50,000 fruitless messages, so the timeout decides after 4.2 million events, and
+the campaign takes 158 s. Dropping repeated messages would be cheaper still, but would hide storms. Under `settle_under_load`, the healthy nodes keep refilling
+the budget, so only virtual time ends the wait; one such Ratis run took over 3 CPU minutes.
+
+The variant with 4 MiB segments passed all 368 runs that two threads made in ten minutes. Its own scan of each segment at each recovery takes most of the 3 s a run.

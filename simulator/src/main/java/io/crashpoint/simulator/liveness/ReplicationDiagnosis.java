@@ -2,11 +2,13 @@ package io.crashpoint.simulator.liveness;
 
 import io.crashpoint.model.NodeView;
 import io.crashpoint.model.validation.TraceValidator;
+import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.network.TrafficLog;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.NodeSet;
+import java.util.Comparator;
 
 /** Names the stage of the protocol at which a write or a catch-up stalls. */
 final class ReplicationDiagnosis {
@@ -24,7 +26,8 @@ final class ReplicationDiagnosis {
       return "leaders keep changing";
     }
     if (leader == null || !cluster.getNetwork().isConnected(leader.getId(), node.getId())) {
-      return traffic.describeElections(LivenessCheck.getMembers(validator), startMicros);
+      return traffic.describeElections(
+          findNewestLogs(cluster, validator, node), cluster.resolveNodes(Nodes.ALL), startMicros);
     }
     NodeView view = validator.getNodeView(node.getId());
     long savedIndex = validator.getLastSavedCommandIndex();
@@ -38,5 +41,24 @@ final class ReplicationDiagnosis {
             ? LivenessCheck.getMembers(validator)
             : NodeSet.createSingleton(node.getId());
     return traffic.describeReplication(leader.getId(), followers, startMicros);
+  }
+
+  /** Returns the {@link NodeSet} with the newest log among the nodes that {@code node} reaches. */
+  private static long findNewestLogs(Cluster cluster, TraceValidator validator, ClusterNode node) {
+    Comparator<NodeView> logOrder =
+        Comparator.comparingLong(NodeView::lastTerm).thenComparingLong(NodeView::lastIndex);
+    NodeView newest = validator.getNodeView(node.getId());
+    long nodes = 0;
+    for (ClusterNode peer : cluster.getNodes()) {
+      NodeView view = validator.getNodeView(peer.getId());
+      int order = logOrder.compare(view, newest);
+      if (order >= 0
+          && peer.isRunning()
+          && cluster.getNetwork().isConnected(node.getId(), peer.getId())) {
+        nodes = (order == 0 ? nodes : 0) | NodeSet.createSingleton(peer.getId());
+        newest = view;
+      }
+    }
+    return nodes;
   }
 }

@@ -26,15 +26,19 @@ public final class TrafficLog {
         timeMicros;
   }
 
-  /** Describes the elections among the {@link NodeSet} {@code nodes} after {@code startMicros}. */
-  public String describeElections(long nodes, long startMicros) {
-    Links links = new Links(nodes, nodes, startMicros);
-    if (links.hasCarried(Message.Kind.VOTE_REQUEST)) {
-      return "vote requests are " + links.describeReplies(Message.Kind.VOTE_RESPONSE);
+  /**
+   * Describes what {@code candidates}, which have the newest log, asked of {@code voters} after
+   * {@code startMicros}.
+   */
+  public String describeElections(long candidates, long voters, long startMicros) {
+    Links requests = new Links(candidates, voters, startMicros);
+    boolean voting = requests.hasCarried(Message.Kind.VOTE_REQUEST);
+    if (!voting && !requests.hasCarried(Message.Kind.PRE_VOTE_REQUEST)) {
+      return "no node with the newest log campaigns";
     }
-    return links.hasCarried(Message.Kind.PRE_VOTE_REQUEST)
-        ? "pre-vote requests are " + links.describeReplies(Message.Kind.PRE_VOTE_RESPONSE)
-        : "no node campaigns";
+    return "vote requests are "
+        + new Links(voters, candidates, startMicros)
+            .describeReplies(voting ? Message.Kind.VOTE_RESPONSE : Message.Kind.PRE_VOTE_RESPONSE);
   }
 
   /** Describes what {@code leader} and {@code followers} exchanged after {@code startMicros}. */

@@ -35,7 +35,8 @@ class LivenessCheckTest {
             environment -> environment.getObserver().reportClaim(new Event.SteppedDown()));
 
     assertThat(outcome.verdict()).isEqualTo(Verdict.VIOLATION);
-    assertThat(outcome.failureSite()).isEqualTo("the cluster saved no write: no node campaigns");
+    assertThat(outcome.failureSite())
+        .isEqualTo("the cluster saved no write: no node with the newest log campaigns");
   }
 
   @Test
