@@ -26,4 +26,5 @@ Of 37 catalogue mutants whose names suggest a stall or a refusal, one seed each,
 | the leader sends only heartbeats | 2, under two problems |
 | appends are rejected; appends are accepted; heartbeats are unanswered; the leader sends nothing; an accepted snapshot is sent again | 1 each |
 
-Election bugs still merge: the messages do not say why a vote is refused. The four Ratis bugs were not measured here.
+Four election bugs shared one signature, and another had two, with and without pre-vote. Only the nodes with the newest log count now, and votes and pre-votes
+have one name. Those four then gave four signatures. Three bugs still share a failing transfer, because messages do not carry offsets. The four Ratis bugs were not measured here.
