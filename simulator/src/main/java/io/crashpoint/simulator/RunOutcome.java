@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param laterViolations those found after the first, if the run kept going
  * @param failureSite the {@link FailureCause#site} if the violation is a node's failure; otherwise
  *     empty
+ * @param failureStack likewise, the {@link FailureCause#stack}
  * @param message why the verdict is inconclusive; otherwise empty
  * @param unreachedFaultCount the addressed faults whose storage call was never made
  */
@@ -21,6 +22,7 @@ public record RunOutcome(
     @Nullable Violation violation,
     List<Violation> laterViolations,
     String failureSite,
+    List<StackTraceElement> failureStack,
     String message,
     long traceDigest,
     boolean fullSize,

@@ -170,12 +170,7 @@ public final class ProbeEvaluator {
       return false;
     }
     violations.add(found);
-    // A run of its own reports a new symptom even if this run reports another.
-    if (signatures.addFeature(Feature.createFinding(found.findingId()))
-        && found.crashPoint().chosenFaultCount() == 0) {
-      corpusCandidates.add(
-          CorpusCandidate.createRequired(found.getFault(), found.crashPoint().stepIndex()));
-    }
+
     return true;
   }
 

@@ -28,13 +28,13 @@ public record Mask(Kind kind, long key) implements Comparable<Mask> {
     /** From one storage call on, no mask changes the faults of its node. */
     UNMASK_NODE,
 
-    /** No node crashes before one kind of call on the files with one role. */
-    SKIP_FILE_CRASHES
+    /** No fault is injected at one kind of call on the files with one role. */
+    SKIP_FILE_FAULTS
   }
 
-  public static Mask createSkippedFileCrashes(CallAddress address) {
+  public static Mask createSkippedFileFaults(CallAddress address) {
     return createHashed(
-        Kind.SKIP_FILE_CRASHES,
+        Kind.SKIP_FILE_FAULTS,
         LongStream.of(CallAddress.hashRole(address.role()), address.call().ordinal()));
   }
 

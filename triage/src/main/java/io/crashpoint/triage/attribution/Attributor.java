@@ -4,6 +4,7 @@ import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.LostEffect;
 import io.crashpoint.disk.StorageCall;
+import io.crashpoint.model.Rule;
 import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.step.FaultEffect;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +77,16 @@ public final class Attributor {
    */
   public static List<Cause> findCauses(LoadedTarget target, Scenario scenario, RunOutcome outcome) {
     Violation violation = Objects.requireNonNull(outcome.violation());
+    if (violation.rule() == Rule.NO_PROGRESS
+        && !outcome.failureSite().isEmpty()
+        && !outcome.statistics().hasFailedRecovery()) {
+      // A stall is the costliest kind of run, and a replay would add nothing to its mechanism.
+      return List.of(
+          CauseBuilder.createStall(
+              new Symptom(violation, outcome.failureSite()),
+              NodeAction.listLibraryFrames(target, outcome.failureStack()),
+              outcome.statistics().getEventCount() - 1));
+    }
     Attributor attributor = new Attributor(target, scenario, violation);
     long digest = attributor.outcome.traceDigest();
     if (digest != outcome.traceDigest()) {
@@ -248,8 +260,12 @@ public final class Attributor {
     if (start == 0 || action == null || firstSymptom == null) {
       return List.of(createBuilder().createProtocolCause());
     }
-    if (masks.isEmpty() && history.getCrashedCall() != null) {
-      masks.add(Mask.createSkippedFileCrashes(history.getCrashedCall()));
+    if (masks.isEmpty()) {
+      // An error stops the node inside a window, as a crash does.
+      Stream.concat(
+              Stream.ofNullable(history.getCrashedCall()),
+              Stream.ofNullable(checkpoints.get(endIndex).ioError()).map(NodeAction::getAddress))
+          .forEach(address -> masks.add(Mask.createSkippedFileFaults(address)));
     }
     StorageCall call = action.getCall();
     if (call != null

@@ -6,6 +6,7 @@ import io.crashpoint.model.Rule;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.triage.finding.Cause;
+import io.crashpoint.triage.finding.CodeLocation;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -178,7 +179,7 @@ final class CauseBuilder {
     String summary = "The node breaks " + rule + "; no repair was found.";
     if (!history.getFailureFrames().isEmpty()) {
       summary =
-          "An exception or a wait in "
+          "An exception in "
               + history.getFailureFrames().get(0).formatMethod()
               + " breaks "
               + rule
@@ -195,12 +196,35 @@ final class CauseBuilder {
       stacks.add(change.createStack("last change of its history", Cause.StackKind.ACTION));
     }
 
-    String consequence = Consequences.describeViolation(observed.violation().rule());
-    String title =
-        Character.toUpperCase(consequence.charAt(0))
-            + consequence.substring(1)
-            + signature.substring(rule.length());
-    return finishCause(signature, title, summary, "");
+    return finishCause(signature, formatTitle(observed, signature), summary, "");
+  }
+
+  /** {@code frames} are those of the exception or the wait behind {@code stall}, if any. */
+  static Cause createStall(Symptom stall, List<CodeLocation> frames, long eventIndex) {
+    String signature = stall.formatKey();
+    return new Cause(
+        sanitizeSignature(signature),
+        formatTitle(stall, signature),
+        "The run has stalled; " + stall.failureSite() + ".",
+        "",
+        List.of(),
+        frames.isEmpty()
+            ? List.of()
+            : List.of(
+                new Cause.Stack("exception or wait", Cause.StackKind.ACTION, eventIndex, frames)));
+  }
+
+  /** {@code signature} starts with the rule of {@code symptom}. */
+  private static String formatTitle(Symptom symptom, String signature) {
+    String consequence = Consequences.describeViolation(symptom.violation().rule());
+    return Character.toUpperCase(consequence.charAt(0))
+        + consequence.substring(1)
+        + signature.substring(getRuleId(symptom).length());
+  }
+
+  /** A role or a message may hold any character, but a signature must survive copy and paste. */
+  private static String sanitizeSignature(String signature) {
+    return signature.replaceAll("[^!-)+-~]+", " ").strip();
   }
 
   private void addError(NodeAction ioError) {
@@ -235,14 +259,8 @@ final class CauseBuilder {
               history.getEventCount() - 1,
               history.getFailureFrames()));
     }
-    // A role or a message may hold any character, but a signature must survive copy and paste.
     return new Cause(
-        signature.replaceAll("[^!-)+-~]+", " ").strip(),
-        title,
-        summary,
-        repair,
-        masks,
-        List.copyOf(stacks));
+        sanitizeSignature(signature), title, summary, repair, masks, List.copyOf(stacks));
   }
 
   private static boolean removesData(NodeAction action) {

@@ -53,7 +53,7 @@ public record FrequentFindings(List<Mask> masks) {
    */
   private static Schedule unmaskLastFault(Schedule schedule) {
     CallAddress address = schedule.faults().get(schedule.faults().size() - 1).address();
-    return schedule.masks().contains(Mask.createSkippedFileCrashes(address))
+    return schedule.masks().contains(Mask.createSkippedFileFaults(address))
         ? schedule.withMasks(
             Stream.concat(schedule.masks().stream(), Stream.of(Mask.createUnmasking(address)))
                 .distinct()

@@ -84,7 +84,7 @@ public final class Prober {
   /** Returns whether the run's masks avoid the violation that this crash shows. */
   public boolean isMasked(CapturedCrashPoint point, DiskState disk, FaultEffect effect) {
     List<Mask> masks = scenario.masks();
-    if (masks.contains(Mask.createSkippedFileCrashes(point.address()))) {
+    if (masks.contains(Mask.createSkippedFileFaults(point.address()))) {
       return true;
     }
     DiskModel model = scenario.settings().getDiskModel(effect.kind());

@@ -53,7 +53,7 @@ class FrequentFindingsTest {
     Schedule schedule = Schedule.createFresh(0, 1).withFault(fault, null);
 
     assertThat(new FrequentFindings(List.of(LOG, VOTE)).addMasks(schedule)).isEqualTo(schedule);
-    Mask skipped = Mask.createSkippedFileCrashes(fault.address());
+    Mask skipped = Mask.createSkippedFileFaults(fault.address());
     assertThat(
             new FrequentFindings(List.of(LOG))
                 .addMasks(schedule.withMasks(List.of(skipped)))
