@@ -1,5 +1,5 @@
 @import io.crashpoint.explorer.*
-@import io.crashpoint.explorer.feedback.CoverageGaps
+@import io.crashpoint.explorer.feedback.UncoveredSites
 @import io.crashpoint.explorer.plan.*
 @import io.crashpoint.report.*
 @import io.crashpoint.report.html.GrowthPlot
@@ -51,14 +51,14 @@
 @if(!report.describeExcuses().isEmpty())
   <p class="note">Excuses: ${String.join(", ", report.describeExcuses())}.</p>
 @endif
-@if(report.coverageGaps() != null)
+@if(report.uncoveredSites() != null)
   <h2>Library coverage</h2>
   <section class="card" id="library-coverage">
-    @for(Map.Entry<String, CoverageGaps.Group> group : report.coverageGaps().listGroups().entrySet())
-      <details><summary>${formatNumber(group.getValue().gaps().size())} of ${formatNumber(group.getValue().siteCount())} ${group.getKey()}</summary>
+    @for(Map.Entry<String, UncoveredSites.Group> group : report.uncoveredSites().listGroups().entrySet())
+      <details><summary>${formatNumber(group.getValue().entries().size())} of ${formatNumber(group.getValue().siteCount())} ${group.getKey()}</summary>
         <div class="scroll"><table class="rows">
-          @for(CoverageGaps.Gap gap : group.getValue().gaps())
-            <tr><td><code>${gap.formatSite()}</code></td><td class="note">${gap.executed() ? "reached" : "never reached"}</td></tr>
+          @for(UncoveredSites.Entry entry : group.getValue().entries())
+            <tr><td><code>${entry.formatSite()}</code></td><td class="note">${entry.executed() ? "reached" : "never reached"}</td></tr>
           @endfor
         </table></div></details>
     @endfor

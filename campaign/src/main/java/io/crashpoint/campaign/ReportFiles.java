@@ -29,7 +29,7 @@ public final class ReportFiles {
     files.put(OutputDirectory.JUNIT, JUnitWriter.formatReport(report));
     files.put(CorpusFile.NAME, CorpusFile.formatSeeds(report.totals().getCorpus().listSeeds()));
     // A campaign that stopped at its first finding does not read the whole library.
-    if (report.coverageGaps() != null) {
+    if (report.uncoveredSites() != null) {
       files.put(ChangedCode.FILE_NAME, ChangedCode.formatLines(build.bundle()));
     }
     files.put(OutputDirectory.SUMMARY, SummaryWriter.formatSummary(report));

@@ -34,8 +34,11 @@ class CauseIT {
       })
   void aBugHasOneCauseWhateverFaultsPrecedeIt(String mutant, String settings, String expectedKind)
       throws InterruptedException {
-    assertThat(listFindings(mutant, settings))
-        .map(FindingGroup::id)
+    // One method may write files of several roles.
+    assertThat(
+            listFindings(mutant, settings).stream()
+                .map(group -> group.signature().replaceFirst(" of \\S+ in ", " in "))
+                .distinct())
         .singleElement()
         .asString()
         .startsWith(expectedKind);

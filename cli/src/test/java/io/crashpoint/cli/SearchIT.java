@@ -90,7 +90,7 @@ class SearchIT {
             candidate ->
                 candidate.fault().effect().kind().isCrash()
                     && filter.test(candidate.fault().address()))
-        .map(candidate -> candidate.signature().stateHash())
+        .map(candidate -> candidate.stateKey().stateHash())
         .collect(Collectors.toSet());
   }
 

@@ -9,7 +9,7 @@ package io.crashpoint.explorer;
  * @param recoveries recoveries that probes executed
  * @param reusedRecoveries probes that reused a recovery of an equal disk
  * @param audited probes of points that the context sampler had skipped
- * @param auditDifferences those of them that gave a new signature or a violation
+ * @param auditDifferences those of them that gave a new state key or a violation
  */
 public record CrashPointCounts(
     long seen,

@@ -16,8 +16,8 @@ public record Feature(Kind kind, long hash) {
     IO_ERROR_SITE,
     /** A storage call after whose I/O error the library continued. */
     SURVIVED_IO_ERROR,
-    /** A {@link Signature#stateHash}. */
-    SIGNATURE,
+    /** A {@link StateKey#stateHash}. */
+    STATE_KEY,
     /** The id of a finding. */
     FINDING,
     /**

@@ -46,7 +46,7 @@ public record RunResult(
     RunFeedback feedback) {
 
   /**
-   * Returns the result of a run that could not be executed. It carries no signatures, and yields to
+   * Returns the result of a run that could not be executed. It carries no state keys, and yields to
    * a real result.
    */
   public static RunResult createError(long runId, String seed, String message) {
@@ -83,13 +83,13 @@ public record RunResult(
       crashPoints.probed(),
       corpusCandidates.size()
     };
-    LongStream signatures =
+    LongStream stateKeys =
         corpusCandidates.stream()
-            .flatMapToLong(candidate -> Arrays.stream(candidate.signature().encode()));
+            .flatMapToLong(candidate -> Arrays.stream(candidate.stateKey().encode()));
     return Stream.of(
             Arrays.stream(fields),
             Arrays.stream(probedKeys),
-            signatures,
+            stateKeys,
             findings.stream()
                 .map(RunFinding::id)
                 .filter(id -> !id.equals(findingId))

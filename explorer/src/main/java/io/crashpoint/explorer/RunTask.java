@@ -6,7 +6,7 @@ import io.crashpoint.scenario.seed.Schedule;
  * One planned run.
  *
  * @param runId unique in its campaign
- * @param originSignature the {@link Signature#classHash} of the fault that this run adds; 0 for a
+ * @param originClassHash the {@link StateKey#classHash} of the fault that this run adds; 0 for a
  *     fresh seed
  */
-public record RunTask(long runId, Schedule schedule, long originSignature) {}
+public record RunTask(long runId, Schedule schedule, long originClassHash) {}

@@ -16,7 +16,7 @@ class FeatureCountsTest {
     Map<Long, Integer> expected = new HashMap<>();
     for (int index = 0; index < 20_000; index++) {
       long key =
-          new Feature(Feature.Kind.SIGNATURE, Digests.combine(random.nextInt(3_000), 0)).toKey();
+          new Feature(Feature.Kind.STATE_KEY, Digests.combine(random.nextInt(3_000), 0)).toKey();
       int count = 1 + random.nextInt(20);
       counts.addCount(key, count);
       expected.merge(key, count, Integer::sum);
@@ -24,7 +24,7 @@ class FeatureCountsTest {
 
     FeatureCounts doubled = FeatureCounts.decodeEntries(counts.encodeEntries()).computeSum(counts);
 
-    assertThat(doubled.countKeys(Feature.Kind.SIGNATURE)).isEqualTo(expected.size());
+    assertThat(doubled.countKeys(Feature.Kind.STATE_KEY)).isEqualTo(expected.size());
     assertThat(doubled.getCount(0)).isZero();
     expected.forEach(
         (key, count) ->

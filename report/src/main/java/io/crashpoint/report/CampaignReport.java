@@ -1,7 +1,7 @@
 package io.crashpoint.report;
 
 import io.crashpoint.explorer.Campaign;
-import io.crashpoint.explorer.feedback.CoverageGaps;
+import io.crashpoint.explorer.feedback.UncoveredSites;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.CampaignConfig;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param earlierFindings those of the baseline and the saved ones; null if there is nothing to
  *     compare with
  * @param time when the report was made, which decides whether a mute has expired
- * @param coverageGaps null while the campaign runs, or if it stopped at its first finding
+ * @param uncoveredSites null while the campaign runs, or if it stopped at its first finding
  */
 public record CampaignReport(
     Campaign campaign,
@@ -39,7 +39,7 @@ public record CampaignReport(
     Provenance provenance,
     Usage usage,
     Instant time,
-    @Nullable CoverageGaps coverageGaps) {
+    @Nullable UncoveredSites uncoveredSites) {
   /** Accompanies every report with a muted finding. */
   public static final String MUTE_WARNING =
       "Muted runs count as violated, and another bug can share a muted signature. Only a build with the fix can pass.";
@@ -193,7 +193,7 @@ public record CampaignReport(
    */
   public long getPlannedCount() {
     CampaignConfig config = campaign.config();
-    if (config.isOpenEnded() || totals.listGaps().isEmpty()) {
+    if (config.isOpenEnded() || totals.listShortfalls().isEmpty()) {
       return totals.getCompletedCount();
     }
     return config.isSweep() ? totals.getPlannedCount() : config.getLong(Option.RUNS);
@@ -212,13 +212,13 @@ public record CampaignReport(
             + " of "
             + Situation.listGoals().size()
             + " situations never reached");
-    if (coverageGaps != null) {
-      coverageGaps
+    if (uncoveredSites != null) {
+      uncoveredSites
           .listGroups()
           .forEach(
               (label, group) ->
                   phrases.add(
-                      Formats.formatNumber(group.gaps().size())
+                      Formats.formatNumber(group.entries().size())
                           + " of "
                           + Formats.formatNumber(group.siteCount())
                           + " "

@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crashpoint.explorer.CrashPointCounts;
 import io.crashpoint.explorer.RunResult;
-import io.crashpoint.explorer.feedback.CoverageGaps;
+import io.crashpoint.explorer.feedback.UncoveredSites;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
@@ -86,12 +86,12 @@ public final class SummaryWriter {
     for (Situation situation : Situation.values()) {
       reached.put(ValueType.formatName(situation), totals.getReachCount(situation));
     }
-    CoverageGaps gaps = report.coverageGaps();
-    if (gaps != null) {
+    UncoveredSites sites = report.uncoveredSites();
+    if (sites != null) {
       ObjectNode coverage = summary.putObject("library_coverage");
-      writeGaps(coverage.putObject("storage_calls"), gaps.storageCalls());
-      writeGaps(coverage.putObject("error_handlers"), gaps.handlers());
-      writeGaps(coverage.putObject("recovery_branches"), gaps.recoveryBranches());
+      writeSites(coverage.putObject("storage_calls"), sites.storageCalls());
+      writeSites(coverage.putObject("error_handlers"), sites.handlers());
+      writeSites(coverage.putObject("recovery_branches"), sites.recoveryBranches());
     }
     ArrayNode growth = summary.putArray("growth");
     for (CampaignTotals.GrowthPoint point : totals.getGrowth()) {
@@ -150,16 +150,16 @@ public final class SummaryWriter {
     return Formats.formatJson(summary, true) + "\n";
   }
 
-  private static void writeGaps(ObjectNode object, CoverageGaps.Group group) {
+  private static void writeSites(ObjectNode object, UncoveredSites.Group group) {
     ArrayNode array = object.put("total", group.siteCount()).putArray("uncovered");
-    for (CoverageGaps.Gap gap : group.gaps()) {
+    for (UncoveredSites.Entry entry : group.entries()) {
       array
           .addObject()
-          .put("class", gap.site().className())
-          .put("method", gap.site().methodName())
-          .put("line", gap.site().line())
-          .put("detail", gap.site().detail())
-          .put("executed", gap.executed());
+          .put("class", entry.site().className())
+          .put("method", entry.site().methodName())
+          .put("line", entry.site().line())
+          .put("detail", entry.site().detail())
+          .put("executed", entry.executed());
     }
   }
 

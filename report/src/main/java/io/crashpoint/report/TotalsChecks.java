@@ -64,24 +64,24 @@ public final class TotalsChecks {
 
   /** Checks that every run of {@code totals} was completed and decided. */
   public static Check checkRuns(String name, CampaignTotals totals) {
-    List<String> gaps = new ArrayList<>(totals.listGaps());
+    List<String> shortfalls = new ArrayList<>(totals.listShortfalls());
     long errorCount = totals.getRunCount(Verdict.ERROR);
     long inconclusiveCount = totals.getRunCount(Verdict.INCONCLUSIVE);
     if (errorCount + inconclusiveCount > 0) {
-      gaps.add(
+      shortfalls.add(
           Formats.formatCount(errorCount, "error")
               + " and "
               + Formats.formatCount(inconclusiveCount, "inconclusive run")
               + ", the first because "
               + totals.getUndecidedExamples().get(0).message());
     }
-    if (gaps.isEmpty()) {
+    if (shortfalls.isEmpty()) {
       return new Check(
           name,
           Verdict.PASS,
           "completed and decided " + Formats.formatCount(totals.getCompletedCount(), "run"));
     }
     return new Check(
-        name, errorCount > 0 ? Verdict.ERROR : Verdict.INCONCLUSIVE, String.join("; ", gaps));
+        name, errorCount > 0 ? Verdict.ERROR : Verdict.INCONCLUSIVE, String.join("; ", shortfalls));
   }
 }

@@ -3,7 +3,7 @@ package io.crashpoint.campaign.task;
 import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.finding.ShrunkFinding;
 import io.crashpoint.campaign.library.Build;
-import io.crashpoint.explorer.feedback.CoverageGaps;
+import io.crashpoint.explorer.feedback.UncoveredSites;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.explorer.plan.SearchPlan;
 import io.crashpoint.model.RuleCoverage;
@@ -89,7 +89,7 @@ public final class StateReports {
         Instant.ofEpochMilli(inputs.startTimeMillis()),
         state.hasFailedFast()
             ? null
-            : CoverageGaps.findGaps(build.target().listLibrarySites(), search::hasFeature));
+            : UncoveredSites.findSites(build.target().listLibrarySites(), search::hasFeature));
   }
 
   private static List<EarlierFinding> collectReruns(CampaignState state, List<Check> checks) {

@@ -50,7 +50,7 @@ public final class CampaignTotals {
   private List<UndecidedRun> undecidedExamples = List.of();
   private final List<GrowthPoint> growth = new ArrayList<>();
   private final Set<Situation> exemptSituations = new TreeSet<>();
-  private List<String> gaps = List.of("the search has not ended");
+  private List<String> shortfalls = List.of("the search has not ended");
   private CrashPointCounts crashPoints = CrashPointCounts.ZERO;
   private long digest;
   private long plannedCount;
@@ -89,7 +89,7 @@ public final class CampaignTotals {
     addResult(result);
     profileRunCounts.merge(task.schedule().profileIndex(), 1L, Long::sum);
     maskedCount += task.schedule().masks().isEmpty() ? 0 : 1;
-    guidedCount += task.originSignature() == 0 ? 0 : 1;
+    guidedCount += task.originClassHash() == 0 ? 0 : 1;
     productiveRunCount += productive ? 1 : 0;
     if (config.isSweep()) {
       sweep.addResult(config, task, result);
@@ -151,24 +151,27 @@ public final class CampaignTotals {
     exemptSituations.add(situation);
   }
 
-  /** Determines the gaps. {@code finished} says whether every run of the campaign has a result. */
+  /**
+   * Determines the shortfalls. {@code finished} says whether every run of the campaign has a
+   * result.
+   */
   void closeTotals(CampaignConfig config, long plannedRunCount, boolean finished) {
     plannedCount = plannedRunCount;
     addGrowthPoint();
-    gaps = new ArrayList<>();
+    shortfalls = new ArrayList<>();
     long neededCount = config.getRequiredRunCount();
     if (!finished && !(config.isOpenEnded() && completedCount >= neededCount)) {
-      gaps.add(
+      shortfalls.add(
           config.isSweep()
               ? "the sweep stopped after " + completedCount + " runs, with crash points left"
               : "only " + completedCount + " of " + neededCount + " runs were completed");
     }
     if (finished && config.isSweep()) {
-      gaps.addAll(sweep.listGaps(config));
+      shortfalls.addAll(sweep.listShortfalls(config));
     }
-    gaps.addAll(deferredViolations.listGaps());
+    shortfalls.addAll(deferredViolations.listShortfalls());
     double freshShare = 1 - (double) guidedCount / Math.max(1, completedCount);
-    gaps.addAll(
+    shortfalls.addAll(
         ImpliedSituations.listMissingSituations(
             config,
             index -> freshShare * getProfileRunCount(index),
@@ -176,18 +179,21 @@ public final class CampaignTotals {
   }
 
   /** Returns the reasons why the campaign does not count as fully run; empty if it does. */
-  public List<String> listGaps() {
-    return List.copyOf(gaps);
+  public List<String> listShortfalls() {
+    return List.copyOf(shortfalls);
   }
 
-  /** Returns the campaign's verdict. A campaign with a gap or an undecided run is never a pass. */
+  /**
+   * Returns the campaign's verdict. A campaign with a shortfall or an undecided run is never a
+   * pass.
+   */
   public Verdict getVerdict() {
     for (Verdict verdict : List.of(Verdict.VIOLATION, Verdict.ERROR, Verdict.INCONCLUSIVE)) {
       if (getRunCount(verdict) > 0) {
         return verdict;
       }
     }
-    return listGaps().isEmpty() ? Verdict.PASS : Verdict.INCONCLUSIVE;
+    return listShortfalls().isEmpty() ? Verdict.PASS : Verdict.INCONCLUSIVE;
   }
 
   /** Returns the groups of violations, in the order in which they were first seen. */

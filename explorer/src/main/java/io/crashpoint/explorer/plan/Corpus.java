@@ -41,7 +41,7 @@ public final class Corpus {
     LongStream classes =
         result.corpusCandidates().stream()
             .filter(candidate -> candidate.fault().effect().kind().isCrash())
-            .mapToLong(candidate -> candidate.signature().classHash());
+            .mapToLong(candidate -> candidate.stateKey().classHash());
     return LongStream.concat(situations, classes)
         .map(hash -> new Feature(Feature.Kind.CORPUS_COVERAGE, hash).toKey());
   }

@@ -37,7 +37,7 @@ final class DeferredViolations {
     reportedHashes.addAll(later.reportedHashes);
   }
 
-  List<String> listGaps() {
+  List<String> listShortfalls() {
     return seedsByHash.entrySet().stream()
         .filter(entry -> !reportedHashes.contains(entry.getKey()))
         .map(

@@ -9,7 +9,7 @@ import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The guided runs of one profile that are queued. Probes find new signatures much faster than runs
+ * The guided runs of one profile that are queued. Probes find new state keys much faster than runs
  * can follow them up, so runs are grouped in classes, and the class that has had the fewest runs
  * goes next. Within a class the newest run goes first.
  */

@@ -1,6 +1,6 @@
 package io.crashpoint.explorer.plan;
 
-import io.crashpoint.explorer.Signature;
+import io.crashpoint.explorer.StateKey;
 import io.crashpoint.trace.Digests;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -15,9 +15,9 @@ final class StateSample {
 
   private long[] keys = new long[0];
 
-  /** Returns a uniform, non-negative key for {@code signature}. */
-  static long computeKey(Signature signature) {
-    return Digests.combine(signature.stateHash(), 0) >>> 1;
+  /** Returns a uniform, non-negative key for {@code stateKey}. */
+  static long computeKey(StateKey stateKey) {
+    return Digests.combine(stateKey.stateHash(), 0) >>> 1;
   }
 
   void addKeys(LongStream addedKeys) {

@@ -51,19 +51,19 @@ final class SweepTotals {
   /**
    * Returns a message for each profile and named node that has no row. The sweep must be finished.
    */
-  List<String> listGaps(CampaignConfig config) {
-    List<String> gaps = new ArrayList<>();
+  List<String> listShortfalls(CampaignConfig config) {
+    List<String> shortfalls = new ArrayList<>();
     for (int profileIndex = 0; profileIndex < config.profiles().size(); profileIndex++) {
       String profile = "profile '" + config.profiles().get(profileIndex).name() + "'";
       List<CallAddress> addresses = listAddresses(config.profiles().get(profileIndex).name());
       List<String> missingNodes = listMissingNodes(config.getSweepNodes(), addresses);
       if (!listedProfileIndexes.contains(profileIndex)) {
-        gaps.add(
+        shortfalls.add(
             "the sweep of "
                 + profile
                 + " is incomplete, since its run without a crash did not pass");
       } else if (addresses.isEmpty() || !missingNodes.isEmpty()) {
-        gaps.add(
+        shortfalls.add(
             "the sweep "
                 + (config.getLong(Option.SWEEP_SAMPLE_PERCENT) < 100 ? "sampled" : "found")
                 + " no crash point in "
@@ -71,7 +71,7 @@ final class SweepTotals {
                 + (missingNodes.isEmpty() ? "" : " for " + String.join(" or ", missingNodes)));
       }
     }
-    return gaps;
+    return shortfalls;
   }
 
   private List<CallAddress> listAddresses(String profile) {

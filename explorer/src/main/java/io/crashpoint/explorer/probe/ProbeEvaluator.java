@@ -6,7 +6,7 @@ import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.CrashPointCounts;
 import io.crashpoint.explorer.Feature;
-import io.crashpoint.explorer.Signature;
+import io.crashpoint.explorer.StateKey;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
@@ -22,7 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Probes the crashes of one run, and collects the new signatures and violations that they show. */
+/** Probes the crashes of one run, and collects the new state keys and violations that they show. */
 public final class ProbeEvaluator {
   /** The crashes that a new context gets before any random one. */
   private static final int REVEALING_CRASH_COUNT = 2;
@@ -30,7 +30,7 @@ public final class ProbeEvaluator {
   /** However often it was probed, a context of a recovery gets one of this many visits. */
   private static final int MAX_SECOND_CRASH_INTERVAL = 16;
 
-  // The damage classes of a signature. Torn data has one for each size class of the unsynced bytes.
+  // The damage classes of a state key. Torn data has one for each size class of the unsynced bytes.
   private static final int WHOLE_OPERATIONS_CLASS = 0;
   private static final int UNSYNCED_STATE_CLASS = 1;
   private static final int FIRST_TORN_DATA_CLASS = 2;
@@ -38,7 +38,7 @@ public final class ProbeEvaluator {
   private final Prober prober;
   private final DiskModel model;
   private final KnownFeatures contexts;
-  private final KnownFeatures signatures;
+  private final KnownFeatures stateKeys;
 
   private final RandomStream random;
   private final boolean positional;
@@ -51,13 +51,13 @@ public final class ProbeEvaluator {
 
   /**
    * {@code secondCrashBudget} is the number of recoveries that may follow a crash in a recovery, or
-   * twice as many for new contexts. If {@code positional}, a signature includes its node and step.
+   * twice as many for new contexts. If {@code positional}, a state key includes its node and step.
    */
   public ProbeEvaluator(
       Prober prober,
       DiskModel model,
       KnownFeatures contexts,
-      KnownFeatures signatures,
+      KnownFeatures stateKeys,
       RandomStream random,
       boolean positional,
       long secondCrashBudget) {
@@ -66,12 +66,12 @@ public final class ProbeEvaluator {
     this.random = random;
     this.model = model;
     this.contexts = contexts;
-    this.signatures = signatures;
+    this.stateKeys = stateKeys;
 
     this.secondCrashBudget = secondCrashBudget;
   }
 
-  /** Returns whether the probe showed a new signature or violation. */
+  /** Returns whether the probe showed a new state key or violation. */
   public boolean probeCrash(CapturedCrashPoint crashPoint, FaultEffect effect) {
     probedAddresses.add(crashPoint.address());
     probedSiteIndexes.add(crashPoint.storageSiteIndex());
@@ -81,26 +81,26 @@ public final class ProbeEvaluator {
           && addViolation(new UnconfirmedViolation(probe.findingId(), crashPoint, effect, null));
     }
     probeSecondCrashes(crashPoint, effect, probe);
-    Signature signature = computeSignature(crashPoint, effect, probe);
+    StateKey stateKey = computeStateKey(crashPoint, effect, probe);
     if (positional) {
-      signature =
-          new Signature(
-              signature.classHash(),
-              signature.stateHash()
+      stateKey =
+          new StateKey(
+              stateKey.classHash(),
+              stateKey.stateHash()
                   + CrashContext.hashPosition(crashPoint.address().node(), crashPoint.stepIndex()));
     }
     // A guided run extends the planned schedule, which lacks the faults that were chosen on the
     // way.
     return crashPoint.chosenFaultCount() > 0
-        ? !signatures.containsFeature(signature.toFeature())
+        ? !stateKeys.containsFeature(stateKey.toFeature())
         : addCorpusCandidate(
             new CorpusCandidate(
-                signature, new Fault(crashPoint.address(), effect), crashPoint.stepIndex()));
+                stateKey, new Fault(crashPoint.address(), effect), crashPoint.stepIndex()));
   }
 
-  /** Adds {@code candidate} if its signature is new, and returns whether it is. */
+  /** Adds {@code candidate} if its state key is new, and returns whether it is. */
   public boolean addCorpusCandidate(CorpusCandidate candidate) {
-    return signatures.addFeature(candidate.signature().toFeature())
+    return stateKeys.addFeature(candidate.stateKey().toFeature())
         && corpusCandidates.add(candidate);
   }
 
@@ -161,12 +161,12 @@ public final class ProbeEvaluator {
   /** A confirmation costs several runs, so that of a frequent finding is left to unmasked runs. */
   private boolean isMasked(
       Prober.Probe violating, CapturedCrashPoint point, DiskState disk, FaultEffect crash) {
-    return signatures.getCount(Feature.createFinding(violating.findingId())) > 0
+    return stateKeys.getCount(Feature.createFinding(violating.findingId())) > 0
         && prober.isMasked(point, disk, crash);
   }
 
   private boolean addViolation(UnconfirmedViolation found) {
-    if (!signatures.addFeature(found.createContextFeature())) {
+    if (!stateKeys.addFeature(found.createContextFeature())) {
       return false;
     }
     violations.add(found);
@@ -178,7 +178,7 @@ public final class ProbeEvaluator {
    * The class says where the node crashed and what recovery had to repair; the state says what was
    * recovered from which kind of damage. It omits where the node crashed, so that it repeats.
    */
-  private Signature computeSignature(
+  private StateKey computeStateKey(
       CapturedCrashPoint crashPoint, FaultEffect effect, Prober.Probe probe) {
 
     CallAddress address = crashPoint.address();
@@ -197,7 +197,7 @@ public final class ProbeEvaluator {
         Digests.combine(
             probe.repairs(),
             ((long) address.role().hashCode() << 3 | address.phase().ordinal()) * 8 + damage);
-    return new Signature(
+    return new StateKey(
         classKey, Digests.combine(Digests.combine(probe.shape(), probe.repairs()), damage));
   }
 

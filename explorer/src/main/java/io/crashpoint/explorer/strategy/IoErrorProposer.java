@@ -2,7 +2,7 @@ package io.crashpoint.explorer.strategy;
 
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.explorer.CorpusCandidate;
-import io.crashpoint.explorer.Signature;
+import io.crashpoint.explorer.StateKey;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
@@ -76,7 +76,7 @@ final class IoErrorProposer {
             | kind.ordinal();
     corpusCandidates.accept(
         new CorpusCandidate(
-            new Signature(classKey, Digests.combine(classKey, state)),
+            new StateKey(classKey, Digests.combine(classKey, state)),
             new Fault(last.address(), FaultEffect.drawIoError(kind, random)),
             lastStepIndex));
   }

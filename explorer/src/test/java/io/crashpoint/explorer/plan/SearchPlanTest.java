@@ -7,7 +7,7 @@ import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
-import io.crashpoint.explorer.Signature;
+import io.crashpoint.explorer.StateKey;
 import io.crashpoint.explorer.TestResults;
 import io.crashpoint.explorer.execution.SearchTaskRunner;
 import io.crashpoint.model.Verdict;
@@ -46,7 +46,7 @@ class SearchPlanTest {
   private static RunResult createPass(RunTask run, long classHash, long stateHash) {
     CorpusCandidate candidate =
         new CorpusCandidate(
-            new Signature(classHash, stateHash), TestResults.createCrash(0, Phase.FOLLOWER), 0);
+            new StateKey(classHash, stateHash), TestResults.createCrash(0, Phase.FOLLOWER), 0);
     return createResult(run, Verdict.PASS, List.of(), List.of(candidate));
   }
 
@@ -116,7 +116,8 @@ class SearchPlanTest {
         .forEach(task -> plan.addSummary(config, runner.runTask(task, HOST)));
     plan.finishSearch(config);
 
-    assertThat(plan.getTotals().listGaps()).containsExactly("only 2 of 10 runs were completed");
+    assertThat(plan.getTotals().listShortfalls())
+        .containsExactly("only 2 of 10 runs were completed");
   }
 
   @ParameterizedTest
@@ -137,7 +138,7 @@ class SearchPlanTest {
   @CsvSource({"seed: 1, false", "full_size: true, true"})
   void aVeryLongSmallRunGetsNoGuidedRun(String config, boolean expected) {
     CorpusCandidate candidate =
-        new CorpusCandidate(new Signature(7, 8), TestResults.createCrash(0, Phase.FOLLOWER), 0);
+        new CorpusCandidate(new StateKey(7, 8), TestResults.createCrash(0, Phase.FOLLOWER), 0);
     CampaignTotals totals =
         runSearch(
             "runs: 500\n" + config,
@@ -192,7 +193,7 @@ class SearchPlanTest {
           LongStream.range(stateCount, stateCount + 600)
               .mapToObj(
                   state ->
-                      new CorpusCandidate(new Signature(5, Digests.combine(state, 0)), crash, 0))
+                      new CorpusCandidate(new StateKey(5, Digests.combine(state, 0)), crash, 0))
               .toList();
       stateCount += candidates.size();
       planner.addResult(run, createResult(run, Verdict.PASS, List.of(), candidates));
@@ -202,7 +203,7 @@ class SearchPlanTest {
       plan.addSummary(config, summary);
     }
 
-    assertThat(plan.getSeriesTask(config).snapshot().features().countKeys(Feature.Kind.SIGNATURE))
+    assertThat(plan.getSeriesTask(config).snapshot().features().countKeys(Feature.Kind.STATE_KEY))
         .isEqualTo(SharedFeatures.MAX_KEYS_PER_KIND);
     assertThat(plan.getTotals().getRecoveredStateCount())
         .isBetween(stateCount * 95 / 100, stateCount * 105 / 100);
@@ -271,7 +272,7 @@ class SearchPlanTest {
     assertThat(new SearchPlan().getTotals().getVerdict()).isEqualTo(Verdict.INCONCLUSIVE);
     assertThat(
             runSearch("sweep: {nodes: B}\nsteps: [settle]", run -> createResult(run, Verdict.PASS))
-                .listGaps())
+                .listShortfalls())
         .singleElement()
         .asString()
         .contains("no crash point");

@@ -55,7 +55,7 @@ class SweepTotalsTest {
     CampaignTotals totals =
         runSweep("sweep: {nodes: " + nodes + "}\nsteps: [settle]", Verdict.PASS);
     assertThat(totals.getVerdict()).isEqualTo(Verdict.INCONCLUSIVE);
-    assertThat(totals.listGaps())
+    assertThat(totals.listShortfalls())
         .singleElement()
         .asString()
         .contains("no crash point")
@@ -68,7 +68,7 @@ class SweepTotalsTest {
         runSweep(
             "sweep: {nodes: all}\nsteps: [settle]\nprofiles: [{name: first}, {name: second}]",
             Verdict.PASS);
-    assertThat(totals.listGaps())
+    assertThat(totals.listShortfalls())
         .containsExactly("the sweep found no crash point in profile 'second'");
   }
 
@@ -77,7 +77,7 @@ class SweepTotalsTest {
   void isIncompleteIfTheRunThatListsTheCrashPointsEndsEarly(Verdict verdict) {
     CampaignTotals totals = runSweep("sweep: {nodes: B}\nsteps: [settle]", verdict);
     assertThat(totals.getVerdict()).isEqualTo(verdict);
-    assertThat(totals.listGaps())
+    assertThat(totals.listShortfalls())
         .singleElement()
         .asString()
         .contains("did not pass")

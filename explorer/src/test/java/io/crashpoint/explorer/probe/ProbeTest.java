@@ -73,7 +73,7 @@ class ProbeTest {
   }
 
   @Test
-  void reusingRecoveriesChangesNoSignature() {
+  void reusingRecoveriesChangesNoStateKey() {
     RunResult reusing =
         executeFirstRun(createExecutor(CORRECT, CONFIG.formatted("exact_skips: true")));
     RunResult repeating =

@@ -102,14 +102,14 @@ class ExhaustiveStrategyTest {
         createExecutor(CORRECT, "sweep: {nodes: B, phase: follower, recovery: true}" + STEPS);
     CorpusCandidate repeat =
         executeFirstRun(executor).corpusCandidates().stream()
-            .filter(candidate -> candidate.signature().equals(CorpusCandidate.REPEATED_DISK))
+            .filter(candidate -> candidate.stateKey().equals(CorpusCandidate.REPEATED_DISK))
             .findFirst()
             .orElseThrow();
     Schedule crashed = Schedule.createFresh(0, 1).withFault(repeat.fault(), null);
 
     RunResult result =
         executor.executeRun(
-            new RunTask(1, crashed, repeat.signature().classHash()), new SearchState());
+            new RunTask(1, crashed, repeat.stateKey().classHash()), new SearchState());
 
     assertThat(repeat.isRequired()).isTrue();
     assertThat(result.recovery().data()).isEqualTo(Answer.CORRECT);

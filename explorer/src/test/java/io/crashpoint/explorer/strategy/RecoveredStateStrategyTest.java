@@ -29,13 +29,13 @@ class RecoveredStateStrategyTest {
     RunResult first = executeFirstRun(executor);
     assertThat(first.corpusCandidates())
         .isNotEmpty()
-        .extracting(candidate -> candidate.signature().stateHash())
+        .extracting(candidate -> candidate.stateKey().stateHash())
         .doesNotHaveDuplicates();
     SearchState coverage = new SearchState();
     Arrays.stream(first.probedKeys()).forEach(coverage::addKey);
     first
         .corpusCandidates()
-        .forEach(candidate -> coverage.addKey(candidate.signature().toFeature().toKey()));
+        .forEach(candidate -> coverage.addKey(candidate.stateKey().toFeature().toKey()));
 
     assertThat(executeFirstRun(executor).computeDigest()).isEqualTo(first.computeDigest());
     RunResult later = executor.executeRun(new RunTask(0, Schedule.createFresh(0, 1), 0), coverage);

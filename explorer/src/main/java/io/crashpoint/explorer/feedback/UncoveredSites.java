@@ -15,12 +15,12 @@ import java.util.function.Predicate;
  * @param handlers the catch clauses that never ran
  * @param recoveryBranches the branches of recovery code that did not go both ways
  */
-public record CoverageGaps(Group storageCalls, Group handlers, Group recoveryBranches) {
-  /** {@code gaps} of the library's {@code siteCount} sites of one kind. */
-  public record Group(long siteCount, List<Gap> gaps) {}
+public record UncoveredSites(Group storageCalls, Group handlers, Group recoveryBranches) {
+  /** {@code entries} of the library's {@code siteCount} sites of one kind. */
+  public record Group(long siteCount, List<Entry> entries) {}
 
   /** {@code executed} tells whether any run reached {@code site} at all. */
-  public record Gap(CoverageSite site, boolean executed) {
+  public record Entry(CoverageSite site, boolean executed) {
     /** Returns the site as a stack trace names it, with the call or the caught exception. */
     public String formatSite() {
       return "%s.%s:%d %s"
@@ -30,8 +30,8 @@ public record CoverageGaps(Group storageCalls, Group handlers, Group recoveryBra
   }
 
   /** {@code shown} tells whether the campaign has shown a feature. */
-  public static CoverageGaps findGaps(List<CoverageSite> sites, Predicate<Feature> shown) {
-    return new CoverageGaps(
+  public static UncoveredSites findSites(List<CoverageSite> sites, Predicate<Feature> shown) {
+    return new UncoveredSites(
         findGroup(sites, CoverageSite.Kind.STORAGE_CALL, shown),
         findGroup(sites, CoverageSite.Kind.HANDLER, shown),
         findGroup(sites, CoverageSite.Kind.BRANCH, shown));
@@ -40,7 +40,7 @@ public record CoverageGaps(Group storageCalls, Group handlers, Group recoveryBra
   private static Group findGroup(
       List<CoverageSite> sites, CoverageSite.Kind kind, Predicate<Feature> shown) {
     List<CoverageSite> selected = sites.stream().filter(site -> site.kind() == kind).toList();
-    List<Gap> gaps = new ArrayList<>();
+    List<Entry> entries = new ArrayList<>();
     for (CoverageSite site : selected) {
       boolean passed = shown.test(SiteFeatures.createExecuted(site, false));
       boolean taken = shown.test(SiteFeatures.createExecuted(site, true));
@@ -51,10 +51,10 @@ public record CoverageGaps(Group storageCalls, Group handlers, Group recoveryBra
             case BRANCH -> passed && taken;
           };
       if (!covered) {
-        gaps.add(new Gap(site, passed || taken));
+        entries.add(new Entry(site, passed || taken));
       }
     }
-    return new Group(selected.size(), gaps);
+    return new Group(selected.size(), entries);
   }
 
   /** Returns the groups by their names in reports. */

@@ -9,13 +9,13 @@ import com.fasterxml.jackson.annotation.JsonValue;
  * @param classHash groups similar outcomes; the class with the fewest runs is run next
  * @param stateHash distinguishes the outcomes of a class; each new value gets a guided run
  */
-public record Signature(long classHash, long stateHash) {
-  /** The signature of a fault that is run whatever the campaign has seen. */
-  public static final Signature NONE = new Signature(0, 0);
+public record StateKey(long classHash, long stateHash) {
+  /** The state key of a fault that is run whatever the campaign has seen. */
+  public static final StateKey NONE = new StateKey(0, 0);
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-  static Signature decode(long[] hashes) {
-    return hashes.length == 0 ? NONE : new Signature(hashes[0], hashes[1]);
+  static StateKey decode(long[] hashes) {
+    return hashes.length == 0 ? NONE : new StateKey(hashes[0], hashes[1]);
   }
 
   /** Returns the form in a ledger's results: empty for {@link #NONE}, otherwise both hashes. */
@@ -25,6 +25,6 @@ public record Signature(long classHash, long stateHash) {
   }
 
   public Feature toFeature() {
-    return new Feature(Feature.Kind.SIGNATURE, stateHash);
+    return new Feature(Feature.Kind.STATE_KEY, stateHash);
   }
 }
