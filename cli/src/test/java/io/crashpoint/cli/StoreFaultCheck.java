@@ -114,6 +114,20 @@ final class StoreFaultCheck {
 
   @Test
   void acknowledgesOnlyWhatStandbyHas() throws Exception {
+    // A coordinator's own commit would wait for the standby too, and hold the ledger's lock
+    // meanwhile.
+    List<ProcessHandle> coordinators =
+        Stream.concat(
+                fleet.listProcesses("coordinator-0").stream(),
+                fleet.listProcesses("coordinator-1").stream())
+            .toList();
+    TestFleet.sendSignal("STOP", coordinators);
+    try (Connection connection = DriverManager.getConnection(url + "&targetServerType=primary")) {
+      connection
+          .createStatement()
+          .execute(
+              "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'crashpoint'");
+    }
 
     try (Ledger ledger = Ledger.openUrl(url);
         Connection observer = DriverManager.getConnection(url + "&targetServerType=primary")) {
@@ -160,6 +174,7 @@ final class StoreFaultCheck {
       assertThat(completeTasks(ledger, completion)).containsExactly(CompletionOutcome.DUPLICATE);
 
       // The coordinators abort a client that stops while it holds locks.
+      TestFleet.sendSignal("CONT", coordinators);
       try (Connection stalled =
           DriverManager.getConnection(
               url + "&targetServerType=primary&ApplicationName=crashpoint")) {

@@ -13,7 +13,7 @@ final class CampaignSchedule {
   /** The time during which the campaign has had a leased task. */
   long servedMillis;
 
-  /** Whether it had a leased task at the end of the last cycle. */
+  /** Whether the time since the last cycle counts. */
   boolean served;
 
   /** On the clock of {@link Scheduler}. */

@@ -51,6 +51,7 @@ final class RunningCampaign {
   private final List<Object[]> outcomeRows = new ArrayList<>();
   private final List<Object[]> conflictKeys = new ArrayList<>();
   private boolean stopped;
+  private boolean searchQueued;
 
   private RunningCampaign(Transaction transaction, ResultSet row) throws SQLException {
     this.transaction = transaction;
@@ -290,7 +291,8 @@ final class RunningCampaign {
         .queryFirst(
             """
         SELECT count(*), count(*) FILTER (WHERE worker_id = ''), count(*) FILTER (WHERE stopping),
-          count(*) FILTER (WHERE worker_id = '' AND id <= ?), count(*) FILTER (WHERE %s)
+          count(*) FILTER (WHERE worker_id = '' AND id <= ?), count(*) FILTER (WHERE worker_id = '' AND search),
+              count(*) FILTER (WHERE %s)
         FROM open_task WHERE campaign_id = ?
         """
                 .formatted(condition),
@@ -299,7 +301,8 @@ final class RunningCampaign {
               leasedCount = row.getInt(1) - queuedCount;
               stoppingCount = row.getInt(3);
               mergeQueued = row.getInt(4) > 0;
-              return row.getInt(5);
+              searchQueued = row.getInt(5) > 0;
+              return row.getInt(6);
             },
             TaskKey.LAST_MERGE_ID,
             id)
@@ -350,7 +353,8 @@ final class RunningCampaign {
   }
 
   void saveSchedule() throws SQLException {
-    schedule.served = leasedCount > 0;
+    // A repetition that waits for a free worker must not run out of time.
+    schedule.served = leasedCount > 0 && !(searchQueued && schedule.hasSearchEnded());
     byte[] encoded = Codec.encodeValue(schedule);
     if (!Arrays.equals(encoded, storedSchedule)) {
       transaction.deferUpdate("UPDATE campaign SET schedule = ? WHERE id = ?", encoded, id);

@@ -153,6 +153,17 @@ final class LedgerTest extends LedgerFixture {
   }
 
   @Test
+  void repeatsLostTaskThatWaitedForWorkerPastTimeLimit() {
+    submitCampaign("key", 0, Duration.ofSeconds(1), listTasks(2));
+    worker.leaseTask();
+    Lease lost = other.leaseTask();
+    advanceTime(100, worker);
+    worker.runMerge(listTasks(0));
+    assertThat(worker.leaseTask().getKey()).isEqualTo(lost.getKey());
+    assertThat(worker.exchangeTasks(0).cancelledTasks()).isEmpty();
+  }
+
+  @Test
   void storesTasksThatWorkerStartedDuringOutageAcrossTimeLimit() {
     String id = submitCampaign("key", 0, Duration.ofSeconds(50), startSeries());
     Lease first = worker.leaseTask();

@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 
 /** One child JVM that runs {@link ExecutorMain}, seen from the worker. */
 final class ExecutorProcess implements AutoCloseable {
@@ -173,7 +174,11 @@ final class ExecutorProcess implements AutoCloseable {
   @Override
   public synchronized void close() {
     ended = true;
-    process.toHandle().destroyForcibly();
+    if (process.isAlive()) {
+      Stream.concat(Stream.of(process.toHandle()), process.descendants())
+          .toList()
+          .forEach(ProcessHandle::destroyForcibly);
+    }
     writer.shutdown();
     callPool.shutdownNow();
   }
