@@ -2,6 +2,7 @@ package io.crashpoint.server.realfiles;
 
 import io.crashpoint.disk.DiskFileSystem;
 import io.crashpoint.disk.MappedBuffers;
+import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.FileSystem;
 import java.nio.file.Path;
@@ -22,6 +23,11 @@ final class MirroredFileSystem extends FileSystem implements DiskFileSystem {
   @Override
   public FileSystemProvider provider() {
     return provider;
+  }
+
+  @Override
+  public void recordDiscardedException(IOException exception) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

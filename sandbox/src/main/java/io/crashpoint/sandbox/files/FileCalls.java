@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.files;
 
+import io.crashpoint.disk.DiskFileSystem;
 import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.Replaces;
 import java.io.File;
@@ -181,6 +182,7 @@ public final class FileCalls {
           .filter(child -> filter == null || filter.accept(child))
           .toArray(File[]::new);
     } catch (IOException exception) {
+      recordDiscardedException(exception);
       return null;
     }
   }
@@ -217,7 +219,14 @@ public final class FileCalls {
     try {
       return call.apply(PathCalls.resolveFile(file));
     } catch (IOException exception) {
+      recordDiscardedException(exception);
       return failureResult;
+    }
+  }
+
+  private static void recordDiscardedException(IOException exception) {
+    if (PathCalls.getDefault() instanceof DiskFileSystem disk) {
+      disk.recordDiscardedException(exception);
     }
   }
 }

@@ -2,6 +2,7 @@ package io.crashpoint.simulator.cluster;
 
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.StorageCall;
+import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.run.RunContext;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An error always excuses a stop or an exception that names it. It excuses any other only until
  * the node has outlived it: after a grace period, the node has synced a file and applied a command.
+ * No exception can name an error that the JDK reports as a return value, so it is never outlived.
  */
 final class InjectedErrors {
   /** In election timeouts. A failure may pass through several tasks before the node stops. */
@@ -76,13 +78,15 @@ final class InjectedErrors {
    *
    * @param blockedUntilMicros the end of the last pause, disk stall or slow call
    */
-  boolean isStopExcused(FailureCause cause, long blockedUntilMicros) {
+  boolean isStopExcused(FailureCause cause, long blockedUntilMicros, SimulatedDisk disk) {
     long graceEndMicros =
         Math.max(errorMicros, blockedUntilMicros)
             + context.getElectionTimeouts(GRACE_PERIOD)
             + context.getMicros(Setting.DISK_STALL);
     return hasError()
-        && (cause.namesInjectedError() || Math.min(syncMicros, applyMicros) <= graceEndMicros);
+        && (cause.namesInjectedError()
+            || disk.hasErrorWithoutException()
+            || Math.min(syncMicros, applyMicros) <= graceEndMicros);
   }
 
   /**

@@ -8,9 +8,12 @@ import io.crashpoint.target.InvalidSettingException;
 import io.crashpoint.trace.Event;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -214,15 +217,18 @@ final class FailureClassifier {
                         " in " + FailureCause.formatMethod(element) + extractWords(root, element))
                 .orElse(""),
         List.of(root.getStackTrace()),
-        namesInjectedError(exception));
+        namesInjectedError(exception, Collections.newSetFromMap(new IdentityHashMap<>())));
   }
 
   /** A library may pass on only the text of an error, so the message identifies it. */
-  private static boolean namesInjectedError(Throwable exception) {
+  private static boolean namesInjectedError(Throwable exception, Set<Throwable> visited) {
     return listCauses(exception).stream()
-        .flatMap(cause -> Stream.concat(Stream.of(cause), Arrays.stream(cause.getSuppressed())))
-        .map(cause -> String.valueOf(cause.getMessage()))
-        .anyMatch(INJECTED_MESSAGES.asPredicate());
+        .filter(visited::add)
+        .anyMatch(
+            cause ->
+                INJECTED_MESSAGES.matcher(String.valueOf(cause.getMessage())).find()
+                    || Arrays.stream(cause.getSuppressed())
+                        .anyMatch(suppressed -> namesInjectedError(suppressed, visited)));
   }
 
   /**

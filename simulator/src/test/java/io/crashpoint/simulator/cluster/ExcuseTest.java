@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.Verdict;
+import io.crashpoint.sandbox.files.FileCalls;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.TaskExecutor;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -15,6 +18,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +40,45 @@ class ExcuseTest {
     assertExcused(runLateFailure("{write: 1}", UncheckedIOException::new));
     assertExcused(
         runLateFailure("{write: 1}", error -> new IllegalStateException("export: " + error)));
+  }
+
+  @Test
+  void errorExcusesALateExceptionWhoseSuppressedExceptionWrapsIt() {
+    assertExcused(
+        runLateFailure(
+            "{write: 1}",
+            error -> {
+              RuntimeException failure = new IllegalStateException("the disk is unhealthy");
+              IOException suppressed = new IOException("cannot export", error);
+              suppressed.addSuppressed(failure);
+              failure.addSuppressed(suppressed);
+              return failure;
+            }));
+  }
+
+  @Test
+  void errorInAReturnValueIsNeverOutlived() {
+    String script = SCRIPT.formatted("{write: 1}");
+    File root = new File("/");
+    assertExcused(runLateFailure(script, () -> FileCalls.mkdir(new File(root, "export"))));
+    assertExcused(
+        runLateFailure(
+            "steps: [{limit_disk: {nodes: A, free_bytes: 1MB, duration: 1s}}, {wait: 30s}, {write: 1}, {wait: 31s}]",
+            () -> FileCalls.getUsableSpace(root) > 1 << 30));
+  }
+
+  @Test
+  void returnValueOfAnotherFailureExcusesNothing() {
+    RunOutcome outcome =
+        runLateFailure(
+            "{write: 1}",
+            error -> {
+              assertThat(FileCalls.mkdir(new File("/missing/export"))).isFalse();
+              assertThat(FileCalls.getUsableSpace(new File("/"))).isPositive();
+              return new IllegalStateException("bug");
+            });
+
+    assertThat(outcome.violation().message()).contains("IllegalStateException: bug");
   }
 
   @Test
@@ -89,6 +132,26 @@ class ExcuseTest {
             environment
                 .getProtocolExecutor()
                 .schedule(() -> exportFile(environment, createFailure), 500));
+  }
+
+  /** The node throws after 60 s if {@code fileCall} returns false after 0.5 s. */
+  private static RunOutcome runLateFailure(String script, BooleanSupplier fileCall) {
+    Runnable failure =
+        () -> {
+          throw new IllegalStateException("cannot export");
+        };
+    return runScript(
+        script,
+        environment -> {
+          TaskExecutor executor = environment.getProtocolExecutor();
+          executor.schedule(
+              () -> {
+                if (!fileCall.getAsBoolean()) {
+                  executor.schedule(failure, 59_500);
+                }
+              },
+              500);
+        });
   }
 
   private static void exportFile(

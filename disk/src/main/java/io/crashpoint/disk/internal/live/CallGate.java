@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 public final class CallGate {
   private final CallInterceptor interceptor;
   private boolean isFenced;
+  private @Nullable IOException lastPathFailure;
+  private boolean hasErrorWithoutException;
 
   CallGate(CallInterceptor interceptor) {
     this.interceptor = interceptor;
@@ -29,6 +31,19 @@ public final class CallGate {
     if (isFenced) {
       throw new IOException("The disk is fenced because its node has crashed");
     }
+  }
+
+  /** Records that {@code exception}, which need not be an injected one, reaches no library code. */
+  public void recordDiscardedException(IOException exception) {
+    hasErrorWithoutException |= exception.equals(lastPathFailure);
+  }
+
+  void recordLimitedFreeSpace() {
+    hasErrorWithoutException = true;
+  }
+
+  public boolean hasErrorWithoutException() {
+    return hasErrorWithoutException;
   }
 
   /** Returns the fault that the caller must apply to {@code call}, if any. */
@@ -57,8 +72,10 @@ public final class CallGate {
       throws IOException {
     IoFault fault = interceptCall(call);
     if (fault != null) {
-      throw new FileSystemException(
-          location.text(), other == null ? null : other.text(), getReason(fault));
+      lastPathFailure =
+          new FileSystemException(
+              location.text(), other == null ? null : other.text(), getReason(fault));
+      throw lastPathFailure;
     }
     return call;
   }

@@ -84,6 +84,10 @@ public final class DirectoryCalls {
     return directory.findChild(name);
   }
 
+  public CallGate getGate() {
+    return gate;
+  }
+
   /** Returns whether {@code path} leads from the root to an entry; "." and ".." never do. */
   public boolean hasEntry(PathName path) {
     return peekInode(path) != null && !gate.isFenced();
@@ -194,6 +198,9 @@ public final class DirectoryCalls {
   /** Returns the free space, which makes the read set depend on every name and size. */
   public long statFreeBytes() throws IOException {
     gate.admitCall(CallKind.STAT, volume.root.path);
+    if (volume.isCapacityLimited()) {
+      gate.recordLimitedFreeSpace();
+    }
     for (Inode inode : volume.inodes) {
       if (inode.isDirectory()) {
         inode.readNames();

@@ -86,8 +86,9 @@ final class OpenMode {
         calls.deleteEntry(
             new Location(
                 location.spelling(), location.directory(), location.name(), file.getInode()));
-      } catch (IOException ignored) {
+      } catch (IOException e) {
         // On Linux the JDK unlinks the file at once, and ignores a failure.
+        file.getGate().recordDiscardedException(e);
       }
     }
     return file;

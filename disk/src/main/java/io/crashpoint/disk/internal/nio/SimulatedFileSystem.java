@@ -4,6 +4,7 @@ import io.crashpoint.disk.DiskFileSystem;
 import io.crashpoint.disk.MappedBuffers;
 import io.crashpoint.disk.internal.live.DirectoryCalls;
 import io.crashpoint.disk.internal.live.Volume;
+import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -59,6 +60,11 @@ public final class SimulatedFileSystem extends FileSystem implements DiskFileSys
   @Override
   public boolean hasEntry(Path path) {
     return getCalls().hasEntry(SimulatedPath.castPath(path));
+  }
+
+  @Override
+  public void recordDiscardedException(IOException exception) {
+    getCalls().getGate().recordDiscardedException(exception);
   }
 
   @Override
