@@ -11,6 +11,7 @@ import io.crashpoint.campaign.remote.FleetCampaign;
 import io.crashpoint.campaign.remote.FleetTaskRunner;
 import io.crashpoint.campaign.task.CampaignTask;
 import io.crashpoint.campaign.task.CampaignTaskExecutor;
+import io.crashpoint.campaign.task.TaskCodec;
 import io.crashpoint.campaign.task.TaskOutput;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
@@ -31,6 +32,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -151,6 +153,26 @@ class CampaignTasksIT {
 
     assertThat(result.verdict()).isEqualTo(Verdict.ERROR);
     assertThat(result.terminalReport()).contains("two executions of task 0");
+  }
+
+  @Test
+  void aRunThatDoesNotRepeatIsAnError() throws Exception {
+    TaskCodec codec = new TaskCodec();
+    byte[] equal = codec.encodeValue(new TaskOutput.Repeated(List.of()));
+    byte[] different = codec.encodeValue(new TaskOutput.Repeated(List.of("seed s3seed differs")));
+    ShuffledHost host = createHost();
+    host.outcomeMapper =
+        outcome ->
+            List.of(
+                Arrays.equals(outcome.summary(), equal)
+                    ? new TaskOutcome.Completed(outcome.task(), different)
+                    : outcome);
+
+    FleetCampaign.Result result =
+        runCampaign(host, ConfigReader.parse("test", SHORT_RUNS + "runs: 1"));
+
+    assertThat(result.verdict()).isEqualTo(Verdict.ERROR);
+    assertThat(result.terminalReport()).contains("seed s3seed differs");
   }
 
   @Test

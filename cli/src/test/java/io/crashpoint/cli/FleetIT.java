@@ -124,7 +124,10 @@ final class FleetIT {
     }
     fleet.startWorker("successor", route);
     JsonNode audit = fleet.finishAndAuditCampaign(check, "stopped", "successor");
-    assertThat(audit.get("acknowledged_task_count")).isEqualTo(audit.get("ledger_task_count"));
+    assertThat(audit.get("acknowledged_task_count").asLong())
+        .isPositive()
+        .isEqualTo(audit.get("ledger_task_count").asLong());
+    assertThat(fleet.countRuns("remote")).isEqualTo(100);
   }
 
   @Test

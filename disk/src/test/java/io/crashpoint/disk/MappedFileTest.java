@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What a crash leaves of a mapped file. */
 class MappedFileTest {
@@ -135,9 +137,11 @@ class MappedFileTest {
     assertThat(TestDisk.describeImage(images.get(0))).isEqualTo("f=Xa*8191");
   }
 
-  @Test
-  void failedStoreChangesNothing() throws IOException {
-    disk.interceptor = call -> IoFault.EIO;
+  @ParameterizedTest
+  @EnumSource(names = {"EIO", "ENOSPC"})
+  void failedStoreChangesNothing(IoFault fault) throws IOException {
+    disk.disk.setCopyOnWrite(fault == IoFault.ENOSPC);
+    disk.interceptor = call -> fault;
 
     assertThatThrownBy(() -> mappedBuffers.endStore(buffer.put(0, (byte) 'X')))
         .isInstanceOf(InternalError.class);

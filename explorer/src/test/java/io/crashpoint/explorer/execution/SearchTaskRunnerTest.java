@@ -10,6 +10,7 @@ import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.ConfigReader;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -51,7 +52,10 @@ class SearchTaskRunnerTest {
     assertThat(totals.getVerdict()).isEqualTo(Verdict.ERROR);
     assertThat(totals.getCompletedCount()).isEqualTo(4);
     assertThat(totals.getUndecidedExamples().get(0).message())
-        .contains("is blocked", "CompletableFuture.join", "SearchTaskRunnerTest");
+        .contains(
+            totals.getUndecidedExamples().get(0).seed() + " is blocked",
+            "CompletableFuture.join",
+            "SearchTaskRunnerTest");
   }
 
   @Test
@@ -65,6 +69,27 @@ class SearchTaskRunnerTest {
             run ->
                 assertThat(run.message())
                     .contains(run.seed() + " outlasted the time limit", "loopUntilTheTestEnds"));
+  }
+
+  @Test
+  void countsTheResultsOfATaskThatTheTimeLimitCutShort() {
+    AtomicInteger runCount = new AtomicInteger();
+    CampaignTotals totals =
+        TestResults.createRunner(
+                ConfigReader.parse("test", "runs: 1000"),
+                run ->
+                    createResult(
+                        run, runCount.getAndIncrement() == 0 ? Verdict.VIOLATION : Verdict.PASS))
+            .runSearch(
+                new SearchTaskRunner.Host() {
+                  @Override
+                  public boolean isStopRequested() {
+                    return runCount.get() >= 3;
+                  }
+                });
+
+    assertThat(totals.getVerdict()).isEqualTo(Verdict.VIOLATION);
+    assertThat(totals.getCompletedCount()).isEqualTo(3);
   }
 
   @Test

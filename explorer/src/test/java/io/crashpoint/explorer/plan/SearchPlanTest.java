@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -238,6 +239,28 @@ class SearchPlanTest {
     }
 
     assertThat(frontier.pollEntry().classKey()).isEqualTo(77);
+  }
+
+  @Test
+  void aTaskQueuesEachGuidedRunUnderItsOwnClass() {
+    runSearch(
+        "runs: 400\nsearch: {guided_percent: 100, focused_percent: 0}",
+        run ->
+            createResult(
+                run,
+                Verdict.PASS,
+                List.of(),
+                IntStream.range(0, run.runId() == 0 ? 21 : 0)
+                    .mapToObj(
+                        index ->
+                            new CorpusCandidate(
+                                new StateKey(index == 10 ? 77 : 5, index),
+                                TestResults.createCrash(0, Phase.FOLLOWER),
+                                0))
+                    .toList()));
+
+    assertThat(runs.stream().map(RunTask::originClassHash).filter(key -> key != 0).limit(2))
+        .containsExactlyInAnyOrder(5L, 77L);
   }
 
   @Test
