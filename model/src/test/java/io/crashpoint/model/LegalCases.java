@@ -325,6 +325,12 @@ final class LegalCases {
             createRetainedVoter().startInstall(A, B).restartNode(B).installSnapshot(A, B)),
         Named.of("recovery uses an older snapshot and the log", createOlderSnapshot()),
         Named.of(
+            "an acknowledgement is repeated during a later leader's install",
+            LegalScripts.createLateAcknowledgementInInstall(3)),
+        Named.of(
+            "a delayed acknowledgement leaves during a later leader's install",
+            LegalScripts.createLateAcknowledgementInInstall(2)),
+        Named.of(
             "an install is abandoned",
             createRetainedVoter()
                 .startInstall(A, B)

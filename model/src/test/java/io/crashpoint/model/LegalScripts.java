@@ -73,6 +73,28 @@ final class LegalScripts {
         .commitIndex(A, 2);
   }
 
+  /** B acknowledges index 3 of term 1, which the snapshot of the next leader C then replaces. */
+  private static Script createReplacedAcknowledgement() {
+    return new Script(ProtocolProfile.JOINT_CONSENSUS, new Configuration(0b11111, 0, 0), 5)
+        .electLeader(A, 1, B, C)
+        .saveEntries(A, B, C, D, E)
+        .proposeCommand(A)
+        .proposeCommand(A)
+        .syncLog(A)
+        .replicateLog(A, B)
+        .electLeader(C, 2, D, E)
+        .saveEntries(C, D, E)
+        .saveSnapshot(C)
+        .startInstall(C, B);
+  }
+
+  static Script createLateAcknowledgementInInstall(int index) {
+    Script script =
+        createReplacedAcknowledgement()
+            .sendMessage(B, A, new Message(Kind.APPEND_RESPONSE, 1, index, 0, true));
+    return script.crashNode(B).startNode(B).recoverNode(B, script.nodes[C].log, 2, state -> {});
+  }
+
   static Script createUndoneTruncation() {
     Script script = createDivergedLogs(null);
     List<LogEntry> oldLog = script.nodes[A].log;

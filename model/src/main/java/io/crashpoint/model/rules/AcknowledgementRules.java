@@ -33,6 +33,13 @@ public final class AcknowledgementRules {
       return;
     }
     boolean late = message.term() < node.term;
+    if (term.leader == receiver && receiver != NodeSet.NO_NODE) {
+      // The network could deliver such a duplicate too, so it promises nothing new.
+      if (late && message.equals(node.lastAcknowledgements[receiver])) {
+        return;
+      }
+      node.lastAcknowledgements[receiver] = message;
+    }
     if (late && message.index() > node.log.highestIndexInEarlierTerms) {
       model.rejectEvent(
           node,
@@ -62,6 +69,8 @@ public final class AcknowledgementRules {
       node.promises.raiseVote(promised);
     }
     Entry entry = findAcknowledged(model, term, message);
+    // A response may wait for a sync, or be sent again, while a later leader replaces its entries.
+    boolean superseded = late || node.vote.receivedTerm > message.term();
     Entry tip = node.log.tip;
     if (tip == null) {
       if (entry != null) {
@@ -71,8 +80,7 @@ public final class AcknowledgementRules {
             message.term());
       }
     } else if (entry == null ? model.complete : entry.isMissingFrom(tip)) {
-      // A response may wait for a sync while a later leader truncates its entries.
-      boolean superseded = late || node.vote.receivedTerm > message.term();
+
       if (!superseded
           || entry == null
           || !node.mayHaveHeld(entry)
@@ -96,7 +104,11 @@ public final class AcknowledgementRules {
             "entries-not-durable",
             "its durability notices end at " + node.log.durable);
       }
-      if (entry.isPrefixOf(tip)) {
+      Entry install = node.log.install;
+      if (superseded && install != null && !install.isPrefixOf(entry)) {
+        node.promises.raiseAcknowledged(
+            model.history.getCommonPrefix(entry, install), message.term());
+      } else if (entry.isPrefixOf(tip)) {
         node.promises.raiseAcknowledged(entry, node.term);
       }
     }

@@ -34,6 +34,7 @@ public final class LifecycleRules {
     node.apply.readBounds.clear();
     node.vote.receivedTerm = 0;
     Arrays.fill(node.vote.requests, null);
+    Arrays.fill(node.lastAcknowledgements, null);
     if (origin == Event.DiskOrigin.RETAINED || node.incarnation == 1) {
       return;
     }

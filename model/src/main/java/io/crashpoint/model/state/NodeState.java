@@ -1,6 +1,7 @@
 package io.crashpoint.model.state;
 
 import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,9 @@ public final class NodeState {
 
   /** Whether the node may be unaware of the initial configuration. */
   public boolean joining;
+
+  /** For each receiver, the last acknowledgement that this incarnation sent. */
+  public final @Nullable Message[] lastAcknowledgements = new Message[NodeSet.MAX_NODE_COUNT];
 
   /** The highest term in which the incarnation was seen to act. */
   public long term;
