@@ -1,12 +1,13 @@
 package io.crashpoint.simulator.node;
 
+import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.run.RunContext;
 
 /**
  * Decides when a task is hung. Its first budget allows for the sizes of the scenario. Exhausting
  * that is only a suspicion: the task gets many more, and then some passes over all of its files,
- * whose sizes the library chooses.
+ * whose sizes the library chooses. The bytes that it reads or writes earn further budgets.
  */
 final class LoopBudget {
   static final int MAX_GRANT_COUNT = 16;
@@ -14,17 +15,23 @@ final class LoopBudget {
   private static final int ENTRY_OVERHEAD_BYTES = 100;
   private static final int PASSES_PER_FILE = 4;
 
+  /** Allows for a checksum, a cipher or a compressor that loops over bits. */
+  private static final int UNITS_PER_ACCESSED_BYTE = 128;
+
   /** An endless loop of writes must end before it fills the heap. */
   private static final long MAX_GROWTH_BYTES = 256 << 20;
 
-  /** A task with more events spends its budgets on them, and not on the bytes of its files. */
-  private static final int MAX_SCAN_EVENT_COUNT = 100_000;
+  /** A budget with more events was spent on them, and not on the bytes of its files. */
+  private static final int MAX_SCAN_EVENT_COUNT = 50_000;
 
   private final RunContext context;
   private final long extraIterations;
   private int grantCount;
   private long eventCount;
   private long initialDiskBytes;
+  private long eventCountAtGrant;
+  private long accessedBytes;
+  private long earnedGrantCount;
 
   LoopBudget(RunContext context) {
     this.context = context;
@@ -42,6 +49,13 @@ final class LoopBudget {
     context.sandbox().extendBudget(extraIterations);
     grantCount = 0;
     eventCount = 0;
+    eventCountAtGrant = 0;
+    accessedBytes = 0;
+    earnedGrantCount = 0;
+  }
+
+  void recordAccess(long byteCount) {
+    accessedBytes += byteCount;
   }
 
   void chargeEvent() {
@@ -51,9 +65,16 @@ final class LoopBudget {
 
   /** Returns whether the task, whose node's files take {@code diskBytes}, gets another budget. */
   boolean grantBudget(long diskBytes) {
-    if (++grantCount == 1) {
+    if (grantCount + earnedGrantCount == 0) {
       initialDiskBytes = diskBytes;
-    } else if (grantCount == MAX_GRANT_COUNT && eventCount <= MAX_SCAN_EVENT_COUNT) {
+    }
+    boolean computing = eventCount - eventCountAtGrant <= MAX_SCAN_EVENT_COUNT;
+    eventCountAtGrant = eventCount;
+    long earnedUnits =
+        UNITS_PER_ACCESSED_BYTE * Math.min(accessedBytes, PASSES_PER_FILE * diskBytes);
+    if (computing && earnedGrantCount < earnedUnits / Sandbox.BASE_BUDGET) {
+      earnedGrantCount++;
+    } else if (++grantCount == MAX_GRANT_COUNT && eventCount <= MAX_SCAN_EVENT_COUNT) {
       context.sandbox().extendBudget(PASSES_PER_FILE * diskBytes);
     }
     return grantCount <= MAX_GRANT_COUNT

@@ -37,6 +37,20 @@ class LoopBudgetTest {
   }
 
   @Test
+  void loopOverTheBitsOfAccessedBytesIsNoHang() {
+    RunOutcome outcome =
+        runTask(
+            environment -> {
+              for (int count = 0; count < 64; count++) {
+                appendBytes(environment, 1 << 20);
+                runIterations(32 << 20, 1);
+              }
+            });
+
+    assertThat(outcome.verdict()).isEqualTo(Verdict.PASS);
+  }
+
+  @Test
   void endlessLoopIsAHang() {
     assertThat(runTask(environment -> runIterations(Long.MAX_VALUE)).violation().rule())
         .isEqualTo(Rule.NODE_HUNG);
@@ -63,8 +77,12 @@ class LoopBudgetTest {
   }
 
   private static void runIterations(long iterationCount) {
+    runIterations(iterationCount, MAX_ITERATION_COST);
+  }
+
+  private static void runIterations(long iterationCount, int iterationCost) {
     for (long count = 0; count < iterationCount; count += BATCH_ITERATIONS) {
-      Sandbox.getCurrent().chargeIterations(BATCH_ITERATIONS, MAX_ITERATION_COST);
+      Sandbox.getCurrent().chargeIterations(BATCH_ITERATIONS, iterationCost);
     }
   }
 
