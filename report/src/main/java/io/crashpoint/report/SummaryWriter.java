@@ -109,6 +109,11 @@ public final class SummaryWriter {
           .put("verdict", ValueType.formatName(check.verdict()))
           .put("detail", check.detail());
     }
+    writeFindings(summary, report);
+    return Formats.formatJson(summary, true) + "\n";
+  }
+
+  private static void writeFindings(ObjectNode summary, CampaignReport report) {
     ArrayNode findings = summary.putArray("findings");
     ArrayNode groups = summary.putArray("groups");
     Map<String, String> groupIdsByFinding = new HashMap<>();
@@ -147,7 +152,6 @@ public final class SummaryWriter {
             .put("detail", earlier.detail());
       }
     }
-    return Formats.formatJson(summary, true) + "\n";
   }
 
   private static void writeSites(ObjectNode object, UncoveredSites.Group group) {

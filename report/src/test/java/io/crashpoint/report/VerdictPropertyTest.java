@@ -205,7 +205,7 @@ class VerdictPropertyTest {
     return new RunFinding(
         FindingId.hashSignature(signature),
         signature,
-        signature.split(" ", 2)[0],
+        VIOLATION.rule().getId() + signature.split(" ", 2)[0],
         VIOLATION,
         "seed",
         0,

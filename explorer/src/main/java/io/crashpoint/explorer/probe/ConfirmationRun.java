@@ -1,6 +1,8 @@
 package io.crashpoint.explorer.probe;
 
+import io.crashpoint.model.Rule;
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Reduction;
 import io.crashpoint.scenario.seed.Schedule;
@@ -14,6 +16,7 @@ import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.trace.Event;
 import io.crashpoint.triage.probe.RecordingFaultPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,8 +30,13 @@ import org.jspecify.annotations.Nullable;
 public final class ConfirmationRun implements RunListener {
   private static final int MAX_DOWNTIME_ELECTION_TIMEOUTS = 16;
 
-  /** {@code schedule} replays to {@code outcome} without a fault policy. */
-  public record Result(Schedule schedule, RunOutcome outcome) {}
+  /**
+   * {@code schedule} replays to {@code outcome} without a fault policy.
+   *
+   * @param excused whether the node did fail, but had data of a damaged peer, which a probe cannot
+   *     know
+   */
+  public record Result(Schedule schedule, RunOutcome outcome, boolean excused) {}
 
   private final UnconfirmedViolation violation;
 
@@ -39,6 +47,7 @@ public final class ConfirmationRun implements RunListener {
   private final List<Fault> earlierArmedFaults = new ArrayList<>();
 
   private boolean firstCrashInjected;
+  private boolean failureExcused;
   private int callIndex;
 
   private ConfirmationRun(UnconfirmedViolation violation, boolean crashesAtReads) {
@@ -61,7 +70,7 @@ public final class ConfirmationRun implements RunListener {
     ConfirmationRun first = new ConfirmationRun(violation, /* crashesAtReads= */ false);
     Result result = first.runSchedule(target, factory, schedule);
     for (Schedule base : List.of(schedule, schedule.withoutLastBranch())) {
-      if (result.outcome().violation() == null) {
+      if (result.outcome().violation() == null && !result.excused()) {
         result = first.repeatDisarmed(target, factory, base);
       }
     }
@@ -111,7 +120,22 @@ public final class ConfirmationRun implements RunListener {
     RecordingFaultPolicy policy = new RecordingFaultPolicy(this::chooseSecondCrash);
     RunOutcome outcome =
         Simulation.runScenario(target, factory.createScenario(schedule), this, policy);
-    return new Result(schedule.withAddedFaults(policy.getFaults()), outcome);
+    return new Result(
+        schedule.withAddedFaults(policy.getFaults()),
+        outcome,
+        failureExcused
+            && outcome.violation() == null
+            && (outcome.statistics().getSituations() & Situation.EXCUSED_BY_DAMAGE.getBit()) != 0);
+  }
+
+  @Override
+  public void onEvent(long timeMicros, int node, int incarnation, long sequence, Event event) {
+    failureExcused |=
+        firstCrashInjected
+            && node == violation.crashPoint().address().node()
+            && event instanceof Event.Failed failure
+            && failure.faultInjected()
+            && violation.findingId().startsWith(Rule.CANNOT_RESTART.getId());
   }
 
   @Override

@@ -109,6 +109,11 @@ public final class TerminalReport {
                       ? "found"
                       : ValueType.formatName(group.status()),
               group.getTitle()));
+      if (group.findings().stream().anyMatch(report::isMuted)) {
+        group.findings().stream()
+            .filter(finding -> !report.isMuted(finding))
+            .forEach(finding -> lines.add(formatLine("", "not muted: " + finding.getSignature())));
+      }
       for (EarlierFinding earlier : group.absentFindings()) {
         lines.add(
             formatLine(

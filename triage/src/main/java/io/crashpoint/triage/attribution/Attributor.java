@@ -305,12 +305,11 @@ public final class Attributor {
       return List.of(
           createBuilder().createFailedSync(failedSync.get(), first, action, firstSymptom));
     }
-    NodeAction error =
-        errorTrials.findWindowError(
-            first, action, firstSymptom, !trials.isViolated(first, CrashTrials.KILL));
+    boolean needsPowerLoss = !trials.isViolated(first, CrashTrials.KILL);
+    NodeAction error = errorTrials.findWindowError(first, action, firstSymptom, needsPowerLoss);
     return List.of(
         error == null
-            ? createBuilder().createWindow(first, action, firstSymptom)
+            ? createBuilder().createWindow(first, action, firstSymptom, needsPowerLoss)
             : createBuilder().createErrorWindow(error, action, firstSymptom));
   }
 

@@ -78,15 +78,16 @@ final class CauseBuilder {
   }
 
   /** A crash shows {@code symptom} from {@code start} on, and nothing at the checkpoint before. */
-  Cause createWindow(Checkpoint start, NodeAction action, Symptom symptom) {
+  Cause createWindow(Checkpoint start, NodeAction action, Symptom symptom, boolean needsPowerLoss) {
+    String crash = needsPowerLoss ? "power loss" : "process kill";
     addAction("opens the window", action);
     String repair = "a crash before the " + action.getName();
     if (action.getCall() == null) {
       return createCause(
           "false-claim by " + action.formatKey() + ": " + symptom.formatRule(),
           "The disk does not back the " + action.formatKey(),
-          "The disk does not hold what the %s promises, so a crash after it breaks %s."
-              .formatted(action.getName(), getRuleId(symptom)),
+          "The disk does not hold what the %s promises, so a %s after it breaks %s."
+              .formatted(action.getName(), crash, getRuleId(symptom)),
           repair);
     }
     // What recovery makes of removed data varies from run to run.
@@ -99,9 +100,9 @@ final class CauseBuilder {
         "crash-window after "
             + action.formatKey()
             + (removesData ? "" : ": " + symptom.formatRule()),
-        "Unsafe crash point after the " + action.formatKey(),
-        "A crash right after the %s leaves a disk whose recovery breaks %s."
-            .formatted(action.getName(), getRuleId(symptom)),
+        "A " + crash + " after the " + action.formatKey(),
+        "A %s right after the %s leaves a disk whose recovery breaks %s."
+            .formatted(crash, action.getName(), getRuleId(symptom)),
         repair);
   }
 

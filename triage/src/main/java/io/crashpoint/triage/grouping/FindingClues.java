@@ -21,11 +21,23 @@ public record FindingClues(
     if (sharesSuspect(other, 1)) {
       return true;
     }
-    if (cause.isMissingSync() && other.cause.isMissingSync()) {
+    if (cause.isMissingSync()
+        && other.cause.isMissingSync()
+        && !getSite().equals(other.getSite())) {
       return false; // Each needs a repair of its own.
     }
-    return !Collections.disjoint(symptomIds, other.symptomIds)
-        || (rule == other.rule && sharesSuspect(other, SUSPECT_COUNT));
+    return rule == other.rule && (sharesSymptom(other) || sharesSuspect(other, SUSPECT_COUNT));
+  }
+
+  /** Returns the end of the signature, from its method on. */
+  private String getSite() {
+    return cause.signature().replaceFirst(".* in ", "");
+  }
+
+  /** A symptom of another rule often comes from a second bug in the same run. */
+  private boolean sharesSymptom(FindingClues other) {
+    return symptomIds.stream()
+        .anyMatch(id -> id.startsWith(rule.getId()) && other.symptomIds.contains(id));
   }
 
   private boolean sharesSuspect(FindingClues other, int count) {

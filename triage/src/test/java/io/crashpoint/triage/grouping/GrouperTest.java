@@ -51,7 +51,7 @@ class GrouperTest {
     return new FindingClues(
         new Cause(signature, "", "", "", List.of(), List.of()),
         rule,
-        Set.of(symptomId),
+        Set.of(rule.getId() + symptomId),
         Stream.of(methods).map(method -> new CodeLocation("Node", method, null, 1)).toList(),
         runCount);
   }
