@@ -18,6 +18,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.DosFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermission;
@@ -34,6 +35,19 @@ import org.junit.jupiter.api.Test;
 
 class SimulatedDiskTest {
   private static final ToLongFunction<String> ROLE_OF_PATH = path -> path.charAt(0);
+
+  @Test
+  void deleteOnCloseFileCountsAsUsageButNotAsDeleted() throws IOException {
+    TestDisk disk = TestDisk.createDurable("append deleted a; append spool bc");
+    try (FileChannel deleted = FileChannel.open(disk.getPath("deleted"));
+        FileChannel spool =
+            FileChannel.open(disk.getPath("spool"), StandardOpenOption.DELETE_ON_CLOSE)) {
+      Files.delete(disk.getPath("deleted"));
+
+      assertThat(disk.disk.listUnlinkedOpenPaths()).containsExactly("deleted");
+      assertThat(disk.disk.measureUsage().byteCount()).isEqualTo(deleted.size() + spool.size());
+    }
+  }
 
   @Test
   void javaCallsBecomeTheSystemCallsOfTheJdk() throws IOException {

@@ -37,6 +37,9 @@ public final class Inode {
   int openCount;
   int linkCount;
 
+  /** Whether it was opened with {@code DELETE_ON_CLOSE}, and so is in use without a name. */
+  boolean isDeletedOnClose;
+
   Inode(InodeState state, PageWriter writer) {
     this.state = state;
     this.writer = writer;

@@ -45,6 +45,10 @@ public final class OpenFile {
     isDirect = true;
   }
 
+  public void markDeletedOnClose() {
+    inode.isDeletedOnClose = true;
+  }
+
   public boolean isCallerInterrupted() {
     return volume.interruptStatus.getAsBoolean();
   }

@@ -82,6 +82,7 @@ final class OpenMode {
       file.enableDirectIo();
     }
     if (hasOption(DELETE_ON_CLOSE)) {
+      file.markDeletedOnClose();
       try {
         calls.deleteEntry(
             new Location(
