@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -50,6 +51,8 @@ public final class LibraryCode {
     }
   }
 
+  private static final Pattern LAMBDA_NAME = Pattern.compile("^lambda\\$(.*)\\$[0-9]+$");
+
   private final TargetBundle bundle;
   private @Nullable Map<String, Method> methodsByName;
 
@@ -79,7 +82,7 @@ public final class LibraryCode {
               .accept(type, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
           String className = getTopLevelName(type.name);
           for (MethodNode method : type.methods) {
-            String name = method.name.replaceFirst("^lambda\\$(.*)\\$[0-9]+$", "$1");
+            String name = LAMBDA_NAME.matcher(method.name).replaceFirst("$1");
             methods.merge(className + "." + name, readMethod(method), Method::addMethod);
           }
         }
@@ -146,7 +149,8 @@ public final class LibraryCode {
         + member;
   }
 
-  private static String getTopLevelName(String internalName) {
+  /** Returns the simple name of the top-level class that is or contains {@code internalName}. */
+  public static String getTopLevelName(String internalName) {
     int start = internalName.lastIndexOf('/') + 1;
     int end = internalName.indexOf('$', start);
     return internalName.substring(start, end < 0 ? internalName.length() : end);

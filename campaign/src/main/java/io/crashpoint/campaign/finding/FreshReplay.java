@@ -5,57 +5,76 @@ import io.crashpoint.campaign.library.ProcessClock;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;
-import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
+import java.io.BufferedReader;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
+import java.io.InputStreamReader;
+import java.io.PrintStream;
 import java.net.URI;
-import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
- * Replays a finding file in a new JVM. The child skips the command-line parser and the optimizing
- * compiler, which would cost more than one short run does.
+ * The main class of a JVM that replays finding files, each in a new class loader. It reads the URI
+ * of one file from each line of standard input, and ends with that input.
  */
 public final class FreshReplay {
-  private static final long TIMEOUT_MINUTES = 30;
-
-  /** What the child observed. */
-  record Result(String traceDigest, double cpuSeconds) {}
+  /** Precedes the trace digest and the JVM's CPU seconds. The JVM may print other text. */
+  static final String RESULT_PREFIX = "crashpoint-replay-result ";
 
   private FreshReplay() {}
 
-  /**
-   * The arguments are the finding file, the result file, the target's name, and its adapter,
-   * library, dependency and earlier jars as four lists of URIs.
-   */
+  /** The {@code arguments} are those of {@link #formatArguments}. */
   public static void main(String[] arguments) throws IOException {
-    CampaignConfig config = ConfigReader.read(Path.of(arguments[0]));
     TargetBundle bundle =
         new TargetBundle(
-            arguments[2],
+            arguments[0],
+            splitJars(arguments[1]),
+            splitJars(arguments[2]),
             splitJars(arguments[3]),
-            splitJars(arguments[4]),
-            splitJars(arguments[5]),
-            splitJars(arguments[6]));
-    LoadedTarget target = LoadedTarget.load(bundle);
-    Scenario scenario = Build.createScenario(config, target);
-    RunOutcome outcome = Simulation.runScenario(target, scenario, RunListener.NONE);
-    Files.write(
-        Path.of(arguments[1]),
-        List.of(
-            RunResult.formatDigest(outcome.traceDigest()),
-            String.valueOf(ProcessClock.getCpuSeconds())));
+            splitJars(arguments[4]));
+    BufferedReader input =
+        new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+    PrintStream output = System.out;
+    // A library's own threads must not keep the JVM alive after a failure.
+    Thread.currentThread()
+        .setUncaughtExceptionHandler(
+            (thread, failure) -> {
+              try {
+                thread.getThreadGroup().uncaughtException(thread, failure);
+              } finally {
+                System.exit(1);
+              }
+            });
+    for (String uri = input.readLine(); uri != null; uri = input.readLine()) {
+      String digest = RunResult.formatDigest(replayFile(bundle, Path.of(URI.create(uri))));
+      output.println();
+      output.println(RESULT_PREFIX + digest + " " + ProcessClock.getCpuSeconds());
+    }
     System.exit(0);
+  }
+
+  private static long replayFile(TargetBundle bundle, Path file) {
+    try (LoadedTarget target = LoadedTarget.load(bundle)) {
+      Scenario scenario = Build.createScenario(ConfigReader.read(file), target);
+      return Simulation.runScenario(target, scenario, RunListener.NONE).traceDigest();
+    }
+  }
+
+  /** Returns the target's name, and its adapter, library, dependency and earlier jars. */
+  static List<String> formatArguments(TargetBundle bundle) {
+    return List.of(
+        bundle.name(),
+        joinJars(bundle.adapterJars()),
+        joinJars(bundle.libraryJars()),
+        joinJars(bundle.dependencyJars()),
+        joinJars(bundle.earlierJars()));
   }
 
   private static List<Path> splitJars(String uris) {
@@ -68,62 +87,5 @@ public final class FreshReplay {
   /** A path may contain any separator, but its URI contains no space. */
   private static String joinJars(List<Path> jars) {
     return jars.stream().map(jar -> jar.toUri().toString()).collect(Collectors.joining(" "));
-  }
-
-  static Result replayFile(Path file, TargetBundle bundle)
-      throws IOException, InterruptedException {
-    // A result file, because a library may print to standard output.
-    Path resultFile = file.resolveSibling(file.getFileName() + ".result");
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(
-        List.of(
-            "-XX:TieredStopAtLevel=1",
-            "-XX:+UseSerialGC",
-            "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",
-            "--enable-native-access=ALL-UNNAMED",
-            "-Dsun.misc.unsafe.memory.access=allow",
-            "-XX:-OmitStackTraceInFastThrow",
-            "-XX:-UsePerfData"));
-    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-        .filter(option -> option.startsWith("--add-opens="))
-        .forEach(command::add);
-    command.add("-Xmx" + Runtime.getRuntime().maxMemory());
-    String classArchive = System.getProperty("crashpoint.archive");
-    if (classArchive != null) {
-      command.add("-XX:SharedArchiveFile=" + classArchive);
-    }
-    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
-    command.addAll(
-        List.of(
-            FreshReplay.class.getName(),
-            file.toString(),
-            resultFile.toString(),
-            bundle.name(),
-            joinJars(bundle.adapterJars()),
-            joinJars(bundle.libraryJars()),
-            joinJars(bundle.dependencyJars()),
-            joinJars(bundle.earlierJars())));
-    ProcessBuilder builder =
-        new ProcessBuilder(command)
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .redirectError(ProcessBuilder.Redirect.INHERIT);
-    // These variables may select a second collector or a debugger's port.
-    builder
-        .environment()
-        .keySet()
-        .removeAll(List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"));
-    Process process = builder.start();
-    try {
-      if (!process.waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES) || process.exitValue() != 0) {
-        throw new IllegalStateException(
-            "a fresh JVM failed to replay it, or took more than " + TIMEOUT_MINUTES + " minutes");
-      }
-      List<String> lines = Files.readAllLines(resultFile);
-      return new Result(lines.get(0), Double.parseDouble(lines.get(1)));
-    } finally {
-      process.destroyForcibly();
-      Files.deleteIfExists(resultFile);
-    }
   }
 }

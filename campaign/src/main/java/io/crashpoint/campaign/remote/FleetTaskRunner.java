@@ -221,6 +221,7 @@ public final class FleetTaskRunner implements TaskRunner {
 
   @Override
   public void close() throws IOException {
+    executor.close();
     build.close();
     try (Stream<Path> paths = Files.walk(jarDirectory)) {
       for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {

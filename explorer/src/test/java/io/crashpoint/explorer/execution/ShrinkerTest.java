@@ -75,6 +75,7 @@ class ShrinkerTest {
   }
 
   private static Finding shrinkGroup(RunExecutor executor, FindingGroup group) {
-    return Shrinker.shrinkGroup(executor.getTarget(), executor.getScenarioFactory(), false, group);
+    return Shrinker.shrinkGroup(executor.getTarget(), executor.getScenarioFactory(), false, group)
+        .finding();
   }
 }

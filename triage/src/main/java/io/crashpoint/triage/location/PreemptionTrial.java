@@ -5,9 +5,7 @@ import io.crashpoint.scenario.step.Preemption;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.SwitchFilter;
-import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.node.ThreadSwitch;
-import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.simulator.recording.RunStatistics;
 import io.crashpoint.triage.attribution.Attributor;
 import io.crashpoint.triage.finding.Cause;
@@ -44,13 +42,12 @@ public final class PreemptionTrial {
   private PreemptionTrial() {}
 
   /** Returns {@code finding} with the preemptions that it needs as part of its cause. */
-  public static Finding addPreemptions(LoadedTarget target, Finding finding) {
+  public static Finding addPreemptions(
+      LoadedTarget target, Finding finding, RunStatistics statistics) {
     Scenario scenario = finding.scenario();
     if (scenario.settings().getValue(Setting.PREEMPTION) == Preemption.NONE) {
       return finding;
     }
-    RunStatistics statistics =
-        Simulation.runScenario(target, scenario, RunListener.NONE).statistics();
     List<String> allSites = listSites(statistics.getThreadSwitches());
     Scenario unpreempted =
         scenario.withSettings(scenario.settings().withValue(Setting.PREEMPTION, Preemption.NONE));

@@ -4,8 +4,6 @@ import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
-import io.crashpoint.simulator.Simulation;
-import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.triage.attribution.Attributor;
 import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.FindingId;
@@ -13,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -25,20 +24,43 @@ import java.util.stream.Stream;
  */
 final class Spectra {
   private static final int ANCHOR_COUNT = 3;
-  private static final int REPLAYS_PER_RUN = 3;
-  private static final int MAX_FAILING_RUN_COUNT = 20;
 
-  /** The events that each list of scenarios may execute. */
-  private static final long EVENT_BUDGET = 120_000;
+  /** A failing run is also attributed, and replayed for its anchors. */
+  private static final int EXECUTIONS_PER_FAILING_RUN = 3;
 
-  /** A library with its own threads is charged by its work, of which an event takes about 35. */
-  private static final int THREADED_WORK_PER_EVENT = 4;
+  /** An event of a library with its own threads is charged as this many. */
+  private static final int THREADED_EVENT_COST = 3;
+
+  /** A run with more work for each event, as with large snapshots, is charged by its work. */
+  private static final int MAX_WORK_PER_EVENT = 100;
 
   /** A prime, so that the samples do not follow the period of the heartbeats. */
-  private static final int SAMPLE_INTERVAL = 199;
+  private static final int SAMPLE_INTERVAL = 53;
 
   /** So many events before any violation do not count as ordinary. */
   private static final int FAILURE_EVENT_COUNT = 300;
+
+  /** Where scenarios come from, and how many events they may execute. */
+  enum Source {
+    /** The unshrunk runs that showed the finding. */
+    EXAMPLES(10_000, 8_000, 1),
+    /** The shrunk scenario with other seeds. */
+    RESEEDED(10_000, 8_000, 3),
+    /** The shrunk scenario without one step or fault. */
+    REDUCED(10_000, 8_000, 0),
+    /** Fresh scenarios of the campaign, which show what code is common. */
+    ORDINARY(24_000, 4_000, 2);
+
+    final long eventBudget;
+    final long maxRunEventCount;
+    final int maxFailingRunCount;
+
+    Source(long eventBudget, long maxRunEventCount, int maxFailingRunCount) {
+      this.eventBudget = eventBudget;
+      this.maxRunEventCount = maxRunEventCount;
+      this.maxFailingRunCount = maxFailingRunCount;
+    }
+  }
 
   private static final class Ages {
     final AgeDistribution node = new AgeDistribution();
@@ -71,6 +93,7 @@ final class Spectra {
           .toList();
   private final Ages anyEvents = new Ages();
   private final AgeDistribution ordinaryRunEnds = new AgeDistribution();
+  private final AgeDistribution neighbourRunEnds = new AgeDistribution();
   private int failingRunCount;
 
   Spectra(LoadedTarget target, String findingId, Set<String> symptomIds) {
@@ -80,11 +103,21 @@ final class Spectra {
   }
 
   /** Failing runs must come first, because they select the events that passing runs sample. */
-  void addRuns(List<Scenario> scenarios, boolean areOrdinary) {
-    long cost = 0;
-    for (int index = 0; index < scenarios.size() && cost < EVENT_BUDGET; index++) {
+  void addRuns(Source source, Stream<Scenario> scenarios) {
+    int maxFailingRunCount = failingRunCount + source.maxFailingRunCount;
+    boolean needsPassingRuns = source == Source.REDUCED || source == Source.ORDINARY;
+    long remainingEventCount =
+        source.eventBudget
+            / (target.getThreadMode() == ThreadMode.SIMULATED ? THREADED_EVENT_COST : 1);
+    Iterator<Scenario> iterator = scenarios.iterator();
+    while (remainingEventCount > 0
+        && (needsPassingRuns || failingRunCount < maxFailingRunCount)
+        && iterator.hasNext()) {
       try {
-        cost += addRun(scenarios.get(index), areOrdinary);
+        remainingEventCount -=
+            addRun(iterator.next(), source, failingRunCount < maxFailingRunCount);
+      } catch (EventLimitException exception) {
+        remainingEventCount -= source.maxRunEventCount;
       } catch (IllegalStateException | IllegalArgumentException exception) {
         // An edited scenario that cannot run must not cost the finding.
       }
@@ -92,37 +125,35 @@ final class Spectra {
   }
 
   /** Returns the cost of the run, in events. */
-  private long addRun(Scenario scenario, boolean isOrdinary) {
-    boolean threaded = target.getThreadMode() == ThreadMode.SIMULATED;
-    // Whether any other run is sampled depends on its outcome or its cost.
-    boolean sampledAtOnce = isOrdinary && !threaded;
-    RunOutcome outcome =
-        sampledAtOnce
-            ? samplePassingEvents(scenario, true)
-            : Simulation.runScenario(target, scenario, RunListener.NONE);
+  private long addRun(Scenario scenario, Source source, boolean acceptsFailure) {
+    RunOutcome outcome = samplePassingEvents(scenario, source);
     long eventCount = outcome.statistics().getEventCount();
-    long cost = threaded ? outcome.statistics().getWork() / THREADED_WORK_PER_EVENT : eventCount;
-    if (threaded && cost > EVENT_BUDGET && failingRunCount > 0) {
-      return cost / REPLAYS_PER_RUN;
+    long cost = Math.max(eventCount, outcome.statistics().getWork() / MAX_WORK_PER_EVENT);
+    if (!acceptsFailure || !symptomIds.contains(FindingId.compute(outcome))) {
+      return cost;
     }
-    if (!sampledAtOnce && (isOrdinary || outcome.violation() == null)) {
-      samplePassingEvents(scenario, isOrdinary);
-    }
-    if (failingRunCount < MAX_FAILING_RUN_COUNT
-        && symptomIds.contains(FindingId.compute(outcome))) {
-      Attributor.findCause(target, scenario, outcome, findingId)
-          .ifPresent(cause -> sampleAnchors(scenario, cause, eventCount - 1));
-    }
-    return cost;
+    Attributor.findCause(target, scenario, outcome, findingId)
+        .ifPresent(cause -> addFailingRun(scenario, cause, eventCount));
+    return EXECUTIONS_PER_FAILING_RUN * cost;
   }
 
-  private RunOutcome samplePassingEvents(Scenario scenario, boolean withEnd) {
+  /** Samples a run that passes, and an ordinary one up to shortly before its violation. */
+  private RunOutcome samplePassingEvents(Scenario scenario, Source source) {
+    boolean isOrdinary = source == Source.ORDINARY;
     Map<String, Integer> countsByKind = new HashMap<>();
     Queue<PendingSample> pending = new ArrayDeque<>();
     RunSpectrum spectrum =
         new RunSpectrum(
             (eventIndex, kind, sample) -> {
-              addSamplesBefore(eventIndex - FAILURE_EVENT_COUNT, pending);
+              if (isOrdinary) {
+                addSamplesBefore(eventIndex - FAILURE_EVENT_COUNT, pending);
+              }
+              if (eventIndex == source.maxRunEventCount) {
+                if (isOrdinary) {
+                  ordinaryRunEnds.addAges(sample.get().clusterAges());
+                }
+                throw new EventLimitException();
+              }
               if ((eventIndex + 1) % SAMPLE_INTERVAL == 0) {
                 pending.add(new PendingSample(eventIndex, sample.get(), anyEvents));
               }
@@ -137,11 +168,9 @@ final class Spectra {
               }
             });
     RunOutcome outcome = spectrum.runScenario(target.getInstrumentedCopy(), scenario);
-    boolean passed = outcome.violation() == null;
-    addSamplesBefore(
-        outcome.statistics().getEventCount() - (passed ? 0 : FAILURE_EVENT_COUNT), pending);
-    if (withEnd && passed) {
-      ordinaryRunEnds.addAges(spectrum.computeClusterAges());
+    if (outcome.violation() == null) {
+      addSamplesBefore(Long.MAX_VALUE, pending);
+      (isOrdinary ? ordinaryRunEnds : neighbourRunEnds).addAges(spectrum.computeClusterAges());
     }
     return outcome;
   }
@@ -153,11 +182,16 @@ final class Spectra {
     }
   }
 
-  private void sampleAnchors(Scenario scenario, Cause cause, long lastIndex) {
+  /**
+   * Samples the anchors of a run that shows {@code cause} at the last of {@code eventCount} events.
+   */
+  void addFailingRun(Scenario scenario, Cause cause, long eventCount) {
+    long lastIndex = eventCount - 1;
     failingRunCount++;
     List<Long> stackIndexes =
         cause.stacks().stream()
             .filter(stack -> stack.kind() != Cause.StackKind.DETECTION)
+            .filter(stack -> stack.kind() != Cause.StackKind.PREEMPTION)
             .map(Cause.Stack::eventIndex)
             .toList();
     List<Long> indexes =
@@ -197,6 +231,14 @@ final class Spectra {
   double computeRarity(int outcomeIndex) {
     double share = computeFailingShare(outcomeIndex);
     return share * share * (1 - ordinaryRunEnds.computeShare(outcomeIndex));
+  }
+
+  /**
+   * Returns 1 if every failing run executes the outcome, and no passing edit of the scenario does.
+   */
+  double computeNeighbourRarity(int outcomeIndex) {
+    double share = computeFailingShare(outcomeIndex);
+    return share * share * (1 - neighbourRunEnds.computeShare(outcomeIndex));
   }
 
   double computeFailingShare(int outcomeIndex) {

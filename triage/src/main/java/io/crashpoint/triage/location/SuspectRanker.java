@@ -11,6 +11,7 @@ import io.crashpoint.scenario.seed.SeedToken;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
+import io.crashpoint.simulator.recording.RunStatistics;
 import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.CodeLocation;
 import io.crashpoint.triage.finding.Finding;
@@ -44,7 +45,7 @@ public final class SuspectRanker {
   private static final double CALLEE_SURPRISE_WEIGHT = 1.7;
   private static final double VIOLATION_SURPRISE_WEIGHT = 1.8;
   private static final double RARITY_WEIGHT = 2;
-  private static final double SIZE_WEIGHT = 0.7;
+  private static final double SIZE_WEIGHT = 1.2;
   private static final int MAX_REFERENCE_COUNT = 25;
   private static final double FRAME_WEIGHT = 0.3;
   private static final double UNSYNCED_FRAME_WEIGHT = 8;
@@ -92,6 +93,7 @@ public final class SuspectRanker {
    * Returns one line of each of the most suspect methods, the most likely first.
    *
    * @param factory that of the campaign, whose fresh scenarios show which code is common
+   * @param statistics those of the finding's shrunk run
    * @param otherRuns unshrunk scenarios that show the finding
    * @param changedMethods those that differ from a build on which it was not found
    */
@@ -99,27 +101,22 @@ public final class SuspectRanker {
       LoadedTarget target,
       ScenarioFactory factory,
       Finding finding,
+      RunStatistics statistics,
       List<Scenario> otherRuns,
       Set<String> changedMethods) {
     Scenario scenario = finding.scenario();
     Spectra spectra = new Spectra(target, finding.cause().id(), finding.group().symptomIds());
+    spectra.addFailingRun(scenario, finding.cause(), statistics.getEventCount());
     spectra.addRuns(
-        Stream.concat(
-                Stream.of(scenario),
-                otherRuns.stream()
-                    .filter(
-                        run ->
-                            run.settings().getLong(Setting.SNAPSHOT_BYTES)
-                                <= Settings.FULL_SIZE_SNAPSHOT_BYTES))
-            .toList(),
-        false);
-    spectra.addRuns(
-        Stream.concat(
-                NeighbourScenarios.listReduced(scenario).stream(),
-                NeighbourScenarios.listReseeded(scenario).stream())
-            .toList(),
-        false);
-    spectra.addRuns(listOrdinaryScenarios(factory, finding), true);
+        Spectra.Source.EXAMPLES,
+        otherRuns.stream()
+            .filter(
+                run ->
+                    run.settings().getLong(Setting.SNAPSHOT_BYTES)
+                        <= Settings.FULL_SIZE_SNAPSHOT_BYTES));
+    spectra.addRuns(Spectra.Source.RESEEDED, NeighbourScenarios.listReseeded(scenario).stream());
+    spectra.addRuns(Spectra.Source.REDUCED, NeighbourScenarios.listReduced(scenario).stream());
+    spectra.addRuns(Spectra.Source.ORDINARY, streamOrdinaryScenarios(factory, finding));
     SuspectRanker ranker = new SuspectRanker(target, spectra);
     ranker.scoreSpectra();
     ranker.addScores(CHANGE_WEIGHT, method -> changedMethods.contains(method) ? 1 : 0);
@@ -142,6 +139,7 @@ public final class SuspectRanker {
     Map<String, Double> surprises = computeMaxima(spectra::computeMeanSurprise);
     addScores(MEAN_SURPRISE_WEIGHT, surprises);
     addScores(VIOLATION_SURPRISE_WEIGHT, computeMaxima(spectra::computeViolationSurprise));
+    addScores(RARITY_WEIGHT, computeMaxima(spectra::computeNeighbourRarity));
     addScores(RARITY_WEIGHT, computeMaxima(spectra::computeRarity));
     addScores(
         CALLEE_SURPRISE_WEIGHT,
@@ -257,13 +255,14 @@ public final class SuspectRanker {
 
   private CodeLocation getLocation(int outcomeIndex) {
     CoverageSite site = coverage.getSite(outcomeIndex / CoverageRecorder.OUTCOME_COUNT);
-    String fileName = site.className().replaceAll(".*\\.|\\$.*", "") + ".java";
+    String fileName = LibraryCode.getTopLevelName(site.className().replace('.', '/')) + ".java";
     return CodeLocation.convertFrame(
         new StackTraceElement(site.className(), site.methodName(), fileName, site.line()));
   }
 
   /** Returns fresh scenarios of the finding's profile, with snapshots no larger than its own. */
-  private static List<Scenario> listOrdinaryScenarios(ScenarioFactory factory, Finding finding) {
+  private static Stream<Scenario> streamOrdinaryScenarios(
+      ScenarioFactory factory, Finding finding) {
     int profileIndex = SeedToken.parse(finding.seed()).schedule().profileIndex();
     long snapshotBytes = finding.scenario().settings().getLong(Setting.SNAPSHOT_BYTES);
     return LongStream.range(0, ORDINARY_RUN_COUNT)
@@ -273,7 +272,6 @@ public final class SuspectRanker {
                 scenario.settings().getLong(Setting.SNAPSHOT_BYTES) > snapshotBytes
                     ? scenario.withSettings(scenario.settings().withSnapshotBytes(snapshotBytes))
                     : scenario)
-        .distinct()
-        .toList();
+        .distinct();
   }
 }

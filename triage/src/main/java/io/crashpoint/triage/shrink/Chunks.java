@@ -3,11 +3,22 @@ package io.crashpoint.triage.shrink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Delta debugging of a list. */
 final class Chunks {
   private Chunks() {}
+
+  /**
+   * Offers {@code edit} all {@code elements}, and then both halves of each list that it rejects.
+   */
+  static <T> void applyChunks(List<T> elements, Predicate<List<T>> edit) {
+    if (!elements.isEmpty() && !edit.test(elements) && elements.size() > 1) {
+      applyChunks(elements.subList(0, elements.size() / 2), edit);
+      applyChunks(elements.subList(elements.size() / 2, elements.size()), edit);
+    }
+  }
 
   /**
    * Offers {@code edit} the current {@code elements} without each chunk, from halves to single

@@ -50,6 +50,7 @@ final class LeakShrinker {
             best.schedule().withFaults(List.of()).withReduction(reduction), List.of());
     if (trial != null) {
       best = trial;
+      reproducer.setBase(trial);
     }
     return trial != null;
   }

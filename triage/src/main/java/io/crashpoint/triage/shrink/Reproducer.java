@@ -17,22 +17,27 @@ import io.crashpoint.triage.attribution.Attributor;
 import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.FindingId;
 import io.crashpoint.triage.finding.RunFinding;
+import io.crashpoint.triage.location.EventLimitException;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
 import io.crashpoint.triage.probe.Prober;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs edited schedules for the shrinker, within a counted budget, and says whether they still show
- * one finding.
+ * the symptom of one finding.
  */
 final class Reproducer {
   /** Events, plus one for every 500 snapshot bytes, that shrinking one finding may execute. */
-  private static final long WORK_BUDGET = 4_000_000;
+  private static final long WORK_BUDGET = 3_000_000;
 
   /** A library with its own threads takes about this many times as long for an event. */
   private static final long THREADED_EVENT_COST = 25;
@@ -41,7 +46,12 @@ final class Reproducer {
   private static final long MAX_SNAPSHOT_WORK = 40_000;
 
   private static final long RUN_WORK_PER_EVENT = 16;
-  private static final long MAX_LIVELOCK_WORK = WORK_BUDGET / 8;
+
+  /** An attribution replays the run, and makes about this many runs in all. */
+  private static final int RUNS_PER_ATTRIBUTION = 3;
+
+  /** A trial is abandoned at twice the events of the run that it edits, plus this many. */
+  private static final long EXTRA_EVENT_COUNT = 2_000;
 
   private static final int MAX_PROBED_POINT_COUNT = 16;
   private static final int MAX_RERUN_POINT_COUNT = 2;
@@ -53,6 +63,7 @@ final class Reproducer {
    *     the script's addressed ones
    * @param effects one for each crash of a node and each I/O error
    * @param lastStepIndex the step in which it ended
+   * @param work its share of the budget
    */
   record Trial(
       Schedule schedule,
@@ -60,9 +71,10 @@ final class Reproducer {
       RunOutcome outcome,
       List<StepRelativeFault> faults,
       List<FaultEffect> effects,
-      int lastStepIndex) {}
+      int lastStepIndex,
+      long work) {}
 
-  private record AttributedRun(Schedule schedule, Cause cause) {}
+  private record Edit(Schedule schedule, List<StepRelativeFault> faults) {}
 
   private final LoadedTarget target;
   private final ScenarioFactory factory;
@@ -71,7 +83,11 @@ final class Reproducer {
   private final String symptomId;
   private final Violation original;
 
-  private @Nullable AttributedRun lastAttributedRun;
+  private final Map<Schedule, Optional<Cause>> causesBySchedule = new HashMap<>();
+  private final Set<Edit> failedEdits = new HashSet<>();
+  private boolean requiresCause;
+  private long maxEventCount = Long.MAX_VALUE;
+  private long expectedTrialWork;
   private long work;
 
   /** Whether a probe has shown the finding; points that no probe confirms then get no run. */
@@ -86,34 +102,48 @@ final class Reproducer {
     original = example.violation();
   }
 
-  /** Runs the reduced {@code schedule} with its own faults and {@code faults}. */
-  Trial runSchedule(Schedule schedule, List<StepRelativeFault> faults) {
-    return runSchedule(schedule, new StepRelativeRun(getReduction(schedule), faults, null));
+  /** Runs the reduced {@code schedule}; returns null if it exceeds the event limit. */
+  @Nullable Trial runSchedule(Schedule schedule) {
+    return runSchedule(
+        schedule, factory.createScenario(schedule), createRun(schedule, List.of(), null));
+  }
+
+  /** Sets the run that later trials edit, which gives their expected work and their event limit. */
+  void setBase(Trial base) {
+    maxEventCount = 2 * base.outcome().statistics().getEventCount() + EXTRA_EVENT_COUNT;
+    expectedTrialWork = base.work();
+  }
+
+  /** From now on, a trial with the finding's symptom must also have its cause. */
+  void requireCause() {
+    requiresCause = true;
   }
 
   /**
-   * Returns whether {@code trial} shows the finding with the same answers, and in a sweep on the
+   * Returns whether {@code trial} shows the symptom with the same answers, and in a sweep on the
    * same node.
    */
-  boolean isReproduced(Trial trial) {
+  boolean isReproduced(@Nullable Trial trial) {
+    if (trial == null) {
+      return false;
+    }
     Violation violation = trial.outcome().violation();
     return violation != null
         && FindingId.compute(trial.outcome()).equals(symptomId)
         && violation.data() == original.data()
         && violation.voters() == original.voters()
         && (violation.node() == original.node() || !keepsNode)
-        && findCause(trial).isPresent();
+        && (!requiresCause || findCause(trial).isPresent());
   }
 
   /** Returns the finding's cause, if the violating {@code trial} has it. */
   Optional<Cause> findCause(Trial trial) {
-    if (lastAttributedRun != null && lastAttributedRun.schedule().equals(trial.schedule())) {
-      return Optional.of(lastAttributedRun.cause());
-    }
-    Optional<Cause> cause =
-        Attributor.findCause(target, trial.scenario(), trial.outcome(), findingId);
-    cause.ifPresent(found -> lastAttributedRun = new AttributedRun(trial.schedule(), found));
-    return cause;
+    return causesBySchedule.computeIfAbsent(
+        trial.schedule(),
+        schedule -> {
+          work += RUNS_PER_ATTRIBUTION * trial.work();
+          return Attributor.findCause(target, trial.scenario(), trial.outcome(), findingId);
+        });
   }
 
   /**
@@ -122,12 +152,22 @@ final class Reproducer {
    * kind.
    */
   @Nullable Trial reproduceFinding(Schedule schedule, List<StepRelativeFault> faults) {
-    if (!hasBudget()) {
+    Edit edit = new Edit(schedule, List.copyOf(faults));
+    if (!hasBudget() || failedEdits.contains(edit)) {
       return null;
     }
+    Trial trial = runEdit(schedule, faults);
+    if (trial == null) {
+      failedEdits.add(edit);
+    }
+    return trial;
+  }
+
+  private @Nullable Trial runEdit(Schedule schedule, List<StepRelativeFault> faults) {
     StepRelativeFault lastFault = faults.isEmpty() ? null : faults.get(faults.size() - 1);
-    StepRelativeRun run = new StepRelativeRun(getReduction(schedule), faults, lastFault);
-    Trial trial = runSchedule(schedule, run);
+    StepRelativeRun run = createRun(schedule, faults, lastFault);
+    Scenario scenario = factory.createScenario(schedule);
+    Trial trial = runSchedule(schedule, scenario, run);
     if (isReproduced(trial)) {
       return trial;
     }
@@ -136,7 +176,7 @@ final class Reproducer {
     }
     if (run.isPending(lastFault)) {
       // That was already the run without the last fault.
-      return rerunAtPoints(schedule, trial.scenario(), run, lastFault, MAX_RERUN_POINT_COUNT);
+      return rerunAtPoints(schedule, scenario, run, lastFault, MAX_RERUN_POINT_COUNT);
     }
     run.releasePoints();
     return moveFault(
@@ -156,11 +196,10 @@ final class Reproducer {
     if (!hasBudget()) {
       return null;
     }
-    StepRelativeRun run = new StepRelativeRun(getReduction(schedule), earlierFaults, fault);
-    Trial trial = runSchedule(schedule, run);
-    return isReproduced(trial)
-        ? trial
-        : rerunAtPoints(schedule, trial.scenario(), run, fault, rerunCount);
+    StepRelativeRun run = createRun(schedule, earlierFaults, fault);
+    Scenario scenario = factory.createScenario(schedule);
+    Trial trial = runSchedule(schedule, scenario, run);
+    return isReproduced(trial) ? trial : rerunAtPoints(schedule, scenario, run, fault, rerunCount);
   }
 
   private @Nullable Trial rerunAtPoints(
@@ -180,7 +219,7 @@ final class Reproducer {
             .toList();
     run.releasePoints();
     for (Schedule moved : movedSchedules) {
-      Trial trial = runSchedule(moved, List.of());
+      Trial trial = runSchedule(moved);
       if (isReproduced(trial)) {
         return trial;
       }
@@ -216,18 +255,28 @@ final class Reproducer {
         .toList();
   }
 
-  private Trial runSchedule(Schedule schedule, StepRelativeRun run) {
+  private StepRelativeRun createRun(
+      Schedule schedule, List<StepRelativeFault> faults, @Nullable StepRelativeFault movedFault) {
+    return new StepRelativeRun(getReduction(schedule), faults, movedFault, maxEventCount);
+  }
 
-    Scenario scenario = factory.createScenario(schedule);
-    RunOutcome outcome = Simulation.runScenario(target, scenario, run, run.getFaultPolicy());
+  private @Nullable Trial runSchedule(Schedule schedule, Scenario scenario, StepRelativeRun run) {
+    RunOutcome outcome;
+    try {
+      outcome = Simulation.runScenario(target, scenario, run, run.getFaultPolicy());
+    } catch (EventLimitException exception) {
+      work += Math.max(maxEventCount * getEventCost(), 2 * expectedTrialWork);
+      return null;
+    }
     RunStatistics statistics = outcome.statistics();
     // A livelock of failed transfers or starts has few events, and restores no snapshot.
-    work +=
+    long trialWork =
         Math.max(
             statistics.getEventCount() * getEventCost()
                 + (statistics.getSavedSnapshotCount() + statistics.getRestoreCount())
                     * getSnapshotWork(scenario),
-            Math.min(MAX_LIVELOCK_WORK, statistics.getWork() / RUN_WORK_PER_EVENT));
+            statistics.getWork() / RUN_WORK_PER_EVENT);
+    work += trialWork;
     List<Fault> scripted =
         scenario.faults().subList(0, scenario.faults().size() - schedule.faults().size());
     List<StepRelativeFault> faults =
@@ -253,7 +302,14 @@ final class Reproducer {
         outcome,
         faults,
         run.getInjectedEffects(),
-        run.getStepIndex());
+        run.getStepIndex(),
+        trialWork);
+  }
+
+  /** Restores the whole budget, and allows the next trial whatever it costs. */
+  void resetBudget() {
+    work = 0;
+    expectedTrialWork = 0;
   }
 
   /** Leaves a tenth of the budget for the last edits, which decide what faults a report names. */
@@ -261,8 +317,13 @@ final class Reproducer {
     work = Math.min(work, WORK_BUDGET - WORK_BUDGET / 10);
   }
 
+  /** Returns whether the budget covers one more trial. */
   boolean hasBudget() {
-    return work <= WORK_BUDGET;
+    return work + expectedTrialWork <= WORK_BUDGET;
+  }
+
+  long getWork() {
+    return work;
   }
 
   private long getEventCost() {

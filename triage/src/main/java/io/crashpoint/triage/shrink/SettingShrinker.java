@@ -9,11 +9,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Simplifies the settings of a violating run, and removes its thread switches. */
 final class SettingShrinker {
   /** Bounds the length of a seed. */
   private static final int MAX_KEPT_SWITCH_COUNT = 256;
+
+  private static final List<Setting<?>> SNAPSHOT_SIZES =
+      List.of(Setting.SNAPSHOT_BYTES, Setting.SNAPSHOT_CHUNK_BYTES);
 
   private final ShrinkState state;
 
@@ -21,8 +25,14 @@ final class SettingShrinker {
     this.state = state;
   }
 
+  boolean hasLargeSnapshots() {
+    return !SNAPSHOT_SIZES.stream().allMatch(this::isSimplest);
+  }
+
   void shrinkSnapshots() {
-    trySettings(List.of(Setting.SNAPSHOT_BYTES, Setting.SNAPSHOT_CHUNK_BYTES), List.of());
+    if (hasLargeSnapshots()) {
+      trySettings(SNAPSHOT_SIZES, List.of());
+    }
   }
 
   void simplifyDiskModel() {
@@ -53,6 +63,16 @@ final class SettingShrinker {
   }
 
   void simplifySettings() {
+    Chunks.applyChunks(listSimplifiableSettings(), settings -> trySettings(settings, List.of()));
+    Chunks.applyChunks(
+        IntStream.range(0, Math.min(Long.SIZE, state.getScenario().library().size()))
+            .boxed()
+            .filter(index -> !state.getReduction().simplifiedLibrary().contains(index))
+            .toList(),
+        indexes -> trySettings(List.of(), indexes));
+  }
+
+  private List<Setting<?>> listSimplifiableSettings() {
     List<Setting<?>> differing = new ArrayList<>();
     for (Setting<?> setting : Setting.listSettings()) {
       // Steps name nodes, so the cluster keeps its size; timing and a milder disk model stay as
@@ -69,23 +89,19 @@ final class SettingShrinker {
                   .contains(setting)
               || (setting == Setting.DISK_MODEL
                   && state.getScenario().settings().getDiskModel() == DiskModel.PROCESS);
-      if (!fixed
-          && !state
-              .getScenario()
-              .settings()
-              .getValue(setting)
-              .equals(Settings.SIMPLEST.getValue(setting))) {
+      if (!fixed && !isSimplest(setting)) {
         differing.add(setting);
       }
     }
-    if (!differing.isEmpty() && !trySettings(differing, List.of())) {
-      differing.forEach(setting -> trySettings(List.of(setting), List.of()));
-    }
-    for (int index = 0;
-        index < Math.min(Long.SIZE, state.getScenario().library().size());
-        index++) {
-      trySettings(List.of(), List.of(index));
-    }
+    return differing;
+  }
+
+  private boolean isSimplest(Setting<?> setting) {
+    return state
+        .getScenario()
+        .settings()
+        .getValue(setting)
+        .equals(Settings.SIMPLEST.getValue(setting));
   }
 
   private boolean trySettings(List<Setting<?>> settings, List<Integer> library) {

@@ -1,6 +1,7 @@
 package io.crashpoint.triage.shrink;
 
 import io.crashpoint.scenario.seed.Reduction;
+import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Scenario;
@@ -9,16 +10,55 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The smallest run so far that shows a finding. An edit replaces it if it shows the finding too.
+ * The smallest run so far that shows a finding's symptom. An edit replaces it if it shows the
+ * symptom too. An attribution costs several runs, so the cause is only checked by {@link
+ * #restoreCause}.
  */
 final class ShrinkState {
   private final Reproducer reproducer;
+
+  /** The last run that is known to have the cause, and those accepted since. */
+  private final List<Reproducer.Trial> history = new ArrayList<>();
+
   private Reproducer.Trial best;
   private long acceptedCount;
 
   ShrinkState(Reproducer reproducer, Reproducer.Trial original) {
     this.reproducer = reproducer;
     best = original;
+    history.add(original);
+  }
+
+  /**
+   * If an accepted edit has replaced the finding's cause with another, returns to a run before that
+   * edit, requires the cause of all later trials, and returns true.
+   */
+  boolean restoreCause() {
+    int validIndex = 0;
+    int invalidIndex = history.size();
+    for (int index = invalidIndex - 1;
+        index > validIndex;
+        index = (validIndex + invalidIndex) / 2) {
+      if (reproducer.findCause(history.get(index)).isPresent()) {
+        validIndex = index;
+      } else {
+        invalidIndex = index;
+      }
+    }
+    boolean causeLost = invalidIndex < history.size();
+    if (causeLost) {
+      reproducer.requireCause();
+    }
+    Reproducer.Trial valid = history.get(validIndex);
+    history.clear();
+    setBest(valid);
+    return causeLost;
+  }
+
+  private void setBest(Reproducer.Trial trial) {
+    best = trial;
+    history.add(trial);
+    reproducer.setBase(trial);
   }
 
   /**
@@ -34,12 +74,12 @@ final class ShrinkState {
     }
     List<Fault> faults =
         best.faults().stream().map(fault -> new Fault(fault.address(), fault.effect())).toList();
+    Schedule schedule =
+        best.schedule().withFaults(faults).withReduction(getReduction().withKeptSteps(steps));
     Reproducer.Trial pinned =
-        reproducer.runSchedule(
-            best.schedule().withFaults(faults).withReduction(getReduction().withKeptSteps(steps)),
-            List.of());
-    if (reproducer.isReproduced(pinned)) {
-      best = pinned;
+        schedule.equals(best.schedule()) ? null : reproducer.reproduceFinding(schedule, List.of());
+    if (pinned != null) {
+      setBest(pinned);
     }
   }
 
@@ -65,7 +105,7 @@ final class ShrinkState {
     if (trial == null) {
       return false;
     }
-    best = trial;
+    setBest(trial);
     acceptedCount++;
     if (trial.outcome().unreachedFaultCount() > 0
         || trial.lastStepIndex() + 1 < getSteps().size()) {

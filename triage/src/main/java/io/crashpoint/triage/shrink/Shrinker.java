@@ -9,6 +9,7 @@ import io.crashpoint.scenario.seed.SeedToken;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.node.ThreadSwitch;
+import io.crashpoint.simulator.recording.RunStatistics;
 import io.crashpoint.triage.finding.Finding;
 import io.crashpoint.triage.finding.FindingGroup;
 import io.crashpoint.triage.finding.RunFinding;
@@ -26,12 +27,16 @@ public final class Shrinker {
   private static final int MAX_PASS_COUNT = 4;
 
   private static final int MAX_ROUND_COUNT = 2_000;
+  private static final long RANDOM_REMOVAL_WORK = 500_000;
   private static final int SMALL_STEP_COUNT = 15;
   private static final int SMALL_FAULT_COUNT = 4;
   private static final int KILL_LEVEL = 3;
 
   /** The budget allows few such runs, so the edit that makes them cheaper goes first. */
   private static final long COSTLY_RUN_WORK = 2_000_000;
+
+  /** A shrunk finding, and the {@code statistics} of its run. */
+  public record Result(Finding finding, RunStatistics statistics) {}
 
   private final Reproducer reproducer;
   private final RandomStream random = new RandomStream(0, "shrinker", 0);
@@ -53,26 +58,27 @@ public final class Shrinker {
    * @param keepsNode whether the violation must stay on its node, as that of a sweep must
    * @throws IllegalStateException if an example does not replay to its trace digest
    */
-  public static Finding shrinkGroup(
+  public static Result shrinkGroup(
       LoadedTarget target, ScenarioFactory factory, boolean keepsNode, FindingGroup group) {
-    Function<RunFinding, Finding> shrinker =
+    Function<RunFinding, Result> shrinker =
         example ->
             shrinkExample(
                 new Reproducer(target, factory, keepsNode, example), factory, group, example);
-    Finding first = shrinker.apply(group.example());
+    Result first = shrinker.apply(group.example());
     if (measureExcess(first) == 0 || group.examples().size() == 1) {
       return first;
     }
-    Finding second = shrinker.apply(group.examples().get(1));
+    Result second = shrinker.apply(group.examples().get(1));
     return measureExcess(second) < measureExcess(first) ? second : first;
   }
 
-  private static int measureExcess(Finding finding) {
+  private static int measureExcess(Result result) {
+    Finding finding = result.finding();
     return Math.max(0, finding.scenario().steps().size() - SMALL_STEP_COUNT)
         + Math.max(0, finding.faultCount() - SMALL_FAULT_COUNT);
   }
 
-  private static Finding shrinkExample(
+  private static Result shrinkExample(
       Reproducer reproducer, ScenarioFactory factory, FindingGroup group, RunFinding example) {
     Schedule schedule = factory.getSchedule(SeedToken.parse(example.seed()));
 
@@ -80,7 +86,7 @@ public final class Shrinker {
         Objects.requireNonNullElseGet(
             schedule.reduction(), () -> Reduction.createIdentity(factory.createScenario(schedule)));
     Reproducer.Trial original =
-        reproducer.runSchedule(schedule.withReduction(reduction), List.of());
+        Objects.requireNonNull(reproducer.runSchedule(schedule.withReduction(reduction)));
     if (original.outcome().traceDigest() != example.traceDigest()) {
       throw new IllegalStateException(
           "seed "
@@ -91,39 +97,61 @@ public final class Shrinker {
     }
     Reproducer.Trial shrunk = new Shrinker(reproducer, original).shrinkTrial();
 
-    return new Finding(
-        group,
-        reproducer.findCause(shrunk).orElseThrow(),
-        factory.formatSeed(shrunk.schedule()),
-        shrunk.scenario(),
-        Objects.requireNonNull(shrunk.outcome().violation()),
-        shrunk.outcome().traceDigest(),
-        shrunk.effects().size());
+    Finding finding =
+        new Finding(
+            group,
+            reproducer.findCause(shrunk).orElseThrow(),
+            factory.formatSeed(shrunk.schedule()),
+            shrunk.scenario(),
+            Objects.requireNonNull(shrunk.outcome().violation()),
+            shrunk.outcome().traceDigest(),
+            shrunk.effects().size());
+    return new Result(finding, shrunk.outcome().statistics());
   }
 
   private Reproducer.Trial shrinkTrial() {
     if (Objects.requireNonNull(state.getBest().outcome().violation()).rule()
         == Rule.RESOURCE_LEAK) {
+      reproducer.requireCause();
       return new LeakShrinker(reproducer, state.getBest()).shrinkTrial();
     }
-    state.pinFaults();
-    if (state.getBest().outcome().statistics().getWork() > COSTLY_RUN_WORK) {
+    if (state.getBest().outcome().statistics().getWork() > COSTLY_RUN_WORK
+        && settingShrinker.hasLargeSnapshots()) {
+      reproducer.resetBudget();
+      state.pinFaults();
+      reproducer.resetBudget();
       settingShrinker.shrinkSnapshots();
     }
-    settingShrinker.removeSwitches(ThreadSwitch::methodId);
-    faultShrinker.advanceLastFault();
-    settingShrinker.shrinkSnapshots();
-    shrinkGreedily();
-    for (int round = 0; round < MAX_ROUND_COUNT && isLarge() && reproducer.hasBudget(); round++) {
+    reproducer.setBase(state.getBest());
+    do {
+      state.pinFaults();
+      settingShrinker.removeSwitches(ThreadSwitch::methodId);
+      faultShrinker.advanceLastFault();
+      settingShrinker.shrinkSnapshots();
+      shrinkGreedily();
+    } while (state.restoreCause());
+    do {
+      shrinkRandomly();
+      reproducer.renewBudget();
+      settingShrinker.simplifyDiskModel();
+      faultShrinker.simplifyFaults();
+      settingShrinker.removeSwitches(ThreadSwitch::id);
+    } while (state.restoreCause());
+    return state.getBest();
+  }
+
+  private void shrinkRandomly() {
+    long maxWork = reproducer.getWork() + RANDOM_REMOVAL_WORK;
+    for (int round = 0;
+        round < MAX_ROUND_COUNT
+            && isLarge()
+            && reproducer.hasBudget()
+            && reproducer.getWork() < maxWork;
+        round++) {
       if (removeRandomly()) {
         shrinkGreedily();
       }
     }
-    reproducer.renewBudget();
-    settingShrinker.simplifyDiskModel();
-    faultShrinker.simplifyFaults();
-    settingShrinker.removeSwitches(ThreadSwitch::id);
-    return state.getBest();
   }
 
   private boolean isLarge() {

@@ -8,7 +8,9 @@ import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.Digests;
+import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
+import io.crashpoint.triage.location.EventLimitException;
 import io.crashpoint.triage.probe.CaptureBudget;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
 import io.crashpoint.triage.probe.CrashContext;
@@ -46,13 +48,18 @@ final class StepRelativeRun implements RunListener {
   private final List<CapturedCrashPoint> pointsAfterFaults = new ArrayList<>();
   private final CaptureBudget captureBudget = new CaptureBudget();
   private int stepIndex;
+  private long remainingEventCount;
   private final ReadTracker reads = new ReadTracker();
   private long currentSite;
   private int currentCallCount;
 
   /** Captures the points to which {@code movedFault} might move, unless it is null. */
   StepRelativeRun(
-      Reduction reduction, List<StepRelativeFault> faults, @Nullable StepRelativeFault movedFault) {
+      Reduction reduction,
+      List<StepRelativeFault> faults,
+      @Nullable StepRelativeFault movedFault,
+      long maxEventCount) {
+    remainingEventCount = maxEventCount;
     steps = reduction.keptSteps();
     this.movedFault = movedFault;
     faults.forEach(fault -> pendingFaults.add(new PendingFault(fault)));
@@ -62,6 +69,13 @@ final class StepRelativeRun implements RunListener {
   public void onStep(int index, long timeMicros) {
     stepIndex = index;
     stepCallCounts.clear();
+  }
+
+  @Override
+  public void onEvent(long timeMicros, int node, int incarnation, long sequence, Event event) {
+    if (remainingEventCount-- == 0) {
+      throw new EventLimitException();
+    }
   }
 
   @Override

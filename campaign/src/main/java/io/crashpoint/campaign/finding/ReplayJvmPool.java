@@ -1,0 +1,133 @@
+package io.crashpoint.campaign.finding;
+
+import io.crashpoint.sandbox.TargetBundle;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The child JVMs that replay the findings of one build with {@link FreshReplay}. A replay takes an
+ * idle JVM or starts one, so many threads may share the pool.
+ */
+public final class ReplayJvmPool implements AutoCloseable {
+  private static final long REPLAY_TIMEOUT_MINUTES = 30;
+
+  /** An idle JVM holds memory that the campaign's runs may need. */
+  private static final long IDLE_TIMEOUT_SECONDS = 20;
+
+  /** {@code cpuSeconds} includes the JVM's start if this replay was its first. */
+  record Result(String traceDigest, double cpuSeconds) {}
+
+  /** A JVM between two replays, which has used {@code cpuSeconds} so far. */
+  private record IdleJvm(Process process, double cpuSeconds) {}
+
+  private final TargetBundle bundle;
+  private final Deque<IdleJvm> idleJvms = new ConcurrentLinkedDeque<>();
+
+  public ReplayJvmPool(TargetBundle bundle) {
+    this.bundle = bundle;
+  }
+
+  /** Throws {@link IllegalStateException} if the JVM ends without a result. */
+  Result replayFile(Path file) throws IOException {
+    IdleJvm jvm = idleJvms.poll();
+    if (jvm == null || !jvm.process().isAlive()) {
+      jvm = new IdleJvm(startProcess(), 0);
+    }
+    Process process = jvm.process();
+    CompletableFuture<Void> timeout =
+        CompletableFuture.runAsync(
+            process::destroyForcibly,
+            CompletableFuture.delayedExecutor(REPLAY_TIMEOUT_MINUTES, TimeUnit.MINUTES));
+    try {
+      process.outputWriter(StandardCharsets.UTF_8).append(file.toUri() + "\n").flush();
+      String[] fields = readResult(process.inputReader(StandardCharsets.UTF_8)).split(" ", 2);
+      double cpuSeconds = Double.parseDouble(fields[1]);
+      releaseJvm(new IdleJvm(process, cpuSeconds));
+      return new Result(fields[0], cpuSeconds - jvm.cpuSeconds());
+    } catch (IOException | RuntimeException exception) {
+      stopProcess(process);
+      throw exception;
+    } finally {
+      timeout.cancel(false);
+    }
+  }
+
+  private static String readResult(BufferedReader output) throws IOException {
+    for (String line = output.readLine(); line != null; line = output.readLine()) {
+      if (line.startsWith(FreshReplay.RESULT_PREFIX)) {
+        return line.substring(FreshReplay.RESULT_PREFIX.length());
+      }
+    }
+    throw new IllegalStateException(
+        "a fresh JVM failed to replay it, or took more than "
+            + REPLAY_TIMEOUT_MINUTES
+            + " minutes");
+  }
+
+  private void releaseJvm(IdleJvm jvm) {
+    idleJvms.push(jvm);
+    CompletableFuture.delayedExecutor(IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .execute(
+            () -> {
+              if (idleJvms.remove(jvm)) {
+                stopProcess(jvm.process());
+              }
+            });
+  }
+
+  /** The child skips the optimizing compiler, which would cost more than its few short runs. */
+  private Process startProcess() throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(
+        List.of(
+            "-XX:TieredStopAtLevel=1",
+            "-XX:+UseSerialGC",
+            "-Xms32m",
+            "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",
+            "--enable-native-access=ALL-UNNAMED",
+            "-Dsun.misc.unsafe.memory.access=allow",
+            "-XX:-OmitStackTraceInFastThrow",
+            "-XX:-UsePerfData"));
+    ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(option -> option.startsWith("--add-opens="))
+        .forEach(command::add);
+    command.add("-Xmx" + Runtime.getRuntime().maxMemory());
+    String classArchive = System.getProperty("crashpoint.archive");
+    if (classArchive != null) {
+      command.add("-XX:SharedArchiveFile=" + classArchive);
+    }
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.add(FreshReplay.class.getName());
+    command.addAll(FreshReplay.formatArguments(bundle));
+    ProcessBuilder builder =
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+    // These variables may select a second collector or a debugger's port.
+    builder
+        .environment()
+        .keySet()
+        .removeAll(List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"));
+    return builder.start();
+  }
+
+  private static void stopProcess(Process process) {
+    process.destroyForcibly().onExit().join();
+  }
+
+  /** Stops the idle JVMs. */
+  @Override
+  public void close() {
+    for (IdleJvm jvm = idleJvms.poll(); jvm != null; jvm = idleJvms.poll()) {
+      stopProcess(jvm.process());
+    }
+  }
+}
