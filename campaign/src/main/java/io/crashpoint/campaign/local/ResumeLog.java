@@ -93,12 +93,12 @@ public final class ResumeLog implements Closeable {
   }
 
   /**
-   * Stores nothing from the first task that was cut short or had an error, so that it runs again.
+   * Stores nothing from the first task that was cut short, by a stop or a final finding, or had an error, so that it runs again.
    */
   void appendTask(CampaignTaskExecutor.Execution execution) throws IOException {
     sealed |=
         !(execution.output() instanceof TaskOutput.Searched searched)
-            || searched.summary().end() == SearchSummary.End.STOPPED
+            || searched.summary().end() != SearchSummary.End.COMPLETED
             || searched.summary().totals().getRunCount(Verdict.ERROR) > 0;
     if (!sealed) {
       unwritten.add(execution);
