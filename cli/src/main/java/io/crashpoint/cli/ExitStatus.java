@@ -10,6 +10,9 @@ final class ExitStatus {
   static final int UNDECIDED = 3;
   static final int KNOWN_VIOLATIONS = 4;
 
+  /** Only the launcher sees it: see {@link JvmRestart}. */
+  static final int RESTART = 75;
+
   /** Tells git bisect to skip the commit. It reads 2 and 3 as bad. */
   static final int BISECT_SKIP = 125;
 

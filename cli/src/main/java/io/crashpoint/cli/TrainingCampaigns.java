@@ -27,7 +27,8 @@ public final class TrainingCampaigns {
   private static void runCheck(Path outputDirectory, String... options) {
     String[] arguments =
         Stream.concat(
-                Stream.of("check", "--threads=1", "--time-limit=20s", "--output=" + outputDirectory),
+                Stream.of(
+                    "check", "--threads=1", "--time-limit=20s", "--output=" + outputDirectory),
                 Stream.of(options))
             .toArray(String[]::new);
     Main.createCommandLine(arguments).execute(arguments);

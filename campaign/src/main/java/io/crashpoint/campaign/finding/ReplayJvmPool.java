@@ -92,7 +92,9 @@ public final class ReplayJvmPool implements AutoCloseable {
         List.of(
             "-XX:TieredStopAtLevel=1",
             "-XX:+UseSerialGC",
-            "-Xms32m",
+            "-XX:InitialRAMPercentage=0",
+            "-XX:NewSize=32m",
+            "-XX:MetaspaceSize=128m",
             "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",
             "--enable-native-access=ALL-UNNAMED",
             "-Dsun.misc.unsafe.memory.access=allow",

@@ -93,19 +93,28 @@ public final class ResumeLog implements Closeable {
   }
 
   /**
-   * Stores nothing from the first task that was cut short, by a stop or a final finding, or had an error, so that it runs again.
+   * Stores nothing from the first task that was cut short or had an error, so that it runs again.
    */
   void appendTask(CampaignTaskExecutor.Execution execution) throws IOException {
     sealed |=
         !(execution.output() instanceof TaskOutput.Searched searched)
-            || searched.summary().end() != SearchSummary.End.COMPLETED
+            || searched.summary().end() == SearchSummary.End.STOPPED
             || searched.summary().totals().getRunCount(Verdict.ERROR) > 0;
     if (!sealed) {
       unwritten.add(execution);
     }
-    if (System.nanoTime() - firstWriteNanos >= 0) {
+    // After a final finding the log is soon deleted, so only its closing writes it.
+    boolean isFinal =
+        execution.output() instanceof TaskOutput.Searched last
+            && last.summary().end() == SearchSummary.End.FINDING;
+    if (!isFinal && !sealed && System.nanoTime() - firstWriteNanos >= 0) {
       writeTasks();
     }
+  }
+
+  /** Returns whether {@link #appendTask} has accepted every task. */
+  boolean isComplete() {
+    return !sealed;
   }
 
   /** Deletes the log, so that the same campaign next starts at its first run. */
