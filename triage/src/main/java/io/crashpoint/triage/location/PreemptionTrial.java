@@ -35,7 +35,7 @@ public final class PreemptionTrial {
   private static final long WORK_BUDGET = 600_000;
 
   /** The control of a costlier run, such as a livelock, would take minutes. */
-  private static final long MAX_RUN_WORK = 2_000_000;
+  private static final long MAX_RUN_WORK = 600_000;
 
   private static final Pattern SITE = Pattern.compile("(.+)\\.([^.]+)\\((.*):([0-9]+)\\)");
 

@@ -29,7 +29,7 @@ final class Spectra {
   private static final int EXECUTIONS_PER_FAILING_RUN = 3;
 
   /** An event of a library with its own threads is charged as this many. */
-  private static final int THREADED_EVENT_COST = 3;
+  private static final int THREADED_EVENT_COST = 4;
 
   /** A run with more work for each event, as with large snapshots, is charged by its work. */
   private static final int MAX_WORK_PER_EVENT = 100;
@@ -85,6 +85,7 @@ final class Spectra {
   private record PendingSample(long eventIndex, RunSpectrum.Sample sample, Ages destination) {}
 
   private final LoadedTarget target;
+  private final int eventCost;
   private final String findingId;
   private final Set<String> symptomIds;
   private final List<Anchor> anchors =
@@ -98,6 +99,7 @@ final class Spectra {
 
   Spectra(LoadedTarget target, String findingId, Set<String> symptomIds) {
     this.target = target;
+    eventCost = target.getThreadMode() == ThreadMode.SIMULATED ? THREADED_EVENT_COST : 1;
     this.symptomIds = symptomIds;
     this.findingId = findingId;
   }
@@ -106,9 +108,7 @@ final class Spectra {
   void addRuns(Source source, Stream<Scenario> scenarios) {
     int maxFailingRunCount = failingRunCount + source.maxFailingRunCount;
     boolean needsPassingRuns = source == Source.REDUCED || source == Source.ORDINARY;
-    long remainingEventCount =
-        source.eventBudget
-            / (target.getThreadMode() == ThreadMode.SIMULATED ? THREADED_EVENT_COST : 1);
+    long remainingEventCount = source.eventBudget / eventCost;
     Iterator<Scenario> iterator = scenarios.iterator();
     while (remainingEventCount > 0
         && (needsPassingRuns || failingRunCount < maxFailingRunCount)
@@ -117,7 +117,7 @@ final class Spectra {
         remainingEventCount -=
             addRun(iterator.next(), source, failingRunCount < maxFailingRunCount);
       } catch (EventLimitException exception) {
-        remainingEventCount -= source.maxRunEventCount;
+        remainingEventCount -= source.maxRunEventCount / eventCost;
       } catch (IllegalStateException | IllegalArgumentException exception) {
         // An edited scenario that cannot run must not cost the finding.
       }
@@ -148,7 +148,7 @@ final class Spectra {
               if (isOrdinary) {
                 addSamplesBefore(eventIndex - FAILURE_EVENT_COUNT, pending);
               }
-              if (eventIndex == source.maxRunEventCount) {
+              if (eventIndex == source.maxRunEventCount / eventCost) {
                 if (isOrdinary) {
                   ordinaryRunEnds.addAges(sample.get().clusterAges());
                 }

@@ -36,16 +36,17 @@ import org.jspecify.annotations.Nullable;
  * the symptom of one finding.
  */
 final class Reproducer {
-  /** Events, plus one for every 500 snapshot bytes, that shrinking one finding may execute. */
+  /** The events that shrinking one finding may execute, its attributions included. */
   private static final long WORK_BUDGET = 3_000_000;
 
   /** A library with its own threads takes about this many times as long for an event. */
-  private static final long THREADED_EVENT_COST = 25;
+  private static final long THREADED_EVENT_COST = 16;
 
-  /** That of 20 MB, so that a run with larger snapshots leaves budget to try smaller ones. */
-  private static final long MAX_SNAPSHOT_WORK = 40_000;
-
+  /** A run with more work for each event, as with large snapshots, is charged by its work. */
   private static final long RUN_WORK_PER_EVENT = 16;
+
+  private static final long PROBE_EVENT_COUNT = 100;
+  private static final long SNAPSHOT_BYTES_PER_EVENT = 8_000;
 
   /** An attribution replays the run, and makes about this many runs in all. */
   private static final int RUNS_PER_ATTRIBUTION = 3;
@@ -235,7 +236,9 @@ final class Reproducer {
       for (List<CapturedCrashPoint> group : List.of(run.getPointsAfterFaults(), points)) {
         int stride = group.size() / MAX_PROBED_POINT_COUNT + 1;
         for (int index = 0; index < group.size(); index += stride) {
-          work += 100 * getEventCost() + getSnapshotWork(scenario);
+          work +=
+              PROBE_EVENT_COUNT * getEventCost()
+                  + scenario.settings().getLong(Setting.SNAPSHOT_BYTES) / SNAPSHOT_BYTES_PER_EVENT;
           if (prober.probeCrash(group.get(index), fault.effect()).findingId().equals(symptomId)) {
             shownByProbe = true;
             return List.of(group.get(index));
@@ -269,13 +272,9 @@ final class Reproducer {
       return null;
     }
     RunStatistics statistics = outcome.statistics();
-    // A livelock of failed transfers or starts has few events, and restores no snapshot.
     long trialWork =
         Math.max(
-            statistics.getEventCount() * getEventCost()
-                + (statistics.getSavedSnapshotCount() + statistics.getRestoreCount())
-                    * getSnapshotWork(scenario),
-            statistics.getWork() / RUN_WORK_PER_EVENT);
+            statistics.getEventCount() * getEventCost(), statistics.getWork() / RUN_WORK_PER_EVENT);
     work += trialWork;
     List<Fault> scripted =
         scenario.faults().subList(0, scenario.faults().size() - schedule.faults().size());
@@ -322,6 +321,10 @@ final class Reproducer {
     return work + expectedTrialWork <= WORK_BUDGET;
   }
 
+  boolean hasHalfOfBudget() {
+    return work <= WORK_BUDGET / 2;
+  }
+
   long getWork() {
     return work;
   }
@@ -332,9 +335,5 @@ final class Reproducer {
 
   static Reduction getReduction(Schedule schedule) {
     return Objects.requireNonNull(schedule.reduction());
-  }
-
-  private static long getSnapshotWork(Scenario scenario) {
-    return Math.min(MAX_SNAPSHOT_WORK, scenario.settings().getLong(Setting.SNAPSHOT_BYTES) / 500);
   }
 }

@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 
 /**
  * Shrinks a violating run greedily: its faults, steps, settings, operation counts and lost writes.
@@ -31,9 +30,6 @@ public final class Shrinker {
   private static final int SMALL_STEP_COUNT = 15;
   private static final int SMALL_FAULT_COUNT = 4;
   private static final int KILL_LEVEL = 3;
-
-  /** The budget allows few such runs, so the edit that makes them cheaper goes first. */
-  private static final long COSTLY_RUN_WORK = 2_000_000;
 
   /** A shrunk finding, and the {@code statistics} of its run. */
   public record Result(Finding finding, RunStatistics statistics) {}
@@ -53,22 +49,23 @@ public final class Shrinker {
 
   /**
    * Returns {@code group} with its shortest example shrunk. A result that stays large is a local
-   * minimum, so the next example is then shrunk too.
+   * minimum, so the next example is then shrunk too, if half of the budget remains.
    *
    * @param keepsNode whether the violation must stay on its node, as that of a sweep must
    * @throws IllegalStateException if an example does not replay to its trace digest
    */
   public static Result shrinkGroup(
       LoadedTarget target, ScenarioFactory factory, boolean keepsNode, FindingGroup group) {
-    Function<RunFinding, Result> shrinker =
-        example ->
-            shrinkExample(
-                new Reproducer(target, factory, keepsNode, example), factory, group, example);
-    Result first = shrinker.apply(group.example());
-    if (measureExcess(first) == 0 || group.examples().size() == 1) {
+    Reproducer reproducer = new Reproducer(target, factory, keepsNode, group.example());
+    Result first = shrinkExample(reproducer, factory, group, group.example());
+    if (measureExcess(first) == 0
+        || group.examples().size() == 1
+        || !reproducer.hasHalfOfBudget()) {
       return first;
     }
-    Result second = shrinker.apply(group.examples().get(1));
+    RunFinding next = group.examples().get(1);
+    Result second =
+        shrinkExample(new Reproducer(target, factory, keepsNode, next), factory, group, next);
     return measureExcess(second) < measureExcess(first) ? second : first;
   }
 
@@ -115,8 +112,8 @@ public final class Shrinker {
       reproducer.requireCause();
       return new LeakShrinker(reproducer, state.getBest()).shrinkTrial();
     }
-    if (state.getBest().outcome().statistics().getWork() > COSTLY_RUN_WORK
-        && settingShrinker.hasLargeSnapshots()) {
+    if (settingShrinker.hasLargeSnapshots()) {
+      // One run with large snapshots may exceed the budget, so this edit is not charged.
       reproducer.resetBudget();
       state.pinFaults();
       reproducer.resetBudget();
