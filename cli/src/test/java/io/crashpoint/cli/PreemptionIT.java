@@ -75,7 +75,8 @@ class PreemptionIT {
               outcome.traceDigest(),
               1);
 
-      Cause attributed = PreemptionTrial.addPreemptions(build.target(), finding).cause();
+      Cause attributed =
+          PreemptionTrial.addPreemptions(build.target(), finding, outcome.statistics()).cause();
 
       assertThat(
               outcome.statistics().getThreadSwitches().stream().map(ThreadSwitch::site).distinct())

@@ -340,6 +340,7 @@ steps:
   }
 
   private static Finding shrinkGroup(RunExecutor executor, FindingGroup group) {
-    return Shrinker.shrinkGroup(executor.getTarget(), executor.getScenarioFactory(), false, group);
+    return Shrinker.shrinkGroup(executor.getTarget(), executor.getScenarioFactory(), false, group)
+        .finding();
   }
 }

@@ -1,0 +1,61 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class JvmRestartIT {
+  private static final String ONE_JVM = "-XX:TieredStopAtLevel=1";
+
+  @TempDir Path directory;
+
+  @Test
+  void givesTheSameRunsInTwoJvmsAsInOne() throws IOException {
+    JsonNode expected = runCheck(ONE_JVM, 1, "--runs=100");
+    JsonNode restarted = runCheck("-Dcrashpoint.restartCpuSeconds=1.5", 2, "--runs=100");
+
+    assertThat(restarted.get("verdict").asText()).isEqualTo("pass");
+    assertThat(restarted.get("campaign_digest")).isEqualTo(expected.get("campaign_digest"));
+    assertThat(directory.resolve("output/runs.ndjson")).content().hasLineCount(100);
+    assertThat(directory.resolve("output/previous/runs.ndjson")).content().hasLineCount(100);
+    assertThat(directory.resolve("output")).isDirectoryNotContaining("glob:**/res{ume,tart}-*");
+  }
+
+  @Test
+  void givesTheSameFindingInTwoJvmsAsInOne() throws IOException {
+    String library = "--library=" + Launcher.buildMutant("ack-before-log-sync");
+    JsonNode expected = runCheck(ONE_JVM, 1, library);
+    JsonNode restarted = runCheck("-Dcrashpoint.restartCpuSeconds=0.5", 2, library);
+
+    assertThat(restarted.get("verdict").asText()).isEqualTo("violation");
+    assertThat(restarted.requiredAt("/findings/0/seed")).isEqualTo(expected.at("/findings/0/seed"));
+  }
+
+  @Test
+  void countsTheFirstJvmInTheTimeLimitAndTheCpuTime() throws IOException {
+    new Launcher(directory).writeFile("output/restart-usage.txt", "3599\n5000\n4000\n");
+
+    JsonNode summary = runCheck(ONE_JVM + " -Dcrashpoint.restarted=true", 1, "--time-limit=60m");
+
+    assertThat(summary.get("elapsed_seconds").asDouble()).isGreaterThanOrEqualTo(3_600);
+    assertThat(summary.get("cpu_seconds").asDouble()).isGreaterThan(5_000);
+    assertThat(summary.get("search_cpu_seconds").asDouble()).isBetween(4_000.0, 5_000.0);
+  }
+
+  /** Returns the summary of a check with --fail-fast. */
+  private JsonNode runCheck(String jvmOptions, int expectedJvmCount, String option)
+      throws IOException {
+    Launcher launcher =
+        new Launcher(directory, Map.of("JAVA_OPTS", "-Xmx1g -showversion " + jvmOptions));
+    String errors = launcher.runCommand("check", "--fail-fast", "--output=output", option).errors();
+    assertThat(errors.lines().filter(line -> line.contains("Runtime Environment")))
+        .as(errors)
+        .hasSize(expectedJvmCount);
+    return launcher.readSummary("output");
+  }
+}
