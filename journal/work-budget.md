@@ -80,3 +80,6 @@ the campaign takes 158 s. Dropping repeated messages would be cheaper still, but
 the budget, so only virtual time ends the wait; one such Ratis run took over 3 CPU minutes.
 
 The variant with 4 MiB segments passed all 368 runs that two threads made in ten minutes. Its own scan of each segment at each recovery takes most of the 3 s a run.
+
+A second wrong guess: that four passes over the files are far more than a library needs. A legal variant checks each new file with a bitwise CRC, nine iterations a byte,
+and hung on a 66 MB snapshot. Each byte that a task reads or writes now earns 128 units, which a loop without I/O does not get.
