@@ -38,9 +38,12 @@ Rollback detection moved to the workers, which echo the campaign's revision. A c
 - Counting an open merge against its campaign's share stopped one series task for every merge. The allocator's test found it.
 - With 10,000 load clients a coordinator's live heap was 530 MiB. Jetty keeps a header cache for each connection; without it the heap is 35 to 41 MiB.
 - `plan_cache_mode = force_custom_plan` was meant to prevent stale plans, but it plans every row of a batch. Forbidding sequential scans serves the
-  same end. Together with the header cache and a smaller index, the median answer fell from 370 to about 200 ms. The three were not measured apart.
+  same end. Together with the header cache and a smaller index, the median answer went from 370 ms to about 200, but single minutes range from 100 to 1,000 ms, so the gain is not proven.
 - On real machines an answer took 100 to 190 ms, because a cycle made about sixteen round trips to the store. Updates now travel with the next query.
   With 96 load clients and 2.5 ms added to each round trip, the median fell from 139, 119 and 112 ms to 76, 64 and 61 ms, in alternating runs.
+- The 75 s after the time limit first ran on while a lost task waited behind a higher priority, which would have made it a false `error`.
+- A load test that shared its 3 cores with builds and integration tests fell to 48% busy for a minute, and repeated 7,711 results. Its audit of
+  662,207 tasks was clean, and a killed coordinator took 9.0 s. The tables were not bloated, and the rate recovered with the CPU.
 - Cancelling all downloads from a coordinator when a heartbeat to it times out was built and removed: on a saturated link no download would ever end.
 
 The old load test's stop after 578 s was not diagnosed. Both suspects, a full disk and the reads of whole rounds, went with the stored runs.

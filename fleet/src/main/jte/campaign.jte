@@ -60,7 +60,7 @@
       @if(finding.muted())<span class="badge">muted</span>@endif
       @if(outcome == null)<code>${finding.id()}</code>@else<a href="${view.locateFile("report.html")}#${finding.id()}"><code>${finding.id()}</code></a>@endif
       <span class="note">${formatCount(finding.runCount(), "run")}</span>
-      <p>${finding.message()}</p>
+      <p>${replaceControlCharacters(finding.message())}</p>
       <span class="note">seed <code>${finding.seed()}</code></span>
     </div>
   @else

@@ -123,6 +123,10 @@ public record CampaignView(CampaignStatus status) {
                 FindingProgress::severity, LinkedHashMap::new, Collectors.counting()));
   }
 
+  public static String replaceControlCharacters(String text) {
+    return text.replaceAll("[\\p{Cc}&&[^\\n\\t]]", "?");
+  }
+
   public static String formatNumber(long number) {
     return String.format(Locale.ROOT, "%,d", number);
   }
