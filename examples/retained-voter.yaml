@@ -18,6 +18,7 @@ profiles:
         - snapshot: B
         - write: 4
         - isolate: B
+        - wait: 1s # A transport with retransmission now gives up on B.
         - write: 20
       - snapshot: A
       - change_voters: [A, B, D]
