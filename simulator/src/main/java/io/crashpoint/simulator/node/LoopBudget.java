@@ -65,6 +65,7 @@ final class LoopBudget {
 
   /** Returns whether the task, whose node's files take {@code diskBytes}, gets another budget. */
   boolean grantBudget(long diskBytes) {
+    context.queue().countLoopGrant();
     if (grantCount + earnedGrantCount == 0) {
       initialDiskBytes = diskBytes;
     }
