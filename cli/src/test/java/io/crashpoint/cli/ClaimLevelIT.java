@@ -47,14 +47,14 @@ class ClaimLevelIT {
             strategy: random
             traffic: {operations: 5, large_size_percent: 0, load_percent: 0}
             faults: {voter_changes: 1, crashes: 1, cycle_percent: 0, idle_percent: 0}
-            muted: [{id: no-progress-1a2b3c4d5e6f, reason: fixed, until: 2999-01-01}]
+            muted: [{id: no-progress-1a2b3c4d5e, reason: fixed, until: 2999-01-01}]
             """);
     assertThat(
             launcher
                 .runCommand("check", file, "--threads", 2, "--target", bundle)
                 .assertStatus(0)
                 .output())
-        .contains("mute of no-progress-1a2b3c4d5e6f: no finding");
+        .contains("mute of no-progress-1a2b3c4d5e: no finding");
   }
 
   @Test

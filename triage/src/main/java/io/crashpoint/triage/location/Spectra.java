@@ -128,7 +128,9 @@ final class Spectra {
   private long addRun(Scenario scenario, Source source, boolean acceptsFailure) {
     RunOutcome outcome = samplePassingEvents(scenario, source);
     long eventCount = outcome.statistics().getEventCount();
-    long cost = Math.max(eventCount, outcome.statistics().getWork() / MAX_WORK_PER_EVENT);
+    long cost =
+        Math.max(eventCount, outcome.statistics().getWork() / MAX_WORK_PER_EVENT)
+            + outcome.statistics().getLoopCost();
     if (!acceptsFailure || !symptomIds.contains(FindingId.compute(outcome))) {
       return cost;
     }

@@ -275,7 +275,7 @@ final class Reproducer {
     long trialWork =
         Math.max(
             statistics.getEventCount() * getEventCost(), statistics.getWork() / RUN_WORK_PER_EVENT);
-    work += trialWork;
+    work += trialWork + statistics.getLoopCost();
     List<Fault> scripted =
         scenario.faults().subList(0, scenario.faults().size() - schedule.faults().size());
     List<StepRelativeFault> faults =
