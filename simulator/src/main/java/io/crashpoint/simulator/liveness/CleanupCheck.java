@@ -51,7 +51,7 @@ final class CleanupCheck {
     if (paths.isEmpty() || !cluster.hasCapability(Capability.CLOSES_DELETED_FILES)) {
       return;
     }
-    long timeoutMicros = liveness.getBoundMicros();
+    long timeoutMicros = liveness.bounds.getBoundMicros();
     Runnable poll = () -> paths.retainAll(disk.listUnlinkedOpenPaths());
     if (isOverdue(node, paths::isEmpty, poll, timeoutMicros)) {
       String problem = "the node kept a deleted file open: ";
@@ -63,7 +63,7 @@ final class CleanupCheck {
   }
 
   private void requireJointExit(Configuration joint) {
-    long timeoutMicros = liveness.getBoundMicros();
+    long timeoutMicros = liveness.bounds.getBoundMicros();
     ClusterNode voter = cluster.getNode(Long.numberOfTrailingZeros(joint.voters()));
     if (isOverdue(
         voter, () -> !validator.getSavedConfiguration().equals(joint), () -> {}, timeoutMicros)) {

@@ -74,7 +74,7 @@ public final class LoadCheck {
     LivenessCheck liveness = new LivenessCheck(context, cluster, clients, recorder);
     liveness.endFaults();
     cluster.startNewNodes(voters);
-    long timeoutMicros = liveness.getBoundMicros();
+    long timeoutMicros = liveness.bounds.getBoundMicros();
     VoterChangeRequest request =
         new VoterChangeRequest(voters, timeoutMicros / REFUSAL_TIMEOUTS_PER_BOUND);
     Recorder.EventObserver observer = (node, event) -> observeEvent(node, event, request);

@@ -79,7 +79,7 @@ public final class MajorityCheck {
   }
 
   private void requireProgress(BooleanSupplier condition, Runnable request, String problem) {
-    long timeoutMicros = liveness.getBoundMicros();
+    long timeoutMicros = liveness.bounds.getBoundMicros();
     Runnable action =
         () -> {
           progressRequired &= isProgressRequired();

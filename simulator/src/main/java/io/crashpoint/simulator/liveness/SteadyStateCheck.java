@@ -182,7 +182,7 @@ public final class SteadyStateCheck {
   private void requireCondition(
       ClusterNode node, BooleanSupplier condition, Runnable request, String problem) {
     FaultMonitor faults = new FaultMonitor(context, cluster);
-    long timeoutMicros = liveness.getBoundMicros();
+    long timeoutMicros = liveness.bounds.getBoundMicros();
     nextRequestMicros = 0;
     Runnable action =
         () -> {
