@@ -74,6 +74,21 @@ test("a finding shows its crash, source lines, disk and voters", async () => {
   }
 });
 
+test("a campaign with only muted findings says so, and lists its groups and mutes", async () => {
+  const muted = ["unsynced-write of snapshot/*", "no-progress: *"].map((signature) => ({ signature, reason: "The fix is in review", until: "2999-01-01" }));
+  const config = writeConfig("muted", { runs: 40, disk: { model: "linux" }, faults: { io_errors: 0 }, muted });
+  const library = readOutput("mutants/build", "mutants/snapshot-published-unsynced.patch");
+  const { page } = await openReport("muted", 4, [config, "--library", library]);
+
+  assert.match(await page.innerText("h1"), /known-violations\s+about 1 bug \(\d findings\)/i);
+  assert.match(await page.innerText("#mute-warning"), /another bug can share/);
+  assert.equal(await page.locator("#index .group").count(), 1);
+  assert.match(await page.innerText("#mutes"), /snapshot\/\* matches unsynced-write-[^]*no-progress: \* matches no finding/);
+  await page.setViewportSize({ width: 390, height: 1500 });
+  await page.screenshot({ path: path.join(outputRoot, "muted-narrow.png") });
+  assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), "the page is wider than a phone");
+});
+
 test("markup in an exception and a profile name stays text", async () => {
   const name = `<script id=injected>document.title="x"</script>"'&`;
   const config = writeConfig("markup", { runs: 16, profiles: [{ name, steps: [{ write: 2 }, { crash: "B" }] }] });

@@ -214,4 +214,16 @@ class AttributionIT {
     assertThat(launcher.runCommand("check", oldMute).assertStatus(2).errors())
         .contains(symptomId, "To upgrade");
   }
+
+  @Test
+  void windowsOfOneBugAreOneGroupAndNeedNoPowerLoss() throws IOException {
+    List<JsonNode> findings =
+        runCampaign("runs: 60", Launcher.buildMutant("overlap-truncated-then-rewritten"), "out", 1);
+
+    assertThat(findings)
+        .filteredOn(finding -> finding.get("rule").asText().equals("durable-entry-lost"))
+        .hasSizeGreaterThan(1)
+        .allMatch(finding -> finding.get("group").equals(findings.get(0).get("group")))
+        .allMatch(finding -> finding.get("disk_model").asText().equals("process"));
+  }
 }

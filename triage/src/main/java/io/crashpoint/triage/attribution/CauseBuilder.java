@@ -97,7 +97,8 @@ final class CauseBuilder {
       stacks.add(request.createStack("requested by", Cause.StackKind.ACTION));
     }
     return createCause(
-        "crash-window after "
+        Cause.CRASH_WINDOW
+            + " after "
             + action.formatKey()
             + (removesData ? "" : ": " + symptom.formatRule()),
         "A " + crash + " after the " + action.formatKey(),

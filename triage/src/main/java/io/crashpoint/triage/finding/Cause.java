@@ -28,6 +28,9 @@ public record Cause(
   /** Starts the signature of a missing sync. */
   public static final String MISSING_SYNC_PREFIX = "unsynced-";
 
+  /** Starts the signature of a crash window. */
+  public static final String CRASH_WINDOW = "crash-window";
+
   /** What a stack contributes to its cause. */
   public enum StackKind {
     /** A call, claim, message or exception that is part of it. */
