@@ -19,6 +19,7 @@
   #checks tr, .answers tr { display: flex; flex-wrap: wrap; }
   .finding .facts { display: block; }
   .finding .facts dt { margin-top: 6px; }
+  .finding .cause { font-size: 15px; }
   h1 .headline { display: block; }
   header .counts { column-gap: 20px; }
   .finding .answers tr > :nth-child(n) { box-sizing: border-box; width: 50%; }
