@@ -24,7 +24,7 @@ require:
     snapshot-of-joint-configuration: 0.01%
 
 # muted:
-#   - {signature: 'no-progress: *: appends are rejected', reason: The fix is in review, until: 2027-02-01}
+#   - {signature: 'no-progress: * in LogAppender.*', reason: The fix is in review, until: 2027-02-01}
 
 profiles:
   - name: default # Everything that the built-in campaign varies.

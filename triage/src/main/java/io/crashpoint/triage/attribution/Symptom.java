@@ -17,8 +17,18 @@ record Symptom(Violation violation, String failureSite) {
       default ->
           violation.rule().getId()
               + ": "
-              + (failureSite.isEmpty() ? violation.cause() : failureSite);
+              + (failureSite.isEmpty() ? violation.cause() : formatMechanism());
     };
+  }
+
+  /**
+   * The site of a stall is "PROBLEM: MECHANISM", where the problem only says which check came
+   * first.
+   */
+  private String formatMechanism() {
+    return violation.cause().equals("stalled")
+        ? failureSite.replaceFirst("^[^.:]*: ", "")
+        : failureSite;
   }
 
   /** Returns the rule, with the exception and its method if there is one. */

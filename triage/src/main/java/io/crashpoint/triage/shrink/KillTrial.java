@@ -41,21 +41,22 @@ public final class KillTrial implements RunListener {
     this.startEventIndex = startEventIndex;
   }
 
-  /** Returns {@code finding} with that kill if it gives the same violation, and else unchanged. */
-  public static Finding replacePowerLoss(
-      LoadedTarget target, ScenarioFactory factory, Finding finding) {
+  /** Returns {@code shrunk} with that kill if it gives the same violation, and else unchanged. */
+  public static Shrinker.Result replacePowerLoss(
+      LoadedTarget target, ScenarioFactory factory, Shrinker.Result shrunk) {
+    Finding finding = shrunk.finding();
     Schedule schedule = factory.getSchedule(SeedToken.parse(finding.seed()));
     List<Fault> faults = schedule.faults();
     if (!finding.cause().signature().startsWith(Cause.CRASH_WINDOW)
         || faults.isEmpty()
         || faults.get(faults.size() - 1).effect().kind() != FaultKind.POWER_LOSS) {
-      return finding;
+      return shrunk;
     }
     KillTrial trial =
         new KillTrial(finding.violation().node(), finding.cause().stacks().get(0).eventIndex());
     Simulation.runScenario(target, finding.scenario(), trial);
     if (trial.firstCall == null) {
-      return finding;
+      return shrunk;
     }
     Schedule killed =
         schedule
@@ -77,7 +78,7 @@ public final class KillTrial implements RunListener {
         || actual.node() != expected.node()
         || actual.data() != expected.data()
         || actual.voters() != expected.voters()) {
-      return finding;
+      return shrunk;
     }
     return Attributor.findCause(target, scenario, outcome, finding.cause().id())
         .map(
@@ -90,7 +91,8 @@ public final class KillTrial implements RunListener {
                     actual,
                     outcome.traceDigest(),
                     counter.faultCount))
-        .orElse(finding);
+        .map(replaced -> new Shrinker.Result(replaced, outcome.statistics()))
+        .orElse(shrunk);
   }
 
   @Override
