@@ -54,7 +54,7 @@ class ClaimLevelIT {
                 .runCommand("check", file, "--threads", 2, "--target", bundle)
                 .assertStatus(0)
                 .output())
-        .contains("mute of no-progress-1a2b3c4d5e: no finding");
+        .contains("'no-progress-1a2b3c4d5e' matches no finding");
   }
 
   @Test

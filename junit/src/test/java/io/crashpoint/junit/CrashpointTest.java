@@ -37,7 +37,8 @@ class CrashpointTest {
   @Test
   void verifiesACorrectAdapter(Crashpoint crashpoint) {
     assertThat(crashpoint.verifyTarget())
-        .hasSize(11)
+        .filteredOn(result -> result.status() != CheckResult.Status.UNUSED)
+        .hasSize(12)
         .allMatch(result -> result.status() == CheckResult.Status.PASSED);
   }
 

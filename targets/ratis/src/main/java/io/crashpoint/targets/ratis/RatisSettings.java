@@ -55,7 +55,7 @@ final class RatisSettings {
 
   /** Each literal name is a property without {@link #PREFIX}, and with underscores for its dots. */
   static SortedMap<String, List<String>> listChoices() {
-    SortedMap<String, List<String>> choices = new TreeMap<>();
+    SortedMap<String, List<String>> choices = listApplicationChoices();
     choices.put("leaderelection_pre-vote", List.of("true", "true", "false"));
     choices.put("log_append-entries_compose_enabled", MOSTLY_TRUE);
     choices.put("log_appender_buffer_element-limit", List.of("0", "1", "8"));
@@ -77,6 +77,11 @@ final class RatisSettings {
     choices.put("threadpool_client_size", List.of("0", "0", "2"));
     choices.put("threadpool_server_size", List.of("0", "0", "2"));
     choices.put("write_element-limit", List.of("4096", "4096", "4096", "16"));
+    return choices;
+  }
+
+  static SortedMap<String, List<String>> listApplicationChoices() {
+    SortedMap<String, List<String>> choices = new TreeMap<>();
     choices.put(ASYNCHRONOUS_APPLY, MOSTLY_FALSE);
     choices.put(CHANGE_MODE, listChangeModes());
     choices.put(REPORT_DIGEST, List.of("true", "true", "false"));

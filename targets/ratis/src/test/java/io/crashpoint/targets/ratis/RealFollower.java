@@ -50,12 +50,16 @@ final class RealFollower implements NodeObserver {
 
   RealFollower(Path directory, Map<String, String> librarySettings) throws Exception {
     this.directory = Files.createDirectories(directory);
+    TreeMap<String, String> settings = new TreeMap<>(librarySettings);
+    RatisSettings.listApplicationChoices()
+        .forEach((name, values) -> settings.putIfAbsent(name, values.get(0)));
+    settings.put("log_preallocated_size", "4096");
     Map<String, Object> answers =
         Map.of(
             "getNodeId",
             1,
             "getSettings",
-            new NodeSettings(HOUR_MILLIS, HOUR_MILLIS, 1 << 20, 0, new TreeMap<>(librarySettings)),
+            new NodeSettings(HOUR_MILLIS, HOUR_MILLIS, 1 << 20, 0, settings),
             "getInitialConfiguration",
             new Configuration(0b111, 0, 0),
             "getDataDirectory",
