@@ -91,6 +91,7 @@ public final class ReplayJvmPool implements AutoCloseable {
     command.addAll(
         List.of(
             "-XX:TieredStopAtLevel=1",
+            "-XX:C1MaxInlineSize=12",
             "-XX:+UseSerialGC",
             "-XX:InitialRAMPercentage=0",
             "-XX:NewSize=32m",

@@ -54,6 +54,10 @@ final class Reproducer {
   /** A trial is abandoned at twice the events of the run that it edits, plus this many. */
   private static final long EXTRA_EVENT_COUNT = 2_000;
 
+  /** A move takes up to three runs. After this many failures, only some edits try one. */
+  private static final int MAX_FAILED_MOVE_COUNT = 16;
+
+  private static final int MOVE_INTERVAL = 5;
   private static final int MAX_PROBED_POINT_COUNT = 16;
   private static final int MAX_RERUN_POINT_COUNT = 2;
 
@@ -90,6 +94,9 @@ final class Reproducer {
   private long maxEventCount = Long.MAX_VALUE;
   private long expectedTrialWork;
   private long work;
+
+  /** The failed edits since a move of the last fault succeeded. */
+  private int editsSinceMove;
 
   /** Whether a probe has shown the finding; points that no probe confirms then get no run. */
   private boolean shownByProbe;
@@ -172,16 +179,23 @@ final class Reproducer {
     if (isReproduced(trial)) {
       return trial;
     }
-    if (lastFault == null) {
+    if (lastFault == null
+        || (++editsSinceMove > MAX_FAILED_MOVE_COUNT && editsSinceMove % MOVE_INTERVAL != 0)) {
       return null;
     }
     if (run.isPending(lastFault)) {
       // That was already the run without the last fault.
-      return rerunAtPoints(schedule, scenario, run, lastFault, MAX_RERUN_POINT_COUNT);
+      trial = rerunAtPoints(schedule, scenario, run, lastFault, MAX_RERUN_POINT_COUNT);
+    } else {
+      run.releasePoints();
+      trial =
+          moveFault(
+              schedule, faults.subList(0, faults.size() - 1), lastFault, MAX_RERUN_POINT_COUNT);
     }
-    run.releasePoints();
-    return moveFault(
-        schedule, faults.subList(0, faults.size() - 1), lastFault, MAX_RERUN_POINT_COUNT);
+    if (trial != null) {
+      editsSinceMove = 0;
+    }
+    return trial;
   }
 
   /**
@@ -274,8 +288,10 @@ final class Reproducer {
     RunStatistics statistics = outcome.statistics();
     long trialWork =
         Math.max(
-            statistics.getEventCount() * getEventCost(), statistics.getWork() / RUN_WORK_PER_EVENT);
-    work += trialWork + statistics.getLoopCost();
+                statistics.getEventCount() * getEventCost(),
+                statistics.getWork() / RUN_WORK_PER_EVENT)
+            + statistics.getLoopCost();
+    work += trialWork;
     List<Fault> scripted =
         scenario.faults().subList(0, scenario.faults().size() - schedule.faults().size());
     List<StepRelativeFault> faults =
