@@ -24,7 +24,8 @@ Default campaigns, whole-process CPU seconds on a loaded machine:
 | `inherited-joint-configuration-never-left` | 252 | 38 |
 | `learner-flag-stale-after-install`, three seeds | 157, 1,868, 695 | 21, 62, 41 |
 
-A fourth seed had not found the last one after 1,424 runs. The replay of old messages has no measured gain: no mutant was tried that needs it.
+A fourth seed had not found the last one after 1,424 runs. The replay of old messages shows no clear gain. Four mutants that involve a late message, with two seeds and 45 s each, were found in 7 of 8 trials with
+`replay_percent: 100`, and in 6 with 0.
 
 Four legal variants do the same work late. Built together, they passed 10,000 default runs.
 
