@@ -28,8 +28,8 @@ final class DirectoryStore implements SnapshotStore {
   private @Nullable SnapshotInfo newestSnapshot;
 
   @Override
-  public void init(RaftStorage storage) {
-    root = storage.getStorageDir().getStateMachineDir().toPath();
+  public void init(RaftStorage storage) throws IOException {
+    root = Files.createDirectories(storage.getStorageDir().getStateMachineDir().toPath());
   }
 
   @Override
