@@ -45,5 +45,5 @@ campaign inconclusive, so it now defers only those whose symptom it has itself r
 ## `fixed`
 
 A finding file that ended before its faults passed. Counts of steps and faults in its header would have refused edited files
-too, so it has an end marker. Older files have none; on their own build they are `not-reproduced`. A rerun also tries 100
+too, so it has an end marker. Older files have none; their seed tells how many faults they had. A rerun also tries 100
 variants, because a timer edit alone makes many scenarios pass.

@@ -205,6 +205,24 @@ class BaselineIT {
         .contains("failures=\"1\"");
   }
 
+  @Test
+  void findingOfRelease020IsFixedOnlyIfItsFileIsWhole() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    String text =
+        Files.readString(Launcher.ROOT.resolve("cli/src/test/resources/finding-0.2.0.yaml"));
+    Path config = launcher.writeFile("gate.yaml", IDLE + "saved_findings: old.yaml");
+
+    launcher.writeFile("old.yaml", text);
+    launcher.runCommand("check", config, "--output", "whole").assertStatus(0);
+    launcher.writeFile("old.yaml", text.substring(0, text.indexOf("addressed_faults:")));
+    launcher.runCommand("check", config, "--output", "cut").assertStatus(3);
+
+    assertThat(readStatuses(launcher, "whole", "earlier_findings").values())
+        .containsExactly("fixed");
+    assertThat(readStatuses(launcher, "cut", "earlier_findings").values())
+        .containsExactly("not-reproduced");
+  }
+
   private static Map<String, String> readStatuses(
       Launcher launcher, String outputDirectory, String field) throws IOException {
     return launcher

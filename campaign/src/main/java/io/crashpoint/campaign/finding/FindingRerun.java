@@ -10,6 +10,8 @@ import io.crashpoint.report.FindingStatus;
 import io.crashpoint.report.Formats;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.seed.SeedToken;
+import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.node.ExceptionText;
 import io.crashpoint.triage.attribution.Attributor;
@@ -19,6 +21,7 @@ import io.crashpoint.triage.finding.FindingId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 
 /**
@@ -151,6 +154,10 @@ public final class FindingRerun {
     if (scripted.verdict() != Verdict.PASS) {
       return earlier.withStatus(FindingStatus.NOT_REPRODUCED, scripted.message());
     }
+    if (isTruncated()) {
+      return earlier.withStatus(
+          FindingStatus.NOT_REPRODUCED, "its file lacks faults or steps that its seed has");
+    }
     if (build.id().equals(header.get("build"))) {
       return earlier.withStatus(
           FindingStatus.NOT_REPRODUCED,
@@ -172,6 +179,17 @@ public final class FindingRerun {
         ? groups.containsKey(file.id())
         : groups.values().stream()
             .anyMatch(group -> group.violation().rule().getId().equals(header.get("rule")));
+  }
+
+  /** The file of an earlier release has no end marker, but its last step settles. */
+  private boolean isTruncated() {
+    String seed = header.get("seed");
+    List<Step> steps = Objects.requireNonNull(recorded.getConfig().profiles().get(0).steps());
+    return seed != null
+        && !header.containsKey("signature")
+        && (steps.isEmpty()
+            || !(steps.get(steps.size() - 1) instanceof Step.Settle)
+            || SeedToken.countFaults(seed) > recorded.getSchedule().faults().size());
   }
 
   private RunOutcome runSchedule(Schedule schedule) {

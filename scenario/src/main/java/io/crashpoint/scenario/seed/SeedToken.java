@@ -139,6 +139,18 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
     throw createDamageError(text);
   }
 
+  /**
+   * Returns the number of faults in {@code text}, also for version 2, which has the same fields; or
+   * 0 if it cannot be read.
+   */
+  public static int countFaults(String text) {
+    try {
+      return parse(text.replaceFirst("^s2", PREFIX)).schedule().faults().size();
+    } catch (ConfigException exception) {
+      return 0;
+    }
+  }
+
   private static ConfigException createDamageError(String text) {
     return new ConfigException(
         "seed '" + text + "' is damaged or cut short; copy it whole, with its letter case");
