@@ -38,7 +38,8 @@ def print_pairs(pairs: list[dict]) -> None:
 def is_located(campaign: dict) -> bool:
     finding = max(campaign["findings"], key=lambda candidate: candidate["run_count"])
     locations = finding["suspected_locations"][:3]
-    return any(f"{location['class'].split('.')[-1].split('$')[0]}.{location['method']}" in campaign["methods"] for location in locations)
+    methods = [f"{location['class'].split('.')[-1].split('$')[0]}.{location['method']}" for location in locations]
+    return not set(methods).isdisjoint(campaign["methods"])
 
 
 def print_singles(label: str, singles: list[tuple[str, dict]]) -> None:
@@ -46,8 +47,10 @@ def print_singles(label: str, singles: list[tuple[str, dict]]) -> None:
     findings = [finding for _, campaign in found for finding in campaign["findings"]]
     group_count = sum(len(collect_values(campaign, "group")) for _, campaign in found)
     print(f"{label} mutants: {len(found)} of {len(singles)} are found, as {len(findings)} findings in {group_count} groups")
-    print(f"  a patched method is among the first three locations of the most frequent finding: {sum(is_located(one) for _, one in found)}")
-    print(f"  findings with at most 15 steps and 4 faults: {sum(one['step_count'] <= 15 and one['crash_count'] <= 4 for one in findings)}")
+    located_count = sum(is_located(campaign) for _, campaign in found)
+    small_count = sum(finding["step_count"] <= 15 and finding["crash_count"] <= 4 for finding in findings)
+    print(f"  a patched method is among the first three locations of the most frequent finding: {located_count}")
+    print(f"  findings with at most 15 steps and 4 faults: {small_count}")
 
 
 def print_report(pairs: list[dict]) -> None:

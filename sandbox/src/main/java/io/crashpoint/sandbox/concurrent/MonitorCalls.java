@@ -2,7 +2,7 @@ package io.crashpoint.sandbox.concurrent;
 
 import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.runtime.Sandbox;
-import io.crashpoint.sandbox.runtime.SandboxGaps;
+import io.crashpoint.sandbox.runtime.UnsupportedCalls;
 import io.crashpoint.sandbox.threads.SharedLocks;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
 import java.util.Objects;
@@ -96,7 +96,7 @@ public final class MonitorCalls {
    */
   public static boolean shouldSkipHandler(Throwable exception) {
     ThreadScheduler scheduler = ThreadScheduler.findCurrent();
-    SandboxGaps.checkCaught(exception);
+    UnsupportedCalls.checkCaught(exception);
     if (scheduler != null && exception instanceof OutOfMemoryError) {
       scheduler.getHost().reportUncaughtException("", exception);
     }

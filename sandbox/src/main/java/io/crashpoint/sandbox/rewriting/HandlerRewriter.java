@@ -1,6 +1,6 @@
 package io.crashpoint.sandbox.rewriting;
 
-import io.crashpoint.sandbox.runtime.SandboxGaps;
+import io.crashpoint.sandbox.runtime.UnsupportedCalls;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,7 +12,7 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
 
-/** Shows {@link SandboxGaps} each exception that a target without threads catches. */
+/** Shows {@link UnsupportedCalls} each exception that a target without threads catches. */
 final class HandlerRewriter extends ClassVisitor {
   HandlerRewriter(ClassVisitor next) {
     super(Opcodes.ASM9, next);
@@ -36,7 +36,7 @@ final class HandlerRewriter extends ClassVisitor {
           MethodNode code = new MethodNode(Opcodes.ASM9);
           code.visitInsn(Opcodes.DUP);
           CallRewriter.emitRuntimeCall(
-              code, SandboxGaps.class, "checkCaught", "(Ljava/lang/Throwable;)V");
+              code, UnsupportedCalls.class, "checkCaught", "(Ljava/lang/Throwable;)V");
           instructions.insertBefore(start, code.instructions);
         }
         accept(next);

@@ -1,7 +1,7 @@
 package io.crashpoint.simulator.node;
 
 import io.crashpoint.sandbox.LoadedTarget;
-import io.crashpoint.sandbox.runtime.SandboxGaps;
+import io.crashpoint.sandbox.runtime.UnsupportedCalls;
 import io.crashpoint.sandbox.threads.BlockedThread;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.InvalidSettingException;
@@ -78,9 +78,9 @@ final class FailureClassifier {
   /**
    * Records an escape if {@code exception} or one of its causes comes from a gap in the sandbox.
    */
-  static void recordSandboxGap(Throwable exception, RunContext context) {
+  static void recordUnsupportedCall(Throwable exception, RunContext context) {
     for (Throwable cause : listCauses(exception)) {
-      String escape = SandboxGaps.findEscape(cause, context.target().getClassLoader());
+      String escape = UnsupportedCalls.findEscape(cause, context.target().getClassLoader());
       if (escape != null) {
         context.sandbox().recordEscape(escape);
       }

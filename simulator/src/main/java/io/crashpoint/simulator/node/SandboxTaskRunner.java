@@ -89,7 +89,7 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
     if (FailureClassifier.isRunError(exception)) {
       handleTaskException(exception);
     } else {
-      FailureClassifier.recordSandboxGap(exception, context);
+      FailureClassifier.recordUnsupportedCall(exception, context);
       exceptions.addUncaught(exception);
       incarnation.writeLog("Exception in thread \"" + threadName + "\" ");
       exception.printStackTrace(ConsoleStream.getStream());
@@ -133,7 +133,7 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
   }
 
   void reportException(Event.FailureKind kind, Throwable exception) {
-    FailureClassifier.recordSandboxGap(exception, context);
+    FailureClassifier.recordUnsupportedCall(exception, context);
     if (FailureClassifier.isRunError(exception)) {
       // It is thrown after the task, so that the library can neither catch nor wrap it.
       runError = Objects.requireNonNullElse(runError, exception);
