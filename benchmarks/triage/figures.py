@@ -24,7 +24,7 @@ def collect_own_groups(pair: dict, own: str, other: str) -> set[str]:
 
 
 def print_pairs(pairs: list[dict]) -> None:
-    print_share("With a legal edit, the exit status is 4", [(describe_pair(pair), pair["edited"]["status"] == 4) for pair in pairs])
+    print_share("With a legal edit, the status is 4", [(describe_pair(pair), pair["edited"]["status"] == 4) for pair in pairs])
     print_share("With the second mutant, it is 1", [(describe_pair(pair), pair["both"]["status"] == 1) for pair in pairs])
     separated = []
     for pair in pairs:
