@@ -58,6 +58,7 @@ install, because JGroups retransmitted the missed entries. B is now isolated for
 | Symptom | Cause | Fix |
 |---|---|---|
 | One jgroups-raft finding did not replay while it was shrunk | By reading: the shrinker moved an `ENOSPC` to an overwrite, where an addressed fault is not injected | A policy injects only what a replay would. The same campaign then had no error |
+| Run 2,045 of a Ratis campaign was inconclusive: its guided fault was never reached | The majority check looked for a voter change in later steps, which the guided run had replaced. Appending one made the run reach its fault | It looks only at started steps |
 | A Kafka campaign of 100 runs had made 8 after 520 CPU seconds | A hang (K7) records no events, so the ranking repeated it for free | Each loop budget costs 30,000 events. The same command then took 267 s, on a build with other changes too |
 
 ## The patched jgroups-raft

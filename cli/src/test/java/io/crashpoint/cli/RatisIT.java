@@ -7,6 +7,7 @@ import io.crashpoint.disk.Loss;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.probe.ConfirmationRun;
 import io.crashpoint.explorer.probe.UnconfirmedViolation;
+import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
@@ -101,6 +102,20 @@ class RatisIT {
                 """));
     assertThat(Simulation.runScenario(BUILD.target(), scenario, RunListener.NONE).failureSite())
         .startsWith("InvalidProtocolBufferException in ");
+  }
+
+  @Test
+  void checksAMajorityAlthoughAVoterChangeFollows() {
+    Scenario scenario =
+        BUILD.createScenario(
+            ConfigReader.parse(
+                "majority.yaml",
+                """
+                steps: [{elect: A}, {write: 1}, {isolate: C}, {settle_majority: C}, {heal: all},
+                  {change_voters: [A, B, C, D]}]
+                """));
+    RunOutcome outcome = Simulation.runScenario(BUILD.target(), scenario, RunListener.NONE);
+    assertThat(outcome.verdict()).as(outcome.message()).isEqualTo(Verdict.PASS);
   }
 
   private static List<String> listCauseSummaries(Scenario scenario) {

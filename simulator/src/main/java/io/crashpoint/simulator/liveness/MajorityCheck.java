@@ -32,9 +32,11 @@ public final class MajorityCheck {
     validator = recorder.getValidator();
     liveness = new LivenessCheck(context, cluster, clients, recorder);
     faults = new FaultMonitor(context, cluster);
+    // A guided run replaces the later steps, so they must not affect this one.
     configurationsKnown =
         context.getClaimLevel() == ClaimLevel.LOG
-            || context.scenario().steps().stream().noneMatch(Step.ChangeVoters.class::isInstance);
+            || context.startedSteps().getSteps().stream()
+                .noneMatch(Step.ChangeVoters.class::isInstance);
   }
 
   /** Returns why no progress could be required without {@code failedNodes}, or null. */
