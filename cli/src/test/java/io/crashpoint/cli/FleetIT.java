@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crashpoint.ledger.Ledger;
+import io.crashpoint.ledger.database.Database;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -40,7 +41,6 @@ final class FleetIT {
     List<FaultProxy> firstRoute = fleet.createProxies();
     List<FaultProxy> secondRoute = fleet.createProxies();
     Process first = fleet.startWorker("first", firstRoute);
-    Process second = fleet.startWorker("second", secondRoute);
     Process check = fleet.startCampaign(300);
     fleet.waitForProgress();
 
@@ -53,15 +53,17 @@ final class FleetIT {
           .endsWith("------");
     }
 
-    // Lose acknowledgements, then kill the worker, so that it resends from its spool.
-    firstRoute.forEach(proxy -> proxy.setMode(FaultProxy.Mode.DROP_RESPONSES));
+    // Lose acknowledgements, then kill the worker, so that it resends from its spool. It is
+    // alone, because the results of another worker could keep it busy with merges until the end.
     TestFleet.waitUntil(
-        "responses are dropped",
-        () -> firstRoute.stream().mapToInt(FaultProxy::getDroppedCount).sum() >= 3);
+        "an acknowledgement is lost", () -> dropAcknowledgement("first", firstRoute));
     first.destroyForcibly().waitFor();
     firstRoute.forEach(proxy -> proxy.setMode(FaultProxy.Mode.THROTTLE));
     fleet.startWorker("first", firstRoute);
 
+    Process second = fleet.startWorker("second", secondRoute);
+    TestFleet.waitUntil(
+        "the second worker has a result", () -> Files.exists(directory.resolve("second.ndjson")));
     List<ProcessHandle> stale = TestFleet.listTree(second.toHandle());
     TestFleet.sendSignal("STOP", stale);
     fleet.waitForProgress();
@@ -92,6 +94,36 @@ final class FleetIT {
         .isPositive();
   }
 
+  /**
+   * Drops responses, and returns whether the worker's spool now holds a result that the ledger has
+   * stored. If they only answered heartbeats or merges, it forwards responses again.
+   */
+  private boolean dropAcknowledgement(String workerName, List<FaultProxy> route) throws Exception {
+    int expectedCount = route.stream().mapToInt(FaultProxy::getDroppedCount).sum() + 3;
+    route.forEach(proxy -> proxy.setMode(FaultProxy.Mode.DROP_RESPONSES));
+    TestFleet.waitUntil(
+        "responses are dropped",
+        () -> route.stream().mapToInt(FaultProxy::getDroppedCount).sum() >= expectedCount);
+    List<String> storedNames = queryLedger("SELECT campaign_id || '-' || id FROM finished_task");
+    try (Stream<Path> files = Files.walk(directory.resolve(workerName + "/0/spool"))) {
+      if (files.anyMatch(file -> storedNames.contains(file.getFileName().toString()))) {
+        return true;
+      }
+    }
+    route.forEach(proxy -> proxy.setMode(FaultProxy.Mode.THROTTLE));
+    // A worker repeats a failed request within this time.
+    Thread.sleep(500);
+    return false;
+  }
+
+  private List<String> queryLedger(String sql) {
+    try (Database database =
+        Database.openUrl(Ledger.createSqliteUrl(directory.resolve("fleet/config/coordinator")))) {
+      return database.runTransaction(
+          transaction -> transaction.queryRows(sql, row -> row.getString(1)));
+    }
+  }
+
   @Test
   void workerSendsItsResultsAndReleasesItsLeasesOnSigterm() throws Exception {
     fleet.startFleet("sqlite", 1, 0);
@@ -111,17 +143,7 @@ final class FleetIT {
     try (Stream<Path> files = Files.walk(directory.resolve("stopped/0/spool"))) {
       assertThat(files.filter(Files::isRegularFile)).isEmpty();
     }
-    try (Ledger ledger =
-        Ledger.openUrl(Ledger.createSqliteUrl(directory.resolve("fleet/config/coordinator")))) {
-      List<Long> leasedTaskIds =
-          ledger
-              .database()
-              .runTransaction(
-                  transaction ->
-                      transaction.queryRows(
-                          "SELECT id FROM open_task WHERE worker_id <> ''", row -> row.getLong(1)));
-      assertThat(leasedTaskIds).isEmpty();
-    }
+    assertThat(queryLedger("SELECT id FROM open_task WHERE worker_id <> ''")).isEmpty();
     fleet.startWorker("successor", route);
     JsonNode audit = fleet.finishAndAuditCampaign(check, "stopped", "successor");
     assertThat(audit.get("acknowledged_task_count").asLong())
