@@ -77,6 +77,8 @@ None pointed to the adapter. The original five remain unexplained.
 
 ## Left open
 
+- No probe violation that the cluster does not show occurred in 6,709 runs on Ratis 3.3.1, so that case was not diagnosed.
+- The sweep on Ratis was not timed to its end.
 - A start that fails in the adapter's own code can be named after an unrelated exception that Ratis caught earlier.
 - The adapter of SOFAJRaft starts no release before 1.3.9, and that of Ratis has no gRPC appender. Four of twelve bugs in a blind
   list needed one of these.
