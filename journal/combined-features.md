@@ -81,3 +81,13 @@ otherwise cheap. So a large run drops the other factors instead, and only a fact
 
 To check it, I ranked 550,000 seeds of the nightly profiles by nine products of sizes and counts, and ran the top three of each, in three
 batches, with probes. All passed, the last batch in a heap of 1,000 MiB. The slowest took 10 s: a cycle of 256 repetitions in a cold JVM.
+
+## Whole processes
+
+The goal was half of release 0.2.0's search time on its 30 slowest catalogue mutants, which the harness above had ranked with other seeds.
+With three seeds, commit 2f238ee9 took 9.2 s against 14.1, or 0.65. I had expected more from twice the detections a second. But a cold JVM
+paid 6 s for its first 20 runs and 15 s for 200, so half the runs saved about a third of the time. Once the first JVM had no optimizing
+compiler, three new seeds gave 6.6 s against 12.7, or 0.52. On the recovery set, the ratio to `random` was 0.52 before that change and 0.33 after it.
+
+The gain does not reach the two rarest races of an install. `install-not-rechecked-after-last-chunk` and `snapshot-published-during-install`
+were found in 4 of 6 trials of 200 s, and by 0.2.0 in 3 of 4.

@@ -55,7 +55,7 @@ baseline and 7 without. Of the 7 that both found, the baseline was sooner on 3. 
 
 ## The mutants from reports
 
-Scored once, at commit 50c580a; [the results](../benchmarks/RESULTS.md#detection) have the command and the means. Each cell has the trials with a finding, and the CPU seconds
+Scored once, at commit 50c580a; `benchmarks/RESULTS.md` of release 0.2.0 has the command and the means. Each cell has the trials with a finding, and the CPU seconds
 without and with JVM start and confirmation. Most take under 15 s with either strategy, in a JVM that is still compiling.
 
 | Mutant | Default | `random` | Default of 0.1.0 |
