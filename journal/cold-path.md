@@ -69,3 +69,16 @@ A restart must lose no violation: it needs a resume log with every merged task, 
 
 Findings share a child JVM, each in a new class loader. A fleet's worker could confirm in its own JVM, but a fleet of one worker would
 still need the child, and a second mechanism would save only about a second for each finding.
+
+## Result, and what remains
+
+On the catalogue with new seeds, the command takes 0.61 of the release's time, against a goal of 0.4. A sample of nine mutants had
+suggested 0.48; it left out the mutants with the slowest search and triage.
+
+- The easiest mutants take 5.2 to 6 s: about 0.7 to start, 1.4 to search, 1.4 for triage, 1 to confirm, and the rest to compile and report.
+- In about a fifth of the trials, triage takes over 5 s, and it runs without C2. Three mutants need 15 to 40 s of search and gain nothing.
+- Scenarios have 6.1 steps against the release's 4.6. On equal examples the new shrinker was no worse than the old (4.8 against 5.1),
+  so we suspect the new search's runs, which combine more features. That is not verified.
+
+Not tried: one instrumented copy of the library for both search and locations, and passing the rewritten classes of the build
+under test to the confirming JVM.
