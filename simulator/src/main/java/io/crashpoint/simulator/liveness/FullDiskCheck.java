@@ -21,9 +21,12 @@ public final class FullDiskCheck {
   private static final String PROBLEM =
       "a recovery failed on a full disk before it deleted obsolete files";
 
-  /** The disk at a failed write; {@code freeBytes} is negative if a crash undid deletions. */
+  /**
+   * The disk at a recovery's first failed write; {@code freeBytes} is negative if a crash undid
+   * deletions.
+   */
   private record FailedRecovery(
-      int incarnationNumber, long freeBytes, Map<String, Long> sizesByPath) {}
+      int incarnationNumber, long freeBytes, long requiredBytes, Map<String, Long> sizesByPath) {}
 
   private final RunContext context;
   private final Cluster cluster;
@@ -44,6 +47,9 @@ public final class FullDiskCheck {
   }
 
   private void observeEvent(int nodeId, Event event) {
+    if (event instanceof Event.Crashed crashed && crashed.powerLoss()) {
+      failures.remove(nodeId); // The next recovery sees other files.
+    }
     ClusterNode node = cluster.getNode(nodeId);
     Incarnation incarnation = node.findIncarnation();
     if (incarnation == null || node.wasDiskReplaced()) {
@@ -59,9 +65,15 @@ public final class FullDiskCheck {
       if (call.failed()
           && call.length() > freeBytes
           && node.getRunningTarget().freesSpaceBeforeWriting(call.path())) {
-        failures.put(
+        failures.merge(
             nodeId,
-            new FailedRecovery(node.getIncarnationNumber(), freeBytes, listSizes(incarnation)));
+            new FailedRecovery(
+                node.getIncarnationNumber(),
+                freeBytes,
+                writtenBytes[nodeId],
+                listSizes(incarnation)),
+            (earlier, later) ->
+                earlier.incarnationNumber() == later.incarnationNumber() ? earlier : later);
       }
     } else if (event instanceof Event.Recovered) {
       FailedRecovery failure = failures.remove(nodeId);
@@ -74,10 +86,10 @@ public final class FullDiskCheck {
   private void checkRecovery(ClusterNode node, Incarnation incarnation, FailedRecovery failure) {
     failure.sizesByPath().keySet().removeAll(listSizes(incarnation).keySet());
     long obsoleteBytes = failure.sizesByPath().values().stream().mapToLong(Long::longValue).sum();
-    long requiredBytes = writtenBytes[node.getId()];
+    long requiredBytes = Math.max(failure.requiredBytes(), writtenBytes[node.getId()]);
     if (failure.freeBytes() + obsoleteBytes >= requiredBytes
         && obsoleteBytes > requiredBytes
-        && requiredBytes > 0) {
+        && writtenBytes[node.getId()] > 0) {
       FailureCause cause =
           new FailureCause(
               PROBLEM + " of " + obsoleteBytes + " bytes; it had to write only " + requiredBytes,
