@@ -6,6 +6,7 @@ import io.crashpoint.task.StoredTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -31,8 +32,8 @@ final class RunsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (FleetHost host =
-        new FleetHost(coordinators.createClient(), CONTACT_TIMEOUT, System.err::println)) {
+    Consumer<String> log = System.err::println;
+    try (FleetHost host = new FleetHost(coordinators.createClient(), CONTACT_TIMEOUT, log)) {
       StoredTask task = host.readTask(campaignId, taskId);
       try (FleetTaskRunner runner = new FleetTaskRunner(task.specification(), host)) {
         runner.repeatTask(task).forEach(specification.commandLine().getOut()::println);
