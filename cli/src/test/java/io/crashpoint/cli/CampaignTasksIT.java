@@ -132,7 +132,7 @@ class CampaignTasksIT {
     host.outcomeMapper =
         outcome ->
             List.of(
-                outcome.task().id() == Task.FIRST_SERIES_ID
+                outcome.task().id() == Task.FIRST_SERIES_ID + 1
                     ? new TaskOutcome.Failed(outcome.task(), "out of memory", "s3seed")
                     : outcome);
 
@@ -140,7 +140,8 @@ class CampaignTasksIT {
         runCampaign(host, ConfigReader.parse("test", SHORT_RUNS).withOpenEnd());
 
     assertThat(result.verdict()).isEqualTo(Verdict.ERROR);
-    assertThat(result.terminalReport()).contains("out of memory", "replay s3seed");
+    assertThat(result.terminalReport())
+        .contains("error in run 10000:", "out of memory", "replay s3seed");
   }
 
   @Test

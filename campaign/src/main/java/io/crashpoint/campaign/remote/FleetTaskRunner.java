@@ -89,7 +89,7 @@ public final class FleetTaskRunner implements TaskRunner {
       throws IOException, InterruptedException {
     // The worker ends a run that outlasts the time limit, together with its JVM.
     CampaignTaskExecutor.Execution execution =
-        executor.executeTask(decodeTask(task), context, () -> false);
+        executor.executeTask(decodeTask(codec, task), context, () -> false);
     byte[] output = codec.encodeValue(execution.output());
     if (!(execution.output() instanceof TaskOutput.Searched searched)) {
       return new TaskResult(output, new byte[0], 0, false);
@@ -108,7 +108,7 @@ public final class FleetTaskRunner implements TaskRunner {
    * @throws IllegalStateException if its digest differs from the stored one
    */
   public List<String> repeatTask(StoredTask stored) throws IOException {
-    if (!(decodeTask(stored.task()) instanceof CampaignTask.Search search)
+    if (!(decodeTask(codec, stored.task()) instanceof CampaignTask.Search search)
         || !search.isMainSearch()) {
       throw new IllegalArgumentException(
           "task " + stored.task().id() + " is no task of the campaign's own search");
@@ -145,10 +145,7 @@ public final class FleetTaskRunner implements TaskRunner {
     List<NumberedTask> tasks = new ArrayList<>();
     for (TaskOutcome outcome : input.outcomes()) {
       NumberedTask task =
-          new NumberedTask(
-              outcome.task().id(),
-              mergeCodec.decodeValue(outcome.task().input(), CampaignTask.class),
-              null);
+          new NumberedTask(outcome.task().id(), decodeTask(mergeCodec, outcome.task()), null);
       if (outcome instanceof TaskOutcome.Completed completed) {
         tasks.addAll(
             state.addOutput(
@@ -169,7 +166,7 @@ public final class FleetTaskRunner implements TaskRunner {
         codec, inputs, state, tasks, state.isDone(inputs) ? createOutcome(state, input) : null);
   }
 
-  private CampaignTask decodeTask(Task task) throws IOException {
+  private static CampaignTask decodeTask(TaskCodec codec, Task task) throws IOException {
     CampaignTask decoded = codec.decodeValue(task.input(), CampaignTask.class);
     return task.id() >= Task.FIRST_SERIES_ID && decoded instanceof CampaignTask.Search search
         ? new CampaignTask.Search(
