@@ -42,7 +42,8 @@ final class VoterChangeRouter {
               context.nodeId(),
               "another membership change is in progress"));
     } else if (Quorum.canLead(voters, context.nodeId())) {
-      if (voters.getSize() == 1 && !voters.equals(replica.log().getConfiguration().voters())) {
+      if (Quorum.isOnlyVoter(voters, context.nodeId())
+          && !voters.equals(replica.log().getConfiguration().voters())) {
         // A removed node may still echo a lost disk's stamp, and nobody can confirm an only voter.
         replica.hardState().supersedeLostDisks();
       }
