@@ -77,7 +77,7 @@ class SizePlannerTest {
 
     assertThat(listScenarios(LARGE, unlimited))
         .filteredOn(run -> run.settings().getLong(Setting.SNAPSHOT_BYTES) > 1L << 31)
-        .hasSizeBetween(5, 30)
+        .hasSizeBetween(10, 60)
         .anyMatch(run -> run.settings().getLong(Setting.SNAPSHOT_BYTES) > 1L << 32)
         .allMatch(run -> run.steps().stream().filter(Step.Snapshot.class::isInstance).count() == 1);
   }
