@@ -47,3 +47,9 @@ Rollback detection moved to the workers, which echo the campaign's revision. A c
 - Cancelling all downloads from a coordinator when a heartbeat to it times out was built and removed: on a saturated link no download would ever end.
 
 The old load test's stop after 578 s was not diagnosed. Both suspects, a full disk and the reads of whole rounds, went with the stored runs.
+
+## The end of a campaign with many findings
+
+A three-minute Ratis campaign on 200 one-core workers had its verdict 161 s after the limit. Two tasks that never ended used all of the 75 s.
+The last merge, which makes the report of 186 findings, took 84 s: 56 s of CPU, and 28 s of waiting, probably for its uploads, one after the other.
+Four now run at once; the gain was not measured. The CPU time remains, and would have to move into the tasks that confirm each finding.

@@ -42,9 +42,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 
@@ -58,6 +63,8 @@ public final class FleetTaskRunner implements TaskRunner {
       return new FleetTaskRunner(specification, artifacts);
     }
   }
+
+  private static final int UPLOAD_THREAD_COUNT = 4;
 
   private final ArtifactStore artifacts;
   private final TaskCodec codec;
@@ -140,7 +147,7 @@ public final class FleetTaskRunner implements TaskRunner {
   }
 
   @Override
-  public MergeResult mergeOutcomes(MergeInput input) throws IOException {
+  public MergeResult mergeOutcomes(MergeInput input) throws IOException, InterruptedException {
     CampaignState state = codec.decodeValue(input.state(), CampaignState.class);
     List<NumberedTask> tasks = new ArrayList<>();
     for (TaskOutcome outcome : input.outcomes()) {
@@ -174,7 +181,8 @@ public final class FleetTaskRunner implements TaskRunner {
         : decoded;
   }
 
-  private CampaignOutcome createOutcome(CampaignState state, MergeInput input) throws IOException {
+  private CampaignOutcome createOutcome(CampaignState state, MergeInput input)
+      throws IOException, InterruptedException {
     Usage usage =
         new Usage(
             input.elapsedMillis() / 1e3,
@@ -188,9 +196,7 @@ public final class FleetTaskRunner implements TaskRunner {
         TerminalReport.formatCampaign(
             report, inputs.findingsDirectory().resolveSibling(OutputDirectory.HTML)));
     files.put(FleetCampaign.FINDINGS_PATH, inputs.findingsDirectory().toString());
-    for (Map.Entry<String, String> file : files.entrySet()) {
-      file.setValue(artifacts.writeArtifact(file.getValue().getBytes(StandardCharsets.UTF_8)));
-    }
+    replaceWithHashes(files);
     if (!report.findings().isEmpty()) {
       SavedBuilds.listJars(build.bundle())
           .forEach((path, jar) -> files.put(path, CampaignSpecification.getHash(jar)));
@@ -203,6 +209,31 @@ public final class FleetTaskRunner implements TaskRunner {
             .map(check -> check.name() + ": " + check.detail())
             .toList(),
         files);
+  }
+
+  /**
+   * Stores each text of {@code files} as an artifact. Each waits for a commit, so several are sent
+   * at once.
+   */
+  private void replaceWithHashes(Map<String, String> files)
+      throws IOException, InterruptedException {
+    ExecutorService pool = Executors.newFixedThreadPool(UPLOAD_THREAD_COUNT);
+    try {
+      Map<String, Future<String>> hashes = new HashMap<>();
+      files.forEach(
+          (path, text) ->
+              hashes.put(
+                  path,
+                  pool.submit(
+                      () -> artifacts.writeArtifact(text.getBytes(StandardCharsets.UTF_8)))));
+      for (Map.Entry<String, Future<String>> hash : hashes.entrySet()) {
+        files.put(hash.getKey(), hash.getValue().get());
+      }
+    } catch (ExecutionException exception) {
+      throw new IOException("cannot store an output file: " + exception.getCause(), exception);
+    } finally {
+      pool.shutdownNow();
+    }
   }
 
   /** Returns a gzip member, or nothing for no lines. A sequence of members is one gzip file. */
