@@ -47,6 +47,22 @@ So detection is no slower. That is with the newest snapshot; detection with fixe
 - Follow-ups of a fixed scenario beside generated profiles. Fresh tasks used up the run count first: 21 runs instead of 200.
 - The first attempt at 1,000 workers never started, because a readiness loop in the test's own script did not end. It cost 87 core-hours.
 
+## The nights
+
+Ten minutes on 1,000 workers, with the faults of `benchmarks/RESULTS.md`.
+
+| Commit | Runs | Busy | 200,000 full-size | Merge checks | Verdict |
+|---|---|---|---|---|---|
+| d3097eb2 | 21,056,551 | 96.5% | 80 s | 34 to 41 s | 8 stalls in 3 findings; see [rare stalls](rare-stalls.md) |
+| a8efb70f | 21,190,997 | 97.5% | 83 s | 41 to 47 s | Pass |
+
+1.8 million runs had passed before the first night, so only the full scale showed those stalls. A six-hour night has 40 times as many
+runs again, and has not been run.
+
+With `--runs 200000` and a power loss of the whole store, the first trial had merged 61,800 runs when its script stopped it after 150 s.
+Its worker logs were not kept. The second, with the same faults and a longer timeout, ended after 125 s. The likely cost is that merges
+wait in order for expired leases, and then for cold JVMs.
+
 ## Open
 
 - With a run count, workers wait while the store is down; only a series continues.

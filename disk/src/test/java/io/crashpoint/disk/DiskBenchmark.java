@@ -20,7 +20,7 @@ import java.util.Locale;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
-/** Prints the time of the disk's frequent operations. docs/disk-models.md has the command. */
+/** Prints the time of the disk's frequent operations. */
 final class DiskBenchmark {
   private static final int SNAPSHOT_SIZE = 20_000_000;
   private static final int CHUNK_SIZE = 64 * 1024;

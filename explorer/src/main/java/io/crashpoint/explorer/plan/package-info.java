@@ -1,4 +1,4 @@
-/** Plans a campaign in deterministic rounds, and tallies their results. */
+/** Divides a search into tasks, plans the runs of each, and merges their summaries. */
 @NullMarked
 package io.crashpoint.explorer.plan;
 
