@@ -36,6 +36,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A campaign's tasks, as a fleet would execute them. */
 class CampaignTasksIT {
@@ -125,15 +127,17 @@ class CampaignTasksIT {
     assertThat(result.terminalReport()).contains("only 32 of 40 runs");
   }
 
-  @Test
-  void aTaskWithoutAResultIsAnErrorWithItsSeed() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"10003 s3seed, 10003, s3seed", "'', 10000, ''"})
+  void aTaskWithoutAResultIsAnErrorWithItsSeed(String step, long runId, String seed)
+      throws Exception {
     ShuffledHost host = createHost();
     host.maxSearchTaskCount = 2;
     host.outcomeMapper =
         outcome ->
             List.of(
                 outcome.task().id() == Task.FIRST_SERIES_ID + 1
-                    ? new TaskOutcome.Failed(outcome.task(), "out of memory", "s3seed")
+                    ? new TaskOutcome.Failed(outcome.task(), "out of memory", step)
                     : outcome);
 
     FleetCampaign.Result result =
@@ -141,7 +145,7 @@ class CampaignTasksIT {
 
     assertThat(result.verdict()).isEqualTo(Verdict.ERROR);
     assertThat(result.terminalReport())
-        .contains("error in run 10000:", "out of memory", "replay s3seed");
+        .contains("error in run " + runId + ":", "out of memory", "replay " + seed);
   }
 
   @Test

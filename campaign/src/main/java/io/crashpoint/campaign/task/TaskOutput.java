@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.crashpoint.campaign.finding.FindingRerun;
 import io.crashpoint.campaign.finding.ShrunkFinding;
 import io.crashpoint.explorer.plan.SearchSummary;
+import io.crashpoint.explorer.plan.SearchTask;
 import io.crashpoint.report.Check;
 import java.util.List;
 
@@ -28,6 +29,12 @@ public sealed interface TaskOutput {
   /** The output of the canary's search. */
   record Checked(Check check) implements TaskOutput {}
 
-  /** Any task without a result; {@code seed} is that of the run in progress, or empty. */
-  record Failed(String message, String seed) implements TaskOutput {}
+  /** Any task without a result; {@code step} is "RUN_ID SEED" of the run in progress, or empty. */
+  record Failed(String message, String step) implements TaskOutput {
+    SearchSummary createSummary(SearchTask task) {
+      int spaceIndex = step.indexOf(' ');
+      long runId = spaceIndex < 0 ? task.firstRunId() : Long.parseLong(step, 0, spaceIndex, 10);
+      return SearchSummary.createError(task, runId, step.substring(spaceIndex + 1), message);
+    }
+  }
 }

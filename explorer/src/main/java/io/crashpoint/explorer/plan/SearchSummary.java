@@ -38,10 +38,11 @@ public record SearchSummary(
    */
   public record Discovery(@Nullable String seed, long[] keys) {}
 
-  /** Returns the summary of a task without a result: one error in the run of {@code seed}. */
-  public static SearchSummary createError(SearchTask task, String seed, String message) {
+  /** Returns the summary of a task without a result: one error in run {@code runId}. */
+  public static SearchSummary createError(
+      SearchTask task, long runId, String seed, String message) {
     CampaignTotals totals = new CampaignTotals();
-    totals.addResult(RunResult.createError(task.firstRunId(), seed, message));
+    totals.addResult(RunResult.createError(runId, seed, message));
     return new SearchSummary(
         task.index(),
         task.firstRunId(),
