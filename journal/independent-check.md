@@ -6,6 +6,50 @@ The project's tests were written together with its code, and share its assumptio
 started from the documents, and drove the built command with throwaway scripts that share no code with
 the model, on one loaded 32-core machine, over loopback. Explanations of causes are model-labelled.
 
+## Sixth check: release 0.3.0
+
+A model that wrote none of the checked code compared the documented promises with what clients saw, using its own scripts on four
+shared cores. It checked commit f0a0b484. The third service run and the third fleet campaign used d71acf16 with the fix below.
+
+### The key-value service
+
+Five processes served 12 clients, which incremented 40 counters (Zipf, exponent 1.3) by compare-and-set with unique values. The
+history must have one value for each count, no visible refused write, and no answer older than one that had already returned. An
+injected stale read fails that check. After each fault, the group had to serve again with all voters confirmed.
+
+Three runs made 268,396 requests: 33,087 acknowledged writes, 65,667 reads with a value, and no violation or stall. Their 243 faults
+were kills, pauses, restarts of all nodes, 85 voter changes (16 to one voter, 27 to two), 65 unannounced old disks and 17 empty ones.
+On the first run's trace, `validate` reported `durable-entry-lost`, as documented for a rollback without `--restored`.
+
+### The fleet
+
+`fleet up` with SQLite and three workers; one worker for the two failing runs.
+
+| Promise | Result |
+|---|---|
+| Failures change no result | 40 kills, pauses and SIGTERMs of workers, executors, the coordinator and the client, in campaigns of 4,000, 700 (a mutant) and 600 runs. Digest, `runs.ndjson` and finding files equal one process's |
+| No result is lost or counted twice | `fleet audit` is clean for three campaigns with 1,027 tasks |
+| `--attach` needs no file; `fleet runs` repeats a task | Equal output, also for a task of a series |
+| A restored ledger stops the campaign | Exit 3; the same command then gives one process's digest |
+| A run that exhausts 2,400 MiB, or never ends, is no pass under a time limit | Exit 3 with a seed, for both |
+| The same command reports a campaign that ended with no client | Same campaign id |
+| A local `check` resumes | Killed twice, with its resume log truncated: same digest |
+
+### Earlier wrong verdicts
+
+Eleven of the twelve cases gave the expected verdict. The oversized burst still exhausts 2,400 MiB when replayed, with exit 3; that it
+is no longer generated was only read in `SizePlanner`. Two legal variants passed 1,000 runs each. Preallocated segments of 1 MiB passed
+500 runs. Those of 4 MiB passed 60, at 6.7 CPU seconds a run, after a first campaign was stopped at 300 s.
+
+### Defects
+
+- Fixed: a failed task was reported with the id of its first run, beside the seed of the run in progress.
+- Open: that seed lacks the faults that the search adds during the run. Both seeds that were replayed passed in the same heap.
+  `fleet runs` refuses a failed task, so only repeating the campaign shows such a failure again.
+- Open: 3 of 4,600 small runs exhaust a heap of 400 MiB, although a worker accepts less. Both campaigns ended with exit 3, and passed with 1,200 MiB.
+
+Not checked: PostgreSQL, network partitions, power loss on real disks, clock jumps, full disks, mutes and baselines.
+
 ## Fifth check: the work budget, inherited ids and partitions
 
 Everything ran on `925a6bb`. The service, the fleet and the exit statuses ran again on `153610b`, and the mutant pairs with the
@@ -329,47 +373,3 @@ ordered trace, so not in a real cluster's.
 The replaced assertion of the three-night test was checked by a model that did not write it. It still
 requires an ongoing finding and allows only the remaining bug's rule, and it now checks every status
 against the second night.
-
-## Release 0.3.0
-
-A model that wrote none of the checked code compared the documented promises with what clients saw, using its own scripts on four
-shared cores. It checked commit f0a0b484. The third service run and the third fleet campaign used d71acf16 with the fix below.
-
-### The key-value service
-
-Five processes served 12 clients, which incremented 40 counters (Zipf, exponent 1.3) by compare-and-set with unique values. The
-history must have one value for each count, no visible refused write, and no answer older than one that had already returned. An
-injected stale read fails that check. After each fault, the group had to serve again with all voters confirmed.
-
-Three runs made 268,396 requests: 33,087 acknowledged writes, 65,667 reads with a value, and no violation or stall. Their 243 faults
-were kills, pauses, restarts of all nodes, 85 voter changes (16 to one voter, 27 to two), 65 unannounced old disks and 17 empty ones.
-On the first run's trace, `validate` reported `durable-entry-lost`, as documented for a rollback without `--restored`.
-
-### The fleet
-
-`fleet up` with SQLite and three workers; one worker for the two failing runs.
-
-| Promise | Result |
-|---|---|
-| Failures change no result | 40 kills, pauses and SIGTERMs of workers, executors, the coordinator and the client, in campaigns of 4,000, 700 (a mutant) and 600 runs. Digest, `runs.ndjson` and finding files equal one process's |
-| No result is lost or counted twice | `fleet audit` is clean for three campaigns with 1,027 tasks |
-| `--attach` needs no file; `fleet runs` repeats a task | Equal output, also for a task of a series |
-| A restored ledger stops the campaign | Exit 3; the same command then gives one process's digest |
-| A run that exhausts 2,400 MiB, or never ends, is no pass under a time limit | Exit 3 with a seed, for both |
-| The same command reports a campaign that ended with no client | Same campaign id |
-| A local `check` resumes | Killed twice, with its resume log truncated: same digest |
-
-### Earlier wrong verdicts
-
-Eleven of the twelve cases gave the expected verdict. The oversized burst still exhausts 2,400 MiB when replayed, with exit 3; that it
-is no longer generated was only read in `SizePlanner`. Two legal variants passed 1,000 runs each. Preallocated segments of 1 MiB passed
-500 runs. Those of 4 MiB passed 60, at 6.7 CPU seconds a run, after a first campaign was stopped at 300 s.
-
-### Defects
-
-- Fixed: a failed task was reported with the id of its first run, beside the seed of the run in progress.
-- Open: that seed lacks the faults that the search adds during the run. Both seeds that were replayed passed in the same heap.
-  `fleet runs` refuses a failed task, so only repeating the campaign shows such a failure again.
-- Open: 3 of 4,600 small runs exhaust a heap of 400 MiB, although a worker accepts less. Both campaigns ended with exit 3, and passed with 1,200 MiB.
-
-Not checked: PostgreSQL, network partitions, power loss on real disks, clock jumps, full disks, mutes and baselines.
