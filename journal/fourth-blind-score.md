@@ -70,7 +70,7 @@ because a library may legally define its interval from each start.
 ## Why the ratio is above 0.4
 
 The search alone takes 0.42 of the release's time. On the 22 mutants that both versions find, the
-whole process takes 0.49. Twelve mutants are met within 6 seconds of search, and then
+whole process takes 0.49. Thirteen mutants are met within 6 seconds of search, and then
 spend 4 to 10 seconds on the JVM's start, shrinking, locations and confirmation.
 
 These mutants exceeded the cap of 60 seconds in the later rounds. The blind round found them all.
