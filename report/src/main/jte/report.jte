@@ -37,7 +37,7 @@
     @template.count("run", totals.getCompletedCount(), false)
     @template.count("full-size", totals.getFullSizeCount(), false)
     @template.count("skipped", report.getSkippedCount(), true)
-    @template.count("retried", report.usage().retriedRunCount(), false)
+    @template.count("retried tasks", report.usage().retriedRunCount(), false)
     @template.count("violated", totals.getRunCount(Verdict.VIOLATION), true)
     @template.count("inconclusive", totals.getRunCount(Verdict.INCONCLUSIVE), true)
     @template.count("errors", totals.getRunCount(Verdict.ERROR), true)
