@@ -63,6 +63,11 @@ With `--runs 200000` and a power loss of the whole store, the first trial had me
 Its worker logs were not kept. The second, with the same faults and a longer timeout, ended after 125 s. The likely cost is that merges
 wait in order for expired leases, and then for cold JVMs.
 
+## Verdicts and the standby
+
+A client used to read results through a statement that waited for the standby. The first version of tasks read the verdict with a plain
+query, so it could report one that a failover then lost. A review of the changed fault tests found that. `findDurableCampaign` restores it.
+
 ## Open
 
 - With a run count, workers wait while the store is down; only a series continues.

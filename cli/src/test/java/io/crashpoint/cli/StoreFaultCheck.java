@@ -170,6 +170,8 @@ final class StoreFaultCheck {
       assertThatThrownBy(() -> completeTasks(ledger, completion))
           .isInstanceOf(LedgerException.class);
       assertThatThrownBy(() -> completeTasks(ledger)).isInstanceOf(LedgerException.class);
+      assertThatThrownBy(() -> ledger.campaigns().findDurableCampaign(lease.campaignId()))
+          .isInstanceOf(LedgerException.class);
       TestFleet.sendSignal("CONT", senders);
       assertThat(completeTasks(ledger, completion)).containsExactly(CompletionOutcome.DUPLICATE);
 

@@ -149,11 +149,12 @@ final class TestFleet implements AutoCloseable {
   }
 
   /**
-   * Waits until the ledger has merged more results twice, so that it has committed since the call.
+   * Waits until the ledger has merged more results three times, so that it has committed since the
+   * call.
    */
   void waitForProgress() throws Exception {
     long previousCount = -1;
-    for (int step = 0; step < 3; step++) {
+    for (int step = 0; step < 4; step++) {
       long exceededCount = previousCount;
       waitUntil(
           "the campaign has more than " + exceededCount + " results",

@@ -116,19 +116,35 @@ public final class CampaignTable {
     return queryCampaigns("WHERE id = ?", id).stream().findFirst();
   }
 
+  /**
+   * Like {@link #findCampaign}, but returns only what a failover keeps. A commit whose wait for the
+   * standby was cancelled is visible to a plain read, whereas this write waits for the standby.
+   */
+  public Optional<CampaignStatus> findDurableCampaign(String id) {
+    return database.runLockedTransaction(
+        transaction -> {
+          transaction.executeUpdate("UPDATE campaign SET priority = priority WHERE id = ?", id);
+          return selectCampaigns(transaction, "WHERE id = ?", id).stream().findFirst();
+        });
+  }
+
   private List<CampaignStatus> queryCampaigns(String clauses, Object... parameters) {
     return database.runTransaction(
-        transaction ->
-            transaction.queryRows(
-                """
+        transaction -> selectCampaigns(transaction, clauses, parameters));
+  }
+
+  private List<CampaignStatus> selectCampaigns(
+      Transaction transaction, String clauses, Object... parameters) throws SQLException {
+    return transaction.queryRows(
+        """
         SELECT id, checker_id, labels, priority, state, stop_cause, %s - created_at AS age_millis, time_limit_millis, schedule, progress, outcome,
           (SELECT count(DISTINCT worker_id) FROM open_task WHERE campaign_id = campaign.id AND worker_id <> '') AS worker_count,
           CASE state WHEN 'RUNNING' THEN (SELECT count(*) FROM worker WHERE checker_id = campaign.checker_id) ELSE 0 END AS fleet_size
         FROM campaign JOIN merge_result ON campaign_id = id %s
         """
-                    .formatted(currentMillis, clauses),
-                CampaignTable::readStatus,
-                parameters));
+            .formatted(currentMillis, clauses),
+        CampaignTable::readStatus,
+        parameters);
   }
 
   private static CampaignStatus readStatus(ResultSet row) throws SQLException {

@@ -43,7 +43,11 @@ final class CampaignRoutes {
   }
 
   void sendStatus(Context context) {
-    context.result(Codec.encodeValue(findCampaign(context)));
+    CampaignStatus status = findCampaign(context);
+    if (status.outcome() != null) {
+      status = ledger.campaigns().findDurableCampaign(status.id()).orElseThrow();
+    }
+    context.result(Codec.encodeValue(status));
   }
 
   void sendTask(Context context) {
