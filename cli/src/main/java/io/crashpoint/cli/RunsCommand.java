@@ -36,7 +36,7 @@ final class RunsCommand implements Callable<Integer> {
     try (FleetHost host = new FleetHost(coordinators.createClient(), CONTACT_TIMEOUT, log)) {
       StoredTask task = host.readTask(campaignId, taskId);
       try (FleetTaskRunner runner = new FleetTaskRunner(task.specification(), host)) {
-        runner.repeatTask(task).forEach(specification.commandLine().getOut()::println);
+        runner.repeatTask(task, specification.commandLine().getOut()::println);
       }
     }
     return ExitStatus.PASS;

@@ -26,6 +26,7 @@ import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Strategy;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.task.StoredTask;
 import io.crashpoint.task.Task;
 import io.crashpoint.task.TaskOutcome;
 import java.io.IOException;
@@ -110,8 +111,14 @@ class CampaignTasksIT {
         .isEqualTo(Verdict.PASS);
 
     try (FleetTaskRunner runner = new FleetTaskRunner(host.getLastTask().specification(), host)) {
-      assertThat(runner.repeatTask(host.getLastTask()))
-          .isEqualTo(Files.readAllLines(directory.resolve("fleet/runs.ndjson")).subList(24, 32));
+      StoredTask completed = host.getLastTask();
+      StoredTask failed = new StoredTask(completed.specification(), completed.task(), null);
+      for (StoredTask task : List.of(completed, failed)) {
+        List<String> lines = new ArrayList<>();
+        runner.repeatTask(task, lines::add);
+        assertThat(lines)
+            .isEqualTo(Files.readAllLines(directory.resolve("fleet/runs.ndjson")).subList(24, 32));
+      }
     }
   }
 

@@ -103,7 +103,7 @@ public final class TestResults {
   public static SearchTaskRunner createRunner(
       CampaignConfig config, Function<RunTask, RunResult> executor) {
     return new SearchTaskRunner(
-        config, (run, state) -> executor.apply(run), schedule -> "seed" + schedule.seed());
+        config, (run, state, seed) -> executor.apply(run), schedule -> "seed" + schedule.seed());
   }
 
   public static CampaignTotals runSearch(String config, Function<RunTask, RunResult> executor) {

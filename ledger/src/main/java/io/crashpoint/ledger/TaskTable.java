@@ -85,21 +85,26 @@ public final class TaskTable {
     };
   }
 
-  /** Returns the task {@code key} if it has a result. */
+  /** Returns the task {@code key} if it has finished. */
   public Optional<StoredTask> findTask(TaskKey key) {
     return database.runTransaction(
         transaction ->
             transaction.queryFirst(
                 """
-        SELECT content, input, summary, attachment, digest, stopped
-        FROM finished_task JOIN specification USING (campaign_id) WHERE campaign_id = ? AND id = ? AND state <> 'FAILED'
+        SELECT content, input, summary, attachment, digest, stopped, state = 'FAILED'
+                FROM finished_task JOIN specification USING (campaign_id) WHERE campaign_id = ? AND id = ?
         """,
                 row ->
                     new StoredTask(
                         row.getBytes(1),
                         new Task(key.taskId(), row.getBytes(2)),
-                        new TaskResult(
-                            row.getBytes(3), row.getBytes(4), row.getLong(5), row.getBoolean(6))),
+                        row.getBoolean(7)
+                            ? null
+                            : new TaskResult(
+                                row.getBytes(3),
+                                row.getBytes(4),
+                                row.getLong(5),
+                                row.getBoolean(6))),
                 key.toParameters()));
   }
 

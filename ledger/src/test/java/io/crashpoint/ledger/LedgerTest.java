@@ -123,6 +123,7 @@ final class LedgerTest extends LedgerFixture {
         .singleElement()
         .extracting("message", "lastStep")
         .containsExactly("exit?", "seed1");
+    assertThat(ledger.tasks().findTask(last.getKey()).orElseThrow().result()).isNull();
   }
 
   @Test

@@ -158,7 +158,7 @@ class VerdictPropertyTest {
     CampaignConfig config = ConfigReader.parse("test", "runs: 4\n" + mutes);
     CampaignTotals totals =
         new SearchTaskRunner(
-                config, (run, state) -> createResult(run, violated), schedule -> "seed")
+                config, (run, state, runSeed) -> createResult(run, violated), schedule -> "seed")
             .runSearch(new SearchTaskRunner.Host() {});
     ReplayCommands commands = new ReplayCommands("crashpoint", null, List.of());
     return new CampaignReport(

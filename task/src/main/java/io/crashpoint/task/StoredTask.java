@@ -1,4 +1,10 @@
 package io.crashpoint.task;
 
-/** A completed task with the input that it really had, from which it can be repeated. */
-public record StoredTask(byte[] specification, Task task, TaskResult result) {}
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A finished task with the input that it really had, from which it can be repeated.
+ *
+ * @param result null if the task failed
+ */
+public record StoredTask(byte[] specification, Task task, @Nullable TaskResult result) {}

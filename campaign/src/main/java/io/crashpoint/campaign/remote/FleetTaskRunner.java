@@ -12,15 +12,11 @@ import io.crashpoint.campaign.task.NumberedTask;
 import io.crashpoint.campaign.task.StateReports;
 import io.crashpoint.campaign.task.TaskCodec;
 import io.crashpoint.campaign.task.TaskOutput;
-import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.SearchSnapshot;
-import io.crashpoint.explorer.execution.RunExecutor;
-import io.crashpoint.explorer.execution.SearchTaskRunner;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.explorer.plan.SearchSummary;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.CampaignReport;
-import io.crashpoint.report.SummaryWriter;
 import io.crashpoint.report.Usage;
 import io.crashpoint.report.terminal.TerminalReport;
 import io.crashpoint.scenario.step.ValueType;
@@ -50,6 +46,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 
@@ -109,41 +106,38 @@ public final class FleetTaskRunner implements TaskRunner {
   }
 
   /**
-   * Executes the runs of {@code stored} again, and returns their lines of runs.ndjson.
+   * Executes the runs of {@code stored} again, and passes their lines of runs.ndjson to {@code
+   * lineListener}. A failed task is repeated until it fails again, or ends.
    *
    * @throws IllegalArgumentException if it is no task of the campaign's own search
    * @throws IllegalStateException if its digest differs from the stored one
    */
-  public List<String> repeatTask(StoredTask stored) throws IOException {
+  public void repeatTask(StoredTask stored, Consumer<String> lineListener) throws IOException {
     if (!(decodeTask(codec, stored.task()) instanceof CampaignTask.Search search)
         || !search.isMainSearch()) {
       throw new IllegalArgumentException(
           "task " + stored.task().id() + " is no task of the campaign's own search");
     }
+    TaskResult result = stored.result();
     CampaignTotals totals =
-        ((TaskOutput.Searched) codec.decodeValue(stored.result().summary(), TaskOutput.class))
-            .summary()
-            .totals();
-    List<String> lines = new ArrayList<>();
+        result == null
+            ? null
+            : ((TaskOutput.Searched) codec.decodeValue(result.summary(), TaskOutput.class))
+                .summary()
+                .totals();
+    int runCount = totals == null ? search.task().runCount() : (int) totals.getCompletedCount();
     SearchSummary repeated =
-        new SearchTaskRunner(
-                inputs.config(),
-                new RunExecutor(build.createCampaign(inputs.config()), build.target()))
-            .runTask(
-                search.task().listFirstRuns((int) totals.getCompletedCount()),
-                new SearchTaskRunner.Host() {
-                  @Override
-                  public void onRunListed(RunResult result) {
-                    lines.add(SummaryWriter.formatRun(result));
-                  }
-                });
-    if (repeated.totals().getCampaignDigest() != totals.getCampaignDigest()) {
+        executor.runSearch(
+            new CampaignTask.Search(0, search.task().listFirstRuns(runCount)),
+            TaskContext.NONE,
+            () -> false,
+            lineListener);
+    if (totals != null && repeated.totals().getCampaignDigest() != totals.getCampaignDigest()) {
       throw new IllegalStateException(
           "task "
               + stored.task().id()
               + " gave another digest than the stored one; the target is not deterministic");
     }
-    return lines;
   }
 
   @Override

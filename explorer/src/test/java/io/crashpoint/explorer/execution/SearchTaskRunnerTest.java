@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.TestResults;
+import io.crashpoint.explorer.TestTargets;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.ConfigReader;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -90,6 +94,33 @@ class SearchTaskRunnerTest {
 
     assertThat(totals.getVerdict()).isEqualTo(Verdict.VIOLATION);
     assertThat(totals.getCompletedCount()).isEqualTo(3);
+  }
+
+  @Test
+  void theHostLearnsEveryChosenFaultBeforeTheRunEnds() {
+    String config = "runs: 16";
+    Map<Long, String> lastSeeds = new ConcurrentHashMap<>();
+    Map<Long, String> firstSeeds = new ConcurrentHashMap<>();
+    Map<Long, String> resultSeeds = new HashMap<>();
+
+    new SearchTaskRunner(
+            ConfigReader.parse("test", config),
+            TestTargets.createExecutor(TestTargets.CORRECT, config))
+        .runSearch(
+            new SearchTaskRunner.Host() {
+              @Override
+              public void onSeedChanged(long runId, String seed) {
+                firstSeeds.putIfAbsent(runId, seed);
+                lastSeeds.put(runId, seed);
+              }
+
+              @Override
+              public void onRunListed(RunResult result) {
+                resultSeeds.put(result.runId(), result.seed());
+              }
+            });
+
+    assertThat(resultSeeds).hasSize(16).isEqualTo(lastSeeds).isNotEqualTo(firstSeeds);
   }
 
   @Test

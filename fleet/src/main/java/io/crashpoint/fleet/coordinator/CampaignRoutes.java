@@ -57,7 +57,7 @@ final class CampaignRoutes {
             ledger
                 .tasks()
                 .findTask(key)
-                .orElseThrow(() -> new NotFoundResponse("the ledger has no result of " + key))));
+                .orElseThrow(() -> new NotFoundResponse(key + " is unknown or has not finished"))));
   }
 
   /**

@@ -7,15 +7,23 @@ import io.crashpoint.simulator.fault.FaultPolicy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Records the faults that another policy chooses, so that a schedule can replay them. */
 public final class RecordingFaultPolicy implements FaultPolicy {
   private final FaultPolicy delegate;
+  private final Consumer<List<Fault>> listener;
   private final List<Fault> faults = new ArrayList<>();
 
   public RecordingFaultPolicy(FaultPolicy delegate) {
+    this(delegate, chosenFaults -> {});
+  }
+
+  /** {@code listener} receives {@link #getFaults} before each fault takes effect. */
+  public RecordingFaultPolicy(FaultPolicy delegate, Consumer<List<Fault>> listener) {
     this.delegate = delegate;
+    this.listener = listener;
   }
 
   @Override
@@ -25,6 +33,7 @@ public final class RecordingFaultPolicy implements FaultPolicy {
       return null;
     }
     faults.add(new Fault(point.address(), effect));
+    listener.accept(getFaults());
     return effect;
   }
 
