@@ -33,6 +33,14 @@ public final class RuleCoverage {
     };
   }
 
+  /** Votes that go to a coordinator describe the logs, so the messages suffice to compare them. */
+  private static ClaimLevel getRequiredLevel(Rule rule, ProtocolProfile profile) {
+    return rule == Rule.VOTE_FOR_STALE_LOG
+            && profile.leaderElection() == ProtocolProfile.LeaderElection.BY_COORDINATOR
+        ? ClaimLevel.MESSAGES
+        : getRequiredLevel(rule);
+  }
+
   /** Returns one sentence for each reason why rules are off; none if every rule is checked. */
   public static List<String> describeDisabledRules(ProtocolProfile profile) {
     List<String> sentences = new ArrayList<>();
@@ -42,19 +50,13 @@ public final class RuleCoverage {
             "%s%s: the adapter does not report %s (claim level %s)"
                 .formatted(
                     Arrays.stream(Rule.values())
-                        .filter(rule -> getRequiredLevel(rule) == level)
+                        .filter(rule -> getRequiredLevel(rule, profile) == level)
                         .map(Rule::getId)
                         .collect(Collectors.joining(", ")),
                     level == ClaimLevel.VOTERS ? " and all voter changes" : "",
                     level.getAddedClaims(),
                     level));
       }
-    }
-    if (profile.claimLevel() == ClaimLevel.LOG
-        && profile.leaderElection() == ProtocolProfile.LeaderElection.BY_COORDINATOR) {
-      sentences.add(
-          Rule.VOTE_FOR_STALE_LOG.getId()
-              + ": votes go to a coordinator, which appoints the leader (BY_COORDINATOR)");
     }
     return sentences;
   }

@@ -18,12 +18,14 @@ import io.crashpoint.trace.Message.Kind;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.ProtocolProfile;
 import io.crashpoint.trace.RecoveredState;
+import io.crashpoint.trace.SnapshotMetadata;
 import io.crashpoint.trace.StateDigest;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Checks the rules below claim level LOG, and an election by a coordinator. */
@@ -182,6 +184,48 @@ class ClaimLevelTest {
         .contains("SAVED_ENTRY_LOST leader-lacks-saved-entry");
     assertThat(listCauses(Script.createCluster(appointed).storeVote(B, 2, C).becomeLeader(B)))
         .contains("LEADER_WITHOUT_QUORUM too-few-votes");
+  }
+
+  /** Node 0 coordinates; {@code lastIndexes} are those of nodes 1 and up, and node 1 leads. */
+  @ParameterizedTest
+  @CsvSource({
+    "5, 2 3, true",
+    "5, 2 3 3 3, true",
+    "5, 2 3 2, false",
+    "5, 3 2, false",
+    "4, 2 3 3, false",
+    "3, 2 3, false",
+    "5, 0 0, false"
+  })
+  void rejectsAnAppointedLeaderThatAMajorityMayBeAheadOf(
+      int voterCount, String lastIndexes, boolean rejected) {
+    Script script =
+        new Script(
+            ProtocolProfile.JOINT_CONSENSUS
+                .withClaimLevel(ClaimLevel.MESSAGES)
+                .withLeaderElection(ProtocolProfile.LeaderElection.BY_COORDINATOR),
+            new Configuration((1L << voterCount) - 1, 0, 0),
+            voterCount);
+    int voter = B;
+    for (String lastIndex : lastIndexes.split(" ", -1)) {
+      script.deliverMessage(
+          voter++, A, new Message(Kind.VOTE_RESPONSE, 2, Long.parseLong(lastIndex), 1, true));
+    }
+    assertThat(listCauses(script.emitEvent(B, new Event.BecameLeader(2))))
+        .isEqualTo(rejected ? List.of("VOTE_FOR_STALE_LOG appointed-log-behind") : List.of());
+  }
+
+  @Test
+  void comparesAReportedSnapshotWithItsCaptureBelowLevelLog() {
+    assertThat(listCauses(saveEmptySnapshot(0))).isEmpty();
+    assertThat(listCauses(saveEmptySnapshot(1)))
+        .containsExactly("WRONG_SNAPSHOT_DATA index-disagrees-with-content");
+  }
+
+  private static Script saveEmptySnapshot(long index) {
+    return createScript(ClaimLevel.STATE_MACHINE)
+        .emitEvent(B, new Event.SnapshotCaptured(StateDigest.EMPTY))
+        .emitEvent(B, new Event.SnapshotSaved(new SnapshotMetadata(index, index, ABC)));
   }
 
   /** C lacks a saved entry, and collects the vote of B. */

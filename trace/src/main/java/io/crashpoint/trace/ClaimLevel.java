@@ -2,7 +2,7 @@ package io.crashpoint.trace;
 
 /**
  * How much an adapter reports of its library. Each level includes the lower ones and turns on more
- * rules. The checker ignores claims above the declared level.
+ * rules. The checker ignores claims above the declared level, except {@link Event.SnapshotSaved}.
  */
 public enum ClaimLevel {
   /**

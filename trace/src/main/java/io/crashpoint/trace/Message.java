@@ -17,7 +17,10 @@ public record Message(Kind kind, long term, long index, long logTerm, boolean su
     PRE_VOTE_RESPONSE,
     /** {@code index} is the candidate's last index. */
     VOTE_REQUEST,
-    /** With {@code success}, promises that the sender's vote for the receiver is durable. */
+    /**
+     * With {@code success}, promises that the sender's vote for the receiver is durable. Where a
+     * coordinator chooses the leader by the votes, {@code index} is the sender's last index.
+     */
     VOTE_RESPONSE,
     /** {@code index} is the last entry carried. Also the reply to a fetch that carries entries. */
     APPEND_REQUEST,

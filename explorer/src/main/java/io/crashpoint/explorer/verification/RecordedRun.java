@@ -25,6 +25,15 @@ import org.jspecify.annotations.Nullable;
 /** A run with its events, and each restart with the disk that it began on. */
 record RecordedRun(RunOutcome outcome, List<NodeEvent> events, List<Restart> restarts) {
   record NodeEvent(int node, Event event) {
+    /**
+     * Leaves out the reason of a failure, as a trace's digest does: it may hold an identity hash.
+     */
+    NodeEvent withoutReason() {
+      return event instanceof Event.Failed failed
+          ? new NodeEvent(node, new Event.Failed(failed.kind(), "", failed.faultInjected()))
+          : this;
+    }
+
     @Override
     public String toString() {
       return NodeSet.formatNode(node) + ": " + event;

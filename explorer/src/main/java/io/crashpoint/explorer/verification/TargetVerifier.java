@@ -243,8 +243,12 @@ public final class TargetVerifier {
       }
       for (int seed = runCount - 1; seed >= 0; seed--) {
         Schedule schedule = Schedule.createFresh(0, seed);
-        Object[] first = firstPass.get(seed).toArray();
-        Object[] second = recordSchedule(fresh, factory, schedule).events().toArray();
+        Object[] first =
+            firstPass.get(seed).stream().map(RecordedRun.NodeEvent::withoutReason).toArray();
+        Object[] second =
+            recordSchedule(fresh, factory, schedule).events().stream()
+                .map(RecordedRun.NodeEvent::withoutReason)
+                .toArray();
         int index = Arrays.mismatch(first, second);
         if (index >= 0) {
           return "two runs of seed "

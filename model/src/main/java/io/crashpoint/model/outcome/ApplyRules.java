@@ -125,6 +125,22 @@ final class ApplyRules {
     model.revealedIndex = Math.max(model.revealedIndex, write.index());
   }
 
+  void checkSaved(NodeState node, long snapshotIndex) {
+    StateDigest expected = history.getState(snapshotIndex);
+    if (!node.apply.captures.contains(expected)) {
+      model.rejectEvent(
+          node,
+          new Defect(
+              Rule.WRONG_SNAPSHOT_DATA,
+              "index-disagrees-with-content",
+              "saved a snapshot at index "
+                  + snapshotIndex
+                  + " without capturing the state at that index"),
+          Comparison.createIncorrect(formatState(expected), "no capture of that state"),
+          Comparison.UNKNOWN);
+    }
+  }
+
   void checkRestored(NodeState node, StateDigest state) {
     node.apply.index = state.lastCommandIndex();
     node.apply.snapshotIndex = state.lastCommandIndex();

@@ -2,6 +2,7 @@ package io.crashpoint.model.outcome;
 
 import io.crashpoint.model.NodeView;
 import io.crashpoint.model.RecoveryCheck;
+import io.crashpoint.model.rules.AppointmentRules;
 import io.crashpoint.model.rules.ClientRules;
 import io.crashpoint.model.rules.ElectionRules;
 import io.crashpoint.model.rules.LifecycleRules;
@@ -74,6 +75,9 @@ public final class OutcomeModel {
       LifecycleRules.checkFailure(model, node, failure);
     } else if (event instanceof Event.SnapshotCaptured captured) {
       node.apply.snapshotIndex = captured.state().lastCommandIndex();
+      node.apply.captures.add(captured.state());
+    } else if (event instanceof Event.SnapshotSaved saved) {
+      applyRules.checkSaved(node, saved.snapshot().index());
     } else if (event instanceof Event.SnapshotRestored restored) {
       applyRules.checkRestored(node, restored.state());
     } else if (event instanceof Event.BecameLeader leader && level.includes(ClaimLevel.LEADERS)) {
@@ -89,6 +93,8 @@ public final class OutcomeModel {
   private void checkElection(NodeState node, long term) {
     LifecycleRules.requireRecovered(model, node, "led");
     ElectionRules.recordLeader(model, node, model.history.getTerm(term));
+    AppointmentRules.checkLeaderLog(
+        model, node, model.history.getTerm(term), history.configurations.values());
     history.raiseTerm(term);
     node.raiseTerm(term);
     node.leadership = model.history.getTerm(term);

@@ -1,6 +1,7 @@
 package io.crashpoint.model.outcome;
 
 import io.crashpoint.model.Rule;
+import io.crashpoint.model.rules.AppointmentRules;
 import io.crashpoint.model.rules.LifecycleRules;
 import io.crashpoint.model.rules.VoteRules;
 import io.crashpoint.model.state.Acknowledgement;
@@ -35,6 +36,7 @@ final class PromiseRules {
         if (message.success()) {
           LifecycleRules.requireRecovered(model, node, "voted");
           castVote(node, new Vote(message.term(), receiver));
+          AppointmentRules.recordVote(model, node, receiver, message);
         }
       }
       // A library may notify of its leadership only after followers have applied its entries.

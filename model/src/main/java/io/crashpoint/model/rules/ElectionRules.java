@@ -16,6 +16,7 @@ import io.crashpoint.trace.LogEntry;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -99,10 +100,12 @@ public final class ElectionRules {
   /** With gaps, the votes that another node received are unknown. */
   private static void checkAppointment(Model model, NodeState node, Term term) {
     Configuration configuration = MembershipRules.findQuorumConfiguration(model, node);
-    if (model.complete
-        && configuration != null
-        && term.votersByCoordinator.values().stream()
-            .noneMatch(voters -> Quorums.isMajority(configuration, voters))) {
+    if (!model.complete || configuration == null) {
+      return;
+    }
+    AppointmentRules.checkLeaderLog(model, node, term, List.of(configuration));
+    if (term.votersByCoordinator.values().stream()
+        .noneMatch(voters -> Quorums.isMajority(configuration, voters))) {
       model.rejectEvent(
           node,
           Rule.LEADER_WITHOUT_QUORUM,

@@ -74,6 +74,7 @@ public final class VoteRules {
   public static void checkGrant(Model model, NodeState node, int candidate, Message message) {
     Vote vote = new Vote(message.term(), candidate);
     castVote(model, node, vote, "granted");
+    AppointmentRules.recordVote(model, node, candidate, message);
     VoteState.Request request = node.vote.requests[candidate];
     if (model.isLeaderAppointed() || request == null || request.message().term() != vote.term()) {
       return;

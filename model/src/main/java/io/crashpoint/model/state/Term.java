@@ -1,5 +1,6 @@
 package io.crashpoint.model.state;
 
+import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,6 +28,12 @@ public final class Term {
 
   /** Where a coordinator appoints the leader: the votes that each coordinator holds. */
   public final Map<Integer, Long> votersByCoordinator = new HashMap<>();
+
+  /** Where a coordinator appoints the leader: the nodes to which a vote was sent. */
+  public long coordinators;
+
+  /** Where a coordinator appoints the leader: the first vote that each node sent. */
+  public final Map<Integer, Message> votesByVoter = new HashMap<>();
 
   public int leader = NodeSet.NO_NODE;
   public int leaderIncarnation;

@@ -4,6 +4,7 @@ import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.SnapshotSink;
 import io.crashpoint.target.SnapshotSource;
+import io.crashpoint.target.StateMachineDelay;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
@@ -19,6 +20,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import org.jgroups.Address;
 import org.jgroups.View;
 import org.jgroups.conf.ClassConfigurator;
@@ -59,6 +61,7 @@ final class ObservedRaft extends RAFT implements StateMachine {
   private final NodeEnvironment environment;
   private final KeyValueStateMachine values;
   private long applyingIndex;
+  private boolean commandApplied;
   private @Nullable Configuration snapshotConfiguration;
   private final FileBasedLog fileLog =
       new FileBasedLog() {
@@ -66,6 +69,16 @@ final class ObservedRaft extends RAFT implements StateMachine {
         public LogEntry get(long index) {
           applyingIndex = recovered ? applyingIndex : index;
           return super.get(index);
+        }
+
+        /** The compaction gives the snapshot that was just written its index. */
+        @Override
+        public void truncate(long index) {
+          environment
+              .getObserver()
+              .reportClaim(
+                  new Event.SnapshotSaved(new SnapshotMetadata(index, 0, getConfiguration())));
+          super.truncate(index);
         }
       };
 
@@ -140,8 +153,10 @@ final class ObservedRaft extends RAFT implements StateMachine {
   @Override
   protected void applyCommit(long index, boolean serializeResponse) throws Exception {
     applyingIndex = index;
+    commandApplied = false;
     super.applyCommit(index, serializeResponse);
-    if (log().get(index).internal()) {
+    // A second read of the entry could fail, and the library would then apply it again.
+    if (!commandApplied) {
       environment
           .getObserver()
           .reportClaim(new Event.ConfigurationApplied(index, getConfiguration()));
@@ -152,6 +167,7 @@ final class ObservedRaft extends RAFT implements StateMachine {
   public byte[] apply(byte[] data, int offset, int length, boolean serializeResponse) {
     byte[] command = Arrays.copyOfRange(data, offset, offset + length);
     if (!Arrays.equals(command, Util.stringToBytes(READ_COMMAND))) {
+      commandApplied = true;
       values.applyCommand(applyingIndex, command);
     }
     return ByteBuffer.allocate(Long.BYTES).putLong(applyingIndex).array();
@@ -160,6 +176,7 @@ final class ObservedRaft extends RAFT implements StateMachine {
   @Override
   public void writeContentTo(DataOutput output) throws IOException {
     SnapshotSource source = values.captureSnapshot();
+    LockSupport.parkNanos(StateMachineDelay.getDelayNanos(environment.getSettings()));
     // The leader sends the whole snapshot again in each interval, and a slow follower queues them.
     resendInterval(Math.max(resendInterval(), source.getTotalBytes() / INSTALL_BYTES_PER_MILLI));
     output.writeLong(source.getTotalBytes());
@@ -170,6 +187,7 @@ final class ObservedRaft extends RAFT implements StateMachine {
 
   @Override
   public void readContentFrom(DataInput input) throws IOException {
+    LockSupport.parkNanos(StateMachineDelay.getDelayNanos(environment.getSettings()));
     SnapshotSink sink = values.beginRestore();
     for (long remaining = input.readLong(); remaining > 0; remaining -= CHUNK_BYTES) {
       byte[] chunk = new byte[(int) Math.min(remaining, CHUNK_BYTES)];

@@ -109,7 +109,10 @@ final class SimulatedTransport extends TP {
       if (header instanceof RaftHeader request && header.getMagicId() == VOTE_REQUEST_ID) {
         return new Message(Kind.VOTE_REQUEST, request.currTerm(), 0, 0, false);
       } else if (header instanceof RaftHeader response && header.getMagicId() == VOTE_RESPONSE_ID) {
-        return new Message(Kind.VOTE_RESPONSE, response.currTerm(), 0, 0, true);
+        ByteArrayDataInputStream fields = readAfterTerm(response);
+        long lastTerm = Bits.readLongCompressed(fields);
+        long lastIndex = Bits.readLongCompressed(fields);
+        return new Message(Kind.VOTE_RESPONSE, response.currTerm(), lastIndex, lastTerm, true);
       } else if (header instanceof InstallSnapshotRequest request) {
         return new Message(Kind.SNAPSHOT_CHUNK, request.currTerm(), 0, 0, false);
       } else if (header instanceof AppendEntriesRequest request) {

@@ -1,6 +1,7 @@
 package io.crashpoint.targets.sofajraft;
 
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
+import com.alipay.sofa.jraft.core.ElectionPriority;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
@@ -22,10 +23,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts between SOFAJRaft's peers, configurations and log and those of the trace. */
 final class SofaConversions {
+  /** Each incarnation has its own static fields. */
+  private static boolean prioritiesEnabled;
+
   private SofaConversions() {}
 
+  static void enablePriorities() {
+    prioritiesEnabled = true;
+  }
+
   static PeerId createPeer(int node) {
-    return new PeerId("simulated", node + 1);
+    int priority = prioritiesEnabled ? 100 - 20 * (node % 3) : ElectionPriority.Disabled;
+    return new PeerId("simulated", node + 1, 0, priority);
   }
 
   static int getNodeId(Endpoint endpoint) {
