@@ -40,3 +40,13 @@ Making such a block non-preemptible was rejected: it hides schedules, and does n
 ## Result
 
 The mutant is found in the 4th run or earlier (one campaign). The legal variant passes 3,000 runs.
+
+## Character streams
+
+A thread that was suspended in a storage call below a `PrintStream`, `Reader` or `Writer` kept a real monitor, and the next thread blocked the
+whole run on it. 15 of the 16 cases of `CharacterStreamTest` failed. These classes now get generated subclasses too, with four differences:
+
+- The monitor is that of the field `lock`, and the JDK often enters it in a private method or in its encoder.
+- `println(Object)` calls `toString` before it takes the monitor. A plain synchronized override would add a lock order, and so false deadlocks.
+- The JDK creates the results of `Files.newBufferedWriter` and `Channels.newWriter`. They are wrapped, with a buffer of one character.
+- `Throwable.printStackTrace` enters the stream's monitor from outside. The trace is now rendered first, and printed with one call.

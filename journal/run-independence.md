@@ -28,7 +28,21 @@ probe counts and coverage sites. Release 0.2.0 differed in 1 of 40 Ratis runs (1
 After the fixes, 200 generated runs with chosen faults ran on each of the six targets: in order on JDK 25, and in reverse order on
 JDK 17 with another locale and zone. All 1,200 traces and sets of coverage sites were equal. A Ratis campaign of 16 runs had one digest on both JDKs.
 
+## System properties and other state of the JDK
+
+`System.setProperty` also set the JVM's property, and `getProperties`, `Locale.setDefault`, `TimeZone.setDefault` and `System.setOut` were
+not intercepted. `RunIndependenceTest` failed on that version. This state now belongs to the incarnation (`JdkGlobals`).
+
+| Option | Result |
+|---|---|
+| Never set the JVM's property | Rejected: an adapter could not configure a shared dependency or the JDK |
+| Set it only outside a node | Chosen. A constructor and a shared initializer run once, and their static fields are shared too |
+| Let a shared initializer read the property of the node that triggers it | Rejected: the first run would configure all others |
+| Give that initializer the default silently | Rejected: the adapter's setting would be ignored. It is an escape that names the property |
+
+The test also showed that a class with only constants, such as `static final int SIZE = Integer.getInteger(...)`, counted as immutable and was
+shared. An initializer that reads or sets this state now runs in each incarnation.
+
 ## Left alone
 
-`System.setProperty` still sets the JVM's property, which other runs can read. Hiding it would make a property that `formatNode`
-sets invisible to probes. A dependency that draws random numbers when it initializes lazily is only detected, by the repeated runs.
+A dependency that draws random numbers when it initializes lazily is only detected, by the repeated runs.

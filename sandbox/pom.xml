@@ -75,7 +75,7 @@
                   <groupId>org.qbicc.rt</groupId>
                   <artifactId>qbicc-rt-java.base</artifactId>
                   <version>17.alpha.0.57</version>
-                  <includes>java/util/concurrent/*.class,java/util/concurrent/locks/*.class,java/util/Timer*.class,java/util/TaskQueue.class,java/util/Collections.class,java/util/Collections$Synchronized*.class,java/util/Hash*.class,java/util/LinkedHashMap*.class,java/util/Vector*.class,java/util/Stack.class,java/util/Observable.class,java/util/Properties.class,java/util/stream/Collectors*.class,java/io/Buffered*Stream.class,java/io/ByteArray*Stream.class,java/io/DataOutputStream.class</includes>
+                  <includes>java/util/concurrent/*.class,java/util/concurrent/locks/*.class,java/util/Timer*.class,java/util/TaskQueue.class,java/util/Collections.class,java/util/Collections$Synchronized*.class,java/util/Hash*.class,java/util/LinkedHashMap*.class,java/util/Vector*.class,java/util/Stack.class,java/util/Observable.class,java/util/Properties.class,java/util/stream/Collectors*.class,java/io/Buffered*Stream.class,java/io/ByteArray*Stream.class,java/io/DataOutputStream.class,java/io/Print*.class,java/io/Buffered*er.class,java/io/CharArrayWriter.class,java/io/FileReader.class,java/io/FileWriter.class,java/io/FilterReader.class,java/io/InputStreamReader.class,java/io/LineNumberReader.class,java/io/OutputStreamWriter.class,java/io/PushbackReader.class,java/io/Reader.class,java/io/Writer.class</includes>
                   <excludes>**/*$_*</excludes>
                   <outputDirectory>${project.build.outputDirectory}/META-INF/crashpoint/jdk</outputDirectory>
                   <fileMappers>

@@ -50,7 +50,7 @@ class RelocationTest {
               .filter(
                   name ->
                       !name.matches(
-                          ".*(Exception|/(TimeUnit|ThreadLocalRandom|ThreadFactory|LockSupport|AbstractOwnableSynchronizer|ConcurrentMap|Callable|CompletionStage|Executor)(\\$.*)?)"))
+                          ".*(Exception|/(FilterReader|TimeUnit|ThreadLocalRandom|ThreadFactory|LockSupport|AbstractOwnableSynchronizer|ConcurrentMap|Callable|CompletionStage|Executor)(\\$.*)?)"))
               .map(name -> Sandbox.RELOCATION_PREFIX + name)
               .toList();
     }

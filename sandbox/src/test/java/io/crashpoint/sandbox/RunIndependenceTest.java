@@ -1,6 +1,7 @@
 package io.crashpoint.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.sandbox.runtime.CoverageRecorder;
 import io.crashpoint.sandbox.runtime.ThreadMode;
@@ -8,10 +9,15 @@ import io.crashpoint.sandbox.threads.PreemptionPolicy;
 import io.crashpoint.sandbox.threads.ScheduledThread;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
+import java.util.TimeZone;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A run must depend neither on the earlier runs of its JVM nor on the engine of its threads. */
 class RunIndependenceTest {
@@ -60,6 +66,53 @@ class RunIndependenceTest {
       assertThat(new FixtureNode(1).callMethod(target, "ExemptedLibrary.getContextLoader"))
           .isSameAs(Thread.currentThread().getContextClassLoader());
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "SIMULATED"})
+  void changedJdkStateReachesNeitherTheJvmNorTheNextRun(ThreadMode mode) throws Exception {
+    List<Object> jvmState = readJvmState();
+    try (LoadedTarget target = LoadedTarget.load(FixtureBundle.createBundle(home, mode))) {
+      assertThat(new FixtureNode(1).callMethod(target, "GlobalStateLibrary.changeState"))
+          .isEqualTo(List.of("7", 7, 7L, true, false, "/", "0,5", "Asia/Tokyo", "Asia/Tokyo"));
+      assertThat(new FixtureNode(1).callMethod(target, "GlobalStateLibrary.replaceProperties"))
+          .isEqualTo("8 null");
+      FixtureNode node = new FixtureNode(1);
+      assertThat(node.callMethod(target, "GlobalStateLibrary.redirectStreams"))
+          .isEqualTo("5java.io.IOException: trace");
+      assertThat(node.getLog()).isEqualTo("log");
+
+      assertThat(new FixtureNode(1).callMethod(target, "GlobalStateLibrary.readState"))
+          .isEqualTo(List.of("absent", 1, 1L, false, true, "/", "0.5", "Z", "Z"));
+    }
+    assertThat(readJvmState()).isEqualTo(jvmState);
+  }
+
+  @Test
+  void onlyAnInitializerOfTheIncarnationMayReadItsProperty() throws Exception {
+    try (LoadedTarget target = loadTarget()) {
+      assertThat(new FixtureNode(1).callMethod(target, "GlobalStateLibrary.configureInitializer"))
+          .isEqualTo("7");
+    }
+    try (LoadedTarget target =
+        LoadedTarget.load(FixtureBundle.createBundle(home.resolve("shared")))) {
+      assertThatThrownBy(
+              () ->
+                  new FixtureNode(1).callMethod(target, "GlobalStateLibrary.configureInitializer"))
+          .hasMessageContainingAll("Constants.<clinit>", "'fixture.size'", "adapter's constructor");
+    }
+  }
+
+  private static List<Object> readJvmState() {
+    return Arrays.asList(
+        System.getProperty("fixture.size"),
+        System.getProperty("fixture.flag"),
+        System.getProperty("java.vendor.url"),
+        Locale.getDefault(),
+        TimeZone.getDefault(),
+        System.in,
+        System.out,
+        System.err);
   }
 
   private LoadedTarget loadTarget() throws Exception {

@@ -190,6 +190,9 @@ final class CallRewriter extends ClassVisitor {
       } else {
         plan.accept(mv);
       }
+      if (hasThreads && opcode == Opcodes.INVOKESTATIC) {
+        SynchronizedSubclasses.wrapResult(mv, owner, name);
+      }
     }
   }
 }

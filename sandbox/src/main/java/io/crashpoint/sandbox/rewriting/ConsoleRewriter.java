@@ -2,14 +2,17 @@ package io.crashpoint.sandbox.rewriting;
 
 import io.crashpoint.sandbox.classes.ClassHierarchy;
 import io.crashpoint.sandbox.runtime.ConsoleStream;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 
-/** Redirects standard output and error to {@link ConsoleStream}, in exempted classes too. */
+/** Redirects the standard streams to {@link ConsoleStream}, in exempted classes too. */
 final class ConsoleRewriter extends ClassVisitor {
   private static final String STREAM = "Ljava/io/PrintStream;";
+  private static final Map<String, String> GETTERS_BY_FIELD =
+      Map.of("in", "getInput", "out", "getOutput", "err", "getErrorOutput");
 
   private final ClassHierarchy hierarchy;
 
@@ -33,10 +36,17 @@ final class ConsoleRewriter extends ClassVisitor {
         // In the JDK, only Throwable and its subclasses have a method of this name.
         if (opcode == Opcodes.INVOKEVIRTUAL
             && method.equals("printStackTrace")
-            && type.equals("()V")
             && !hierarchy.isTargetClass(hierarchy.findDeclaringClass(owner, method, type))) {
-          CallRewriter.emitRuntimeCall(mv, ConsoleStream.class, "getStream", "()" + STREAM);
-          super.visitMethodInsn(opcode, owner, method, "(" + STREAM + ")V", false);
+          boolean hasArgument = !type.equals("()V");
+          if (!hasArgument) {
+            visitFieldInsn(Opcodes.GETSTATIC, "java/lang/System", "err", STREAM);
+          }
+          CallRewriter.emitRuntimeCall(
+              mv,
+              ConsoleStream.class,
+              method,
+              CallRewriter.prependReceiver(
+                  "java/lang/Throwable", hasArgument ? type : "(" + STREAM + ")V"));
         } else {
           super.visitMethodInsn(opcode, owner, method, type, isInterface);
         }
@@ -44,8 +54,9 @@ final class ConsoleRewriter extends ClassVisitor {
 
       @Override
       public void visitFieldInsn(int opcode, String owner, String field, String type) {
-        if (owner.equals("java/lang/System") && type.equals(STREAM)) {
-          CallRewriter.emitRuntimeCall(mv, ConsoleStream.class, "getStream", "()" + STREAM);
+        String getter = owner.equals("java/lang/System") ? GETTERS_BY_FIELD.get(field) : null;
+        if (getter != null) {
+          CallRewriter.emitRuntimeCall(mv, ConsoleStream.class, getter, "()" + type);
         } else {
           super.visitFieldInsn(opcode, owner, field, type);
         }

@@ -23,7 +23,7 @@ final class ImplicitArguments {
       return passResult(
           call,
           ClockCalls.class,
-          parameters.equals("()") ? "systemUTC" : "system",
+          parameters.equals("()") ? "systemDefaultZone" : "system",
           parameters + CLOCK);
     }
     return switch (call.name.equals("<init>") ? call.owner + parameters : "") {

@@ -1,6 +1,5 @@
 package io.crashpoint.sandbox.rewriting;
 
-import io.crashpoint.sandbox.concurrent.SystemProperties;
 import io.crashpoint.sandbox.files.FileCalls;
 import io.crashpoint.sandbox.files.PathCalls;
 import io.crashpoint.sandbox.files.PermissionCalls;
@@ -16,10 +15,12 @@ import io.crashpoint.sandbox.ordering.SeededCollections;
 import io.crashpoint.sandbox.ordering.SeededIdentityMap;
 import io.crashpoint.sandbox.random.SimulatedRandom;
 import io.crashpoint.sandbox.random.SimulatedSecureRandom;
+import io.crashpoint.sandbox.runtime.ConsoleStream;
 import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.LocaleCalls;
 import io.crashpoint.sandbox.runtime.ProcessCalls;
 import io.crashpoint.sandbox.runtime.Replaces;
+import io.crashpoint.sandbox.runtime.SystemProperties;
 import io.crashpoint.sandbox.time.ClockCalls;
 import io.crashpoint.sandbox.time.DateCalls;
 import io.crashpoint.sandbox.time.SimulatedCalendar;
@@ -104,6 +105,7 @@ final class Replacements {
   private static final Map<String, String> METHODS =
       indexMethods(
           ClockCalls.class,
+          ConsoleStream.class,
           DateCalls.class,
           FileCalls.class,
           HashCodes.class,

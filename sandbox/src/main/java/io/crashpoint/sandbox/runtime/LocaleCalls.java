@@ -1,6 +1,7 @@
 package io.crashpoint.sandbox.runtime;
 
 import java.util.Locale;
+import java.util.Objects;
 
 /**
  * Replaces the host's locale, so that a name that a target formats is the same on every machine.
@@ -11,12 +12,34 @@ public final class LocaleCalls {
 
   @Replaces(Locale.class)
   public static Locale getDefault() {
-    return Locale.US;
+    return JdkGlobals.getCurrent().locale;
   }
 
   @Replaces(Locale.class)
   public static Locale getDefault(Locale.Category category) {
-    return getDefault();
+    return category == Locale.Category.FORMAT
+        ? getFormatLocale()
+        : JdkGlobals.getCurrent().displayLocale;
+  }
+
+  public static Locale getFormatLocale() {
+    return JdkGlobals.getCurrent().formatLocale;
+  }
+
+  @Replaces(Locale.class)
+  public static void setDefault(Locale locale) {
+    setDefault(Locale.Category.DISPLAY, locale);
+    setDefault(Locale.Category.FORMAT, locale);
+    JdkGlobals.getCurrent().locale = locale;
+  }
+
+  @Replaces(Locale.class)
+  public static void setDefault(Locale.Category category, Locale locale) {
+    if (category == Locale.Category.FORMAT) {
+      JdkGlobals.getCurrent().formatLocale = Objects.requireNonNull(locale);
+    } else {
+      JdkGlobals.getCurrent().displayLocale = Objects.requireNonNull(locale);
+    }
   }
 
   @Replaces(String.class)
@@ -31,11 +54,11 @@ public final class LocaleCalls {
 
   @Replaces(String.class)
   public static String format(String format, Object... arguments) {
-    return String.format(getDefault(), format, arguments);
+    return String.format(getFormatLocale(), format, arguments);
   }
 
   @Replaces(String.class)
   public static String formatted(String format, Object... arguments) {
-    return String.format(getDefault(), format, arguments);
+    return String.format(getFormatLocale(), format, arguments);
   }
 }

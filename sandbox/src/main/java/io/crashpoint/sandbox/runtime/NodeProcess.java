@@ -10,4 +10,6 @@ public interface NodeProcess {
 
   /** Notes that the running thread records an event, and so is not in a busy loop. */
   void noteProgress();
+
+  JdkGlobals getGlobals();
 }

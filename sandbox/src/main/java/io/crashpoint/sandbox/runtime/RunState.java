@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The counters of one run, one probe or one static initializer. */
 public final class RunState {
+  final JdkGlobals globals = new JdkGlobals();
+
   private final long seed;
 
   /** The random source where no node's task is running. */

@@ -18,6 +18,7 @@ public final class StaticInitializers {
     Sandbox sandbox = Sandbox.getCurrent();
     RunState state = new RunState(className.hashCode());
     state.suspendedState = sandbox.saveRunState();
+    state.globals.callerGlobals = JdkGlobals.getCurrent();
     sandbox.suspendTask(state);
   }
 

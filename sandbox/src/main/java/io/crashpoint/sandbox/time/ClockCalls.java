@@ -54,7 +54,7 @@ public final class ClockCalls {
 
   @Replaces(Clock.class)
   public static Clock systemDefaultZone() {
-    return systemUTC();
+    return system(DateCalls.systemDefault());
   }
 
   @Replaces(Clock.class)

@@ -1,5 +1,7 @@
 package io.crashpoint.sandbox.time;
 
+import io.crashpoint.sandbox.runtime.JdkGlobals;
+import io.crashpoint.sandbox.runtime.LocaleCalls;
 import io.crashpoint.sandbox.runtime.Replaces;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -30,12 +32,17 @@ public final class DateCalls {
 
   @Replaces(ZoneId.class)
   public static ZoneId systemDefault() {
-    return ZoneOffset.UTC;
+    return JdkGlobals.getCurrent().getZoneId();
   }
 
   @Replaces(TimeZone.class)
   public static TimeZone getDefault() {
-    return TimeZone.getTimeZone(ZoneOffset.UTC);
+    return JdkGlobals.getCurrent().getTimeZone();
+  }
+
+  @Replaces(TimeZone.class)
+  public static void setDefault(@Nullable TimeZone zone) {
+    JdkGlobals.getCurrent().setTimeZone(zone);
   }
 
   @Replaces({Calendar.class, GregorianCalendar.class})
@@ -45,7 +52,7 @@ public final class DateCalls {
 
   @Replaces({Calendar.class, GregorianCalendar.class})
   public static Calendar getInstance(TimeZone zone) {
-    return getInstance(zone, Locale.US);
+    return getInstance(zone, LocaleCalls.getFormatLocale());
   }
 
   @Replaces({Calendar.class, GregorianCalendar.class})
@@ -64,7 +71,7 @@ public final class DateCalls {
   public static void store(Properties properties, OutputStream output, @Nullable String comments)
       throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    properties.store(bytes, comments);
+    copyProperties(properties).store(bytes, comments);
     output.write(
         normalizeProperties(bytes.toString(StandardCharsets.ISO_8859_1))
             .getBytes(StandardCharsets.ISO_8859_1));
@@ -75,9 +82,18 @@ public final class DateCalls {
   public static void store(Properties properties, Writer writer, @Nullable String comments)
       throws IOException {
     StringWriter text = new StringWriter();
-    properties.store(text, comments);
+    copyProperties(properties).store(text, comments);
     writer.write(normalizeProperties(text.toString()));
     writer.flush();
+  }
+
+  /**
+   * The {@code super.store} of a subclass is replaced too, so calling its override would recurse.
+   */
+  private static Properties copyProperties(Properties properties) {
+    Properties copy = new Properties();
+    copy.putAll(properties);
+    return copy;
   }
 
   /** Puts the node's date in the last comment, and sorts the entries, as only later JDKs do. */

@@ -1,15 +1,16 @@
 package io.crashpoint.sandbox.time;
 
+import io.crashpoint.sandbox.runtime.LocaleCalls;
 import java.util.GregorianCalendar;
 import java.util.Locale;
 import java.util.TimeZone;
 
-/** Replaces {@link GregorianCalendar}, with the node's clock and UTC as its defaults. */
+/** Replaces {@link GregorianCalendar}, with the node's clock, zone and locale as its defaults. */
 public class SimulatedCalendar extends GregorianCalendar {
   private static final long serialVersionUID = 1;
 
   public SimulatedCalendar() {
-    this(Locale.US);
+    this(LocaleCalls.getFormatLocale());
   }
 
   public SimulatedCalendar(Locale locale) {
@@ -17,7 +18,7 @@ public class SimulatedCalendar extends GregorianCalendar {
   }
 
   public SimulatedCalendar(TimeZone zone) {
-    this(zone, Locale.US);
+    this(zone, LocaleCalls.getFormatLocale());
   }
 
   public SimulatedCalendar(TimeZone zone, Locale locale) {

@@ -1,10 +1,11 @@
 package io.crashpoint.sandbox.time;
 
+import io.crashpoint.sandbox.runtime.LocaleCalls;
 import java.text.DateFormatSymbols;
 import java.text.SimpleDateFormat;
 import java.util.Locale;
 
-/** Replaces {@link SimpleDateFormat}, with UTC and the US locale as its defaults. */
+/** Replaces {@link SimpleDateFormat}, with the node's zone and locale as its defaults. */
 public class SimulatedDateFormat extends SimpleDateFormat {
   private static final long serialVersionUID = 1;
 
@@ -13,7 +14,7 @@ public class SimulatedDateFormat extends SimpleDateFormat {
   }
 
   public SimulatedDateFormat(String pattern) {
-    this(pattern, Locale.US);
+    this(pattern, LocaleCalls.getFormatLocale());
   }
 
   public SimulatedDateFormat(String pattern, DateFormatSymbols symbols) {

@@ -1,0 +1,142 @@
+package io.crashpoint.sandbox.runtime;
+
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces the system properties. A node changes only its {@link JdkGlobals}. Code outside a node,
+ * such as the adapter's constructor, changes the JVM's properties, which are the defaults of every
+ * node.
+ */
+public final class SystemProperties {
+  /** The directories of the host become the simulated root. */
+  private static final Map<String, String> DIRECTORIES =
+      Map.of("java.io.tmpdir", "/", "user.dir", "/", "user.home", "/");
+
+  private SystemProperties() {}
+
+  @Replaces(System.class)
+  public static @Nullable String getProperty(String name) {
+    // 0 disables Netty's count of direct memory, which all runs share and killed nodes never lower.
+    if (name.endsWith("io.netty.maxDirectMemory")) {
+      return "0";
+    }
+    String sharedValue = DIRECTORIES.getOrDefault(name, System.getProperty(name));
+    JdkGlobals globals = JdkGlobals.getCurrent();
+    for (JdkGlobals caller = globals.callerGlobals; caller != null; caller = caller.callerGlobals) {
+      if (!Objects.equals(selectValue(caller, name, sharedValue), sharedValue)) {
+        Escapes.reportEscape(
+            "a static initializer that all runs share reads the system property '"
+                + name
+                + "', which one node has changed; set it in the adapter's constructor, or list the"
+                + " initialized class in isolatedClasses");
+      }
+    }
+    return selectValue(globals, name, sharedValue);
+  }
+
+  @Replaces(System.class)
+  public static @Nullable String getProperty(String name, @Nullable String defaultValue) {
+    String value = getProperty(name);
+    return value == null ? defaultValue : value;
+  }
+
+  /** Returns {@code sharedValue}, unless the property was changed in {@code globals}. */
+  private static @Nullable String selectValue(
+      JdkGlobals globals, String name, @Nullable String sharedValue) {
+    if (globals.properties == null || globals.initialProperties == null) {
+      return sharedValue;
+    }
+    String value = globals.properties.getProperty(name);
+    return !globals.assignedPropertyNames.contains(name)
+            && Objects.equals(value, globals.initialProperties.getProperty(name))
+        ? sharedValue
+        : value;
+  }
+
+  @Replaces(System.class)
+  public static Properties getProperties() {
+    if (Sandbox.getCurrent().getEnvironment() == null) {
+      return System.getProperties();
+    }
+    JdkGlobals globals = JdkGlobals.getCurrent();
+    if (globals.properties == null) {
+      setProperties(null);
+    }
+    return Objects.requireNonNull(globals.properties);
+  }
+
+  @Replaces(System.class)
+  public static void setProperties(@Nullable Properties properties) {
+    if (Sandbox.getCurrent().getEnvironment() == null) {
+      System.setProperties(properties);
+      return;
+    }
+    Properties initialProperties = (Properties) System.getProperties().clone();
+    initialProperties.putAll(DIRECTORIES);
+    JdkGlobals globals = JdkGlobals.getCurrent();
+    globals.initialProperties = initialProperties;
+    globals.properties = properties == null ? (Properties) initialProperties.clone() : properties;
+  }
+
+  @Replaces(System.class)
+  public static @Nullable String setProperty(String name, String value) {
+    JdkGlobals.getCurrent().assignedPropertyNames.add(name);
+    return (String) getProperties().setProperty(name, value);
+  }
+
+  @Replaces(System.class)
+  public static @Nullable String clearProperty(String name) {
+    JdkGlobals.getCurrent().assignedPropertyNames.add(name);
+    return (String) getProperties().remove(name);
+  }
+
+  @Replaces(Boolean.class)
+  public static boolean getBoolean(@Nullable String name) {
+    return Objects.requireNonNull(decodeProperty(name, Boolean::valueOf, false));
+  }
+
+  @Replaces(Integer.class)
+  public static @Nullable Integer getInteger(@Nullable String name) {
+    return getInteger(name, null);
+  }
+
+  @Replaces(Integer.class)
+  public static @Nullable Integer getInteger(@Nullable String name, int defaultValue) {
+    return getInteger(name, Integer.valueOf(defaultValue));
+  }
+
+  @Replaces(Integer.class)
+  public static @Nullable Integer getInteger(
+      @Nullable String name, @Nullable Integer defaultValue) {
+    return decodeProperty(name, Integer::decode, defaultValue);
+  }
+
+  @Replaces(Long.class)
+  public static @Nullable Long getLong(@Nullable String name) {
+    return getLong(name, null);
+  }
+
+  @Replaces(Long.class)
+  public static @Nullable Long getLong(@Nullable String name, long defaultValue) {
+    return getLong(name, Long.valueOf(defaultValue));
+  }
+
+  @Replaces(Long.class)
+  public static @Nullable Long getLong(@Nullable String name, @Nullable Long defaultValue) {
+    return decodeProperty(name, Long::decode, defaultValue);
+  }
+
+  private static <T> @Nullable T decodeProperty(
+      @Nullable String name, Function<String, T> decoder, @Nullable T defaultValue) {
+    String value = name == null || name.isEmpty() ? null : getProperty(name);
+    try {
+      return value == null ? defaultValue : decoder.apply(value);
+    } catch (NumberFormatException exception) {
+      return defaultValue;
+    }
+  }
+}
