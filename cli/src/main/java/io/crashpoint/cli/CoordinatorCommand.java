@@ -2,11 +2,11 @@ package io.crashpoint.cli;
 
 import io.crashpoint.fleet.coordinator.Coordinator;
 import io.crashpoint.fleet.coordinator.CoordinatorSettings;
-import io.crashpoint.fleet.protocol.CheckerId;
 import io.crashpoint.launcher.ProcessSupervisor;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.database.LedgerException;
 import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.task.CheckerId;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;

@@ -1,9 +1,9 @@
 package io.crashpoint.cli;
 
-import io.crashpoint.fleet.protocol.CheckerId;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.task.CheckerId;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;

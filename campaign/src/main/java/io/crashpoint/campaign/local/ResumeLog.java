@@ -1,32 +1,22 @@
 package io.crashpoint.campaign.local;
 
-import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.crashpoint.campaign.task.CampaignTaskExecutor;
 import io.crashpoint.campaign.task.TaskCodec;
 import io.crashpoint.campaign.task.TaskOutput;
-import io.crashpoint.disk.Loss;
 import io.crashpoint.explorer.RunResult;
-import io.crashpoint.explorer.plan.SearchPlan;
 import io.crashpoint.explorer.plan.SearchSummary;
 import io.crashpoint.model.Verdict;
-import io.crashpoint.sandbox.TargetBundle;
-import io.crashpoint.scenario.seed.Schedule;
-import io.crashpoint.simulator.Simulation;
-import io.crashpoint.target.Target;
-import io.crashpoint.trace.Event;
-import io.crashpoint.triage.finding.RunFinding;
+import io.crashpoint.task.CheckerId;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,20 +28,6 @@ public final class ResumeLog implements Closeable {
   /** Starting the codec costs more than repeating a shorter campaign would. */
   private static final Duration FIRST_WRITE_DELAY = Duration.ofSeconds(5);
 
-  /** One class of each module whose code determines a result. */
-  private static final List<Class<?>> CHECKER_CLASSES =
-      List.of(
-          Event.class,
-          Verdict.class,
-          Loss.class,
-          Target.class,
-          Schedule.class,
-          TargetBundle.class,
-          Simulation.class,
-          RunFinding.class,
-          SearchPlan.class,
-          ResumeLog.class);
-
   private final Path file;
   private final long firstWriteNanos = System.nanoTime() + FIRST_WRITE_DELAY.toNanos();
   private final List<CampaignTaskExecutor.Execution> unwritten = new ArrayList<>();
@@ -60,18 +36,9 @@ public final class ResumeLog implements Closeable {
   private boolean sealed;
 
   /** Another build of the checker, or another {@code campaignKey}, has another file. */
-  public ResumeLog(Path directory, String campaignKey) throws IOException {
-    HashStream64 hash = Hashing.komihash5_0().hashStream().putString(campaignKey);
-    for (Class<?> type : CHECKER_CLASSES) {
-      URI location =
-          URI.create(type.getProtectionDomain().getCodeSource().getLocation().toString());
-      try (Stream<Path> paths = Files.walk(Path.of(location))) {
-        for (Path path : paths.filter(Files::isRegularFile).sorted().toList()) {
-          hash.putByteArray(Files.readAllBytes(path));
-        }
-      }
-    }
-    file = directory.resolve("resume-" + RunResult.formatDigest(hash.getAsLong()) + ".log");
+  public ResumeLog(Path directory, String campaignKey) {
+    long hash = Hashing.komihash5_0().hashCharsToLong(campaignKey + CheckerId.computeId());
+    file = directory.resolve("resume-" + RunResult.formatDigest(hash) + ".log");
   }
 
   /** Returns the next stored task, or null once all are read. */

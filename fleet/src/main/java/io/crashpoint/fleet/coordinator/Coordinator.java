@@ -1,7 +1,6 @@
 package io.crashpoint.fleet.coordinator;
 
 import io.crashpoint.fleet.page.PageRoutes;
-import io.crashpoint.fleet.protocol.CheckerId;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.ledger.Ledger;
@@ -226,12 +225,12 @@ public final class Coordinator implements AutoCloseable {
 
   private Handler requireChecker(Handler handler) {
     return context -> {
-      if (!checkerId.equals(context.header(CheckerId.HEADER))) {
+      if (!checkerId.equals(context.header(CoordinatorClient.CHECKER_HEADER))) {
         throw new ConflictResponse(
             "the coordinator runs Crashpoint build "
                 + checkerId
                 + ", but the request comes from build "
-                + context.header(CheckerId.HEADER)
+                + context.header(CoordinatorClient.CHECKER_HEADER)
                 + "; use one build everywhere");
       }
       handler.handle(context);

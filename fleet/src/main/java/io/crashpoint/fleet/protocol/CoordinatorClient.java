@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * idempotent, so the caller may repeat one that throws {@link IOException}.
  */
 public final class CoordinatorClient {
+  /** The header in which every request names its sender's build of Crashpoint. */
+  public static final String CHECKER_HEADER = "Crashpoint-Checker";
+
   /** A request that can be repeated. */
   public interface Request<T> {
     T sendRequest() throws IOException, InterruptedException;
@@ -243,7 +246,7 @@ public final class CoordinatorClient {
     HttpRequest request =
         HttpRequest.newBuilder(url.resolve("/v1/" + path))
             .header("Authorization", token.formatHeader())
-            .header(CheckerId.HEADER, checkerId)
+            .header(CHECKER_HEADER, checkerId)
             .timeout(method.equals("GET") ? READ_TIMEOUT : timeout)
             .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
             .build();

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crashpoint.fleet.SyntheticCampaign;
 import io.crashpoint.fleet.client.LedgerAudit;
 import io.crashpoint.fleet.protocol.Acknowledgement;
-import io.crashpoint.fleet.protocol.CheckerId;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.ledger.ArtifactTable;
@@ -357,7 +356,7 @@ final class CoordinatorTest {
         .sendAsync(
             HttpRequest.newBuilder(coordinator.getUrl().resolve("/v1/" + path))
                 .header("Authorization", settings.workerToken().formatHeader())
-                .header(CheckerId.HEADER, CHECKER_ID)
+                .header(CoordinatorClient.CHECKER_HEADER, CHECKER_ID)
                 .POST(HttpRequest.BodyPublishers.ofByteArray(body))
                 .build(),
             HttpResponse.BodyHandlers.ofByteArray());

@@ -2,7 +2,6 @@ package io.crashpoint.fleet.load;
 
 import io.crashpoint.fleet.client.FleetHost;
 import io.crashpoint.fleet.protocol.Acknowledgement;
-import io.crashpoint.fleet.protocol.CheckerId;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.ledger.Codec;
@@ -13,6 +12,7 @@ import io.crashpoint.ledger.Lease;
 import io.crashpoint.ledger.TaskKey;
 import io.crashpoint.task.CampaignOutcome;
 import io.crashpoint.task.CampaignProgress;
+import io.crashpoint.task.CheckerId;
 import io.crashpoint.task.MergeInput;
 import io.crashpoint.task.MergeResult;
 import io.crashpoint.task.Submission;
@@ -182,7 +182,7 @@ public final class LoadGenerator {
               HttpRequest.newBuilder(urls.get(urlIndex % urls.size()).resolve("/v1/work/exchange"))
                   .timeout(Duration.ofSeconds(5))
                   .header("Authorization", token.formatHeader())
-                  .header(CheckerId.HEADER, checkerId)
+                  .header(CoordinatorClient.CHECKER_HEADER, checkerId)
                   .POST(HttpRequest.BodyPublishers.ofByteArray(Codec.encodeValue(request)))
                   .build(),
               HttpResponse.BodyHandlers.ofByteArray())
