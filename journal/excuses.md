@@ -37,3 +37,23 @@ tell the cause either. Damage still waives progress for the rest of the run, eve
 to other files.
 
 The deciding case under `corrupt` now fails in its fourth run, and a default campaign met the late exception in run 30 (one seed).
+
+## Narrowing the last two
+
+An error in a return value (`false` from `File.delete`, a limited free space) was never outlived, so it excused a `NullPointerException` an hour later.
+
+| Option | Why not |
+|---|---|
+| Outlive it like any other error | `stop-deferred-after-failed-probe` stops legally with its own "cannot delete" |
+| Excuse all but the exceptions that the JVM throws | A failed check of the library's own is the commonest symptom of a bug |
+| Afterwards it excuses an `IOException`, or a message with the file's name, "disk" or "space" | Chosen. It is the same rule as before: a late stop must name its cause |
+
+Damage waived progress for the whole cluster, in 83% of the runs with `disk.model: corrupt`.
+
+| Option | Why not |
+|---|---|
+| Excuse only a node that has stopped | A node may legally stay up and abstain, and a damaged leader can stall its followers |
+| End the excuse when the damaged file is deleted | The bytes may have been copied |
+| Isolate the nodes that hold or received damaged data, and run `settle_majority` on the rest | Chosen. It is what an operator does, and needs no new rule |
+
+The good library passed 15,000 runs with that model. A damaged leader that has replicated still excuses its followers.

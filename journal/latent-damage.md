@@ -31,3 +31,13 @@ Four legal variants do the same work late. Built together, they passed 10,000 de
 
 Of the 14 earlier legal variants, 13 passed 2,000 runs each. `single-voter-change-without-joint` really lost an entry, now that runs pass through small groups: it went from A,B to A without
 B's acknowledgement, and B later formed a quorum with an old copy of A. The variant now stays joint for a change to one voter.
+
+## Housekeeping whose counter restarts
+
+A fault cycle requested a snapshot after each repetition, which hid an automatic snapshot that never comes. Without the request, nothing
+bounded the log. A target may now declare `BOUNDED_LOG`, and the entries after a node's snapshot are then one more resource of the cycle.
+
+- A repetition used to save more entries than the node retains, often a whole interval. It now saves a sixth of one.
+- The first version also judged files. That was a false alarm within 232 runs: a crash between each snapshot's publication and its compaction
+  leaves a fresh snapshot and the whole log, in the good library too. Files stay with the cycles that request an uninterrupted snapshot.
+- A check at every event, without a cycle, was not built. Any fault may legally delay a snapshot, so it would need a bound for each.

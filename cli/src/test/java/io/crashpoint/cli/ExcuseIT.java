@@ -28,6 +28,26 @@ class ExcuseIT {
   }
 
   @Test
+  void damageOfOneNodeExcusesNoStallOfTheOthers() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path script =
+        launcher.writeFile(
+            "script.yaml",
+            """
+            disk: {model: corrupt}
+            library: {retained_entries: 0}
+            steps: [{elect: A}, {write: 2}, {change_learners: D}, {write: 1}, {catch_up: all}, {wait: 200ms},
+              {isolate: D}, {change_voters: [A, B, D]}, {write: 3}, {snapshot: A}, {heal: D}, {catch_up: D},
+              {isolate: B}, {write: 2}, {crash: {nodes: A, loss: zero-sector}}]
+            """);
+    Path mutant = Launcher.buildMutant("kinds/learner-flag-stale-after-install");
+
+    launcher.runCommand("replay", script).assertStatus(0);
+    assertThat(launcher.runCommand("replay", script, "--library", mutant).assertStatus(1).output())
+        .contains("a connected majority saved no write");
+  }
+
+  @Test
   void handledErrorExcusesNoLaterException() throws IOException {
     Launcher launcher = new Launcher(directory);
     Path script =

@@ -44,7 +44,15 @@ class LatentDamageIT {
           library: {retained_entries: 0},
           steps: [{elect: A}, {write: 2}, {change_learners: D}, {write: 1}, {catch_up: all}, {wait: 200ms},
             {isolate: D}, {change_voters: [A, B, D]}, {write: 3}, {snapshot: A}, {heal: D}, settle_successor]
-          """));
+            """),
+        new Case(
+            "reported-4/snapshot-interval-restarts-at-recovery",
+            "entries after its snapshot",
+            """
+            snapshot: {interval: 7}, library: {retained_entries: 40, segment_bytes: 65536},
+            steps: [{elect: A}, {write: 1}, start_cycle, {crash: B}, {catch_up: B},
+              {repeat_cycle: {count: 2, compact: false}}]
+            """));
   }
 
   @Test
@@ -63,12 +71,13 @@ class LatentDamageIT {
     Path config =
         launcher.writeFile(
             "config.yaml",
-            "{runs: 15, network: {replay_percent: 100}, profiles: [" + profiles + "]}");
+            "{runs: 16, network: {replay_percent: 100}, profiles: [" + profiles + "]}");
     Path library =
         Launcher.buildMutant(
             "legal/joint-configuration-left-late",
             "legal/sent-snapshot-closed-late",
             "legal/campaign-deferred-after-install",
+            "legal/automatic-snapshot-deferred-in-new-term",
             "legal/messages-dropped-after-recovery");
 
     launcher.runCommand("check", config, "--library", library, "--output", "legal").assertStatus(0);
@@ -79,7 +88,7 @@ class LatentDamageIT {
   void scriptShowsItsBug(Case testCase) throws IOException {
     Launcher launcher = new Launcher(directory);
     Path script = launcher.writeFile("script.yaml", "{" + testCase.script() + "}");
-    Path mutant = Launcher.buildMutant(listCases().map(Case::patch).toArray(String[]::new));
+    Path mutant = Launcher.buildMutant(testCase.patch());
 
     assertThat(launcher.runCommand("replay", script, "--library", mutant).assertStatus(1).output())
         .contains(testCase.expectedText());

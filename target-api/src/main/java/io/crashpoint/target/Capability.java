@@ -66,5 +66,12 @@ public enum Capability {
   /** Once faults have ended, a member closes every descriptor of a file that it has deleted. */
   CLOSES_DELETED_FILES,
   /** Any earlier message may arrive again, also after a restart of its sender or its receiver. */
-  STALE_MESSAGES
+  STALE_MESSAGES,
+
+  /**
+   * The snapshot interval bounds the entries after a node's snapshot, however often the node
+   * restarts or the leader changes. A library that counts the interval from each start does not
+   * have this.
+   */
+  BOUNDED_LOG
 }

@@ -108,7 +108,7 @@ final class ResourceGenerator {
       }
       default -> lifecycle.addRestart(steps.drawOption(SOMETIMES) ? Nodes.ALL : node);
     }
-    steps.addStep(new Step.RepeatCycle(drawRepetitionCount(), true, steps.drawOption(USUALLY)));
+    addRepetitions(/* heal= */ true);
   }
 
   /** Writes continue while a node stays away, which it began to do at any stage of catching up. */
@@ -121,16 +121,19 @@ final class ResourceGenerator {
     steps.addStep(new Step.Isolate(node));
     steps.addStep(new Step.StartCycle());
     steps.addStep(new Step.Write(random.drawBetween(8, 24)));
-    steps.addStep(new Step.RepeatCycle(drawRepetitionCount(), false, steps.drawOption(USUALLY)));
+    addRepetitions(/* heal= */ false);
     steps.addStep(new Step.Heal(Nodes.ALL));
   }
 
-  private long drawRepetitionCount() {
+  /** A requested snapshot would hide an automatic one that never comes. */
+  private void addRepetitions(boolean heal) {
     long count = MIN_REPETITION_COUNT;
     while (count < MAX_REPETITION_COUNT && steps.drawOption(SOMETIMES)) {
       count *= 2;
     }
-    return count;
+    boolean automatic = settings.getLong(Setting.SNAPSHOT_INTERVAL) > 0;
+    steps.addStep(
+        new Step.RepeatCycle(count, heal, steps.drawOption(automatic ? SOMETIMES : USUALLY)));
   }
 
   /** The transfer stalls on the node's disk, and the link or the leader changes meanwhile. */

@@ -8,6 +8,9 @@ import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.Target;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,13 +18,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An error always excuses a stop or an exception that names it. It excuses any other only until
  * the node has outlived it: after a grace period, the node has synced a file and applied a command.
- * No exception can name an error that the JDK reports as a return value, so it is never outlived.
  */
 final class InjectedErrors {
   /** In election timeouts. A failure may pass through several tasks before the node stops. */
   private static final int GRACE_PERIOD = 10;
 
+  /** A library may pass on only the text of an error, so the message identifies it. */
+  private static final Pattern INJECTED_MESSAGES =
+      Pattern.compile(
+          "Input/output error|No space left on device|Too many open files|"
+              + FailureCause.STATE_MACHINE_ERROR);
+
+  /** An error in a return value has no message, so the library describes it in its own words. */
+  private static final Pattern STORAGE_TERMS = Pattern.compile("(?i)IOException|disk|space");
+
   private final RunContext context;
+  private final Set<String> failedFileNames = new HashSet<>();
 
   /** The time of the latest failed call, or -1. */
   private long failedCallMicros = -1;
@@ -43,6 +55,11 @@ final class InjectedErrors {
   void recordFailedCall() {
     errorMicros = context.queue().getNowMicros();
     failedCallMicros = errorMicros;
+  }
+
+  void recordFailedCall(String path) {
+    recordFailedCall();
+    failedFileNames.add(path.substring(path.lastIndexOf('/') + 1));
   }
 
   void recordShortWrite(String path) {
@@ -84,9 +101,15 @@ final class InjectedErrors {
             + context.getElectionTimeouts(GRACE_PERIOD)
             + context.getMicros(Setting.DISK_STALL);
     return hasError()
-        && (cause.namesInjectedError()
-            || disk.hasErrorWithoutException()
+        && (isErrorNamed(cause.messages(), disk)
             || Math.min(syncMicros, applyMicros) <= graceEndMicros);
+  }
+
+  private boolean isErrorNamed(String messages, SimulatedDisk disk) {
+    return INJECTED_MESSAGES.matcher(messages).find()
+        || (disk.hasErrorWithoutException()
+            && (STORAGE_TERMS.matcher(messages).find()
+                || failedFileNames.stream().anyMatch(messages::contains)));
   }
 
   /**

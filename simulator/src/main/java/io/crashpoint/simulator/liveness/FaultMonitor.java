@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.liveness;
 
+import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.run.RunContext;
@@ -21,14 +22,19 @@ final class FaultMonitor {
     endedCount = countEndedIncarnations();
   }
 
-  /**
-   * An earlier I/O error may count while its incarnation runs, and damage to synced data for good.
-   */
   boolean isFaultFree() {
+    return isFaultFree(cluster.resolveNodes(Nodes.ALL));
+  }
+
+  /**
+   * An earlier I/O error may count while its incarnation runs. Damage to synced data counts for
+   * good, but only in the node set {@code connectedNodes}.
+   */
+  boolean isFaultFree(long connectedNodes) {
     return !context.queue().isHalted()
         && countEndedIncarnations() == endedCount
         && cluster.getSlowCallEndMicros() <= startMicros
-        && !cluster.isAnyNodeCorrupted()
+        && (cluster.getCorruptedNodes() & connectedNodes) == 0
         && cluster.getNodes().stream()
             .noneMatch(node -> node.isRunning() && node.isStallExcusedSince(startMicros));
   }

@@ -15,7 +15,10 @@ import io.crashpoint.trace.NodeSet;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Progress without a minority: a connected quorum must save a write and answer a read. */
+/**
+ * Progress without a minority: a connected quorum must save a write and answer a read. Nodes with
+ * damaged data are isolated meanwhile, and count as failed.
+ */
 public final class MajorityCheck {
   private final Cluster cluster;
   private final Clients clients;
@@ -44,8 +47,10 @@ public final class MajorityCheck {
     if (!configurationsKnown) {
       return "below claim level LOG, the quorums after a voter change are unknown";
     }
-    connectedNodes = cluster.resolveNodes(Nodes.ALL) & ~failedNodes;
+    long damagedNodes = cluster.getCorruptedNodes() & ~failedNodes;
+    connectedNodes = cluster.resolveNodes(Nodes.ALL) & ~failedNodes & ~damagedNodes;
     liveness.endFaults(Nodes.createNamed(connectedNodes));
+    cluster.getNetwork().isolateNodes(damagedNodes);
     if (!cluster.toleratesPartialPartitions()) {
       cluster.getNetwork().isolateNodes(failedNodes);
     }
@@ -58,6 +63,9 @@ public final class MajorityCheck {
           "answered no read");
     }
     requireRequestCompletion();
+    if (damagedNodes != 0) {
+      cluster.getNetwork().healNodes(damagedNodes);
+    }
     cluster.setSettling(false);
     return progressRequired ? null : "a fault was active, or the other nodes were no quorum";
   }
@@ -105,7 +113,7 @@ public final class MajorityCheck {
   /** The configuration of any running node may be the one that an election needs. */
   private boolean isProgressRequired() {
     long eligibleNodes = findEligibleNodes();
-    return faults.isFaultFree()
+    return faults.isFaultFree(connectedNodes)
         && isQuorum(eligibleNodes, validator.getSavedConfiguration())
         && cluster.getNodes().stream()
             .filter(node -> node.isRunning() && !node.isRecovering())

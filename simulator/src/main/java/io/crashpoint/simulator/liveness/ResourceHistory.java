@@ -28,7 +28,7 @@ public final class ResourceHistory {
   /** An entry may be held by the log, by the state machine and by two snapshots. */
   private static final int COPIES_PER_ENTRY = 4;
 
-  private record Sample(ResourceUsage usage, long savedIndex) {}
+  private record Sample(ResourceUsage usage, long savedIndex, long snapshotIndex) {}
 
   private final List<Sample> samples = new ArrayList<>();
   private final long maxEntryBytes;
@@ -37,16 +37,19 @@ public final class ResourceHistory {
     this.maxEntryBytes = maxEntryBytes;
   }
 
-  public void addSample(ResourceUsage usage, long savedIndex) {
-    samples.add(new Sample(usage, savedIndex));
+  public void addSample(ResourceUsage usage, long savedIndex, long snapshotIndex) {
+    samples.add(new Sample(usage, savedIndex, snapshotIndex));
   }
 
   /**
    * Returns the growth that is, or at its rate would become, a leak; null if there is none. It
    * needs two samples. Unless each followed a snapshot, as {@code compacted} says, the log may
    * grow.
+   *
+   * @param snapshotInterval the entries that may follow the node's snapshot, or 0 for any number
    */
-  public @Nullable FailureCause findGrowth(LogRetention retention, boolean compacted) {
+  public @Nullable FailureCause findGrowth(
+      LogRetention retention, boolean compacted, int snapshotInterval) {
     long retainedCount = retention.entryCount() + SLACK_COUNT;
     long savedCount =
         scaleGrowth(
@@ -59,23 +62,27 @@ public final class ResourceHistory {
     boolean bytesJudged = compacted && measureGrowth(listAmounts(ResourceUsage::fileCount)) <= 0;
     long allowedFiles = compacted ? retainedCount : Long.MAX_VALUE;
     return Stream.of(
-            checkGrowth("files", ResourceUsage::fileCount, allowedFiles),
+            checkGrowth("files", listAmounts(ResourceUsage::fileCount), allowedFiles),
             checkGrowth(
                 "open descriptors",
-                ResourceUsage::descriptorCount,
+                listAmounts(ResourceUsage::descriptorCount),
                 retention.segmentsOpen() ? allowedFiles : SLACK_COUNT),
             checkGrowth(
                 "bytes on disk",
-                ResourceUsage::byteCount,
-                bytesJudged ? (long) allowedBytes : Long.MAX_VALUE))
+                listAmounts(ResourceUsage::byteCount),
+                bytesJudged ? (long) allowedBytes : Long.MAX_VALUE),
+            checkGrowth(
+                "entries after its snapshot",
+                samples.stream()
+                    .mapToLong(sample -> sample.savedIndex() - sample.snapshotIndex())
+                    .toArray(),
+                snapshotInterval > 0 ? (long) snapshotInterval + SLACK_COUNT : Long.MAX_VALUE))
         .flatMap(Optional::stream)
         .findFirst()
         .orElse(null);
   }
 
-  private Optional<FailureCause> checkGrowth(
-      String resource, ToLongFunction<ResourceUsage> getAmount, long allowedGrowth) {
-    long[] amounts = listAmounts(getAmount);
+  private Optional<FailureCause> checkGrowth(String resource, long[] amounts, long allowedGrowth) {
     int count = amounts.length;
     if (scaleGrowth(measureGrowth(amounts)) <= allowedGrowth) {
       return Optional.empty();

@@ -8,18 +8,18 @@ import java.util.regex.Pattern;
  *
  * @param site the exception's class and the library method that threw it, which groups findings
  * @param stack that of the root exception; empty without one
- * @param namesInjectedError whether the exception, or one that it wraps, has the message of an
- *     injected error
+ * @param messages those of the exception and of all that it wraps, with the word "IOException" for
+ *     each such exception; empty without one
  */
 public record FailureCause(
-    String reason, String site, List<StackTraceElement> stack, boolean namesInjectedError) {
+    String reason, String site, List<StackTraceElement> stack, String messages) {
   /** The message of the exception that is injected into a state machine. */
   public static final String STATE_MACHINE_ERROR = "injected failure of the state machine";
 
   private static final Pattern LAMBDA_NAME = Pattern.compile("^lambda\\$(.*)\\$[0-9]+$");
 
   public FailureCause(String reason, String site) {
-    this(reason, site, List.of(), false);
+    this(reason, site, List.of(), "");
   }
 
   public FailureCause {
@@ -33,7 +33,7 @@ public record FailureCause(
         reason + "; " + relation + " " + cause.reason,
         "earlier " + cause.site,
         cause.stack,
-        namesInjectedError || cause.namesInjectedError);
+        messages + cause.messages);
   }
 
   /** Returns this stall with the site "PROBLEM: MECHANISM", and the stack of {@code mechanism}. */
@@ -42,7 +42,7 @@ public record FailureCause(
         reason + "; " + prefix + mechanism.reason,
         site + ": " + prefix + mechanism.site,
         mechanism.stack,
-        false);
+        "");
   }
 
   /** Returns a frame such as "Log.append(Log.java:12)". */

@@ -6,6 +6,7 @@ import io.crashpoint.sandbox.threads.BlockedThread;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.InvalidSettingException;
 import io.crashpoint.trace.Event;
+import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.Collections;
@@ -32,11 +33,6 @@ final class FailureClassifier {
 
   private static final Pattern HOST_PATH =
       Pattern.compile("/(var/)?tmp(/[^/]+)?|/(dev|etc|proc|sys)/.*");
-
-  private static final Pattern INJECTED_MESSAGES =
-      Pattern.compile(
-          "Input/output error|No space left on device|Too many open files|"
-              + FailureCause.STATE_MACHINE_ERROR);
 
   private static final int MAX_REASON_LENGTH = 500;
   private static final int MAX_CAUSE_DEPTH = 20;
@@ -217,18 +213,21 @@ final class FailureClassifier {
                         " in " + FailureCause.formatMethod(element) + extractWords(root, element))
                 .orElse(""),
         List.of(root.getStackTrace()),
-        namesInjectedError(exception, Collections.newSetFromMap(new IdentityHashMap<>())));
+        joinMessages(exception, Collections.newSetFromMap(new IdentityHashMap<>())));
   }
 
-  /** A library may pass on only the text of an error, so the message identifies it. */
-  private static boolean namesInjectedError(Throwable exception, Set<Throwable> visited) {
-    return listCauses(exception).stream()
-        .filter(visited::add)
-        .anyMatch(
-            cause ->
-                INJECTED_MESSAGES.matcher(String.valueOf(cause.getMessage())).find()
-                    || Arrays.stream(cause.getSuppressed())
-                        .anyMatch(suppressed -> namesInjectedError(suppressed, visited)));
+  private static String joinMessages(Throwable exception, Set<Throwable> visited) {
+    StringBuilder messages = new StringBuilder();
+    for (Throwable cause : listCauses(exception)) {
+      if (visited.add(cause)) {
+        messages.append(cause instanceof IOException ? "IOException: " : "");
+        messages.append(cause.getMessage()).append('\n');
+        for (Throwable suppressed : cause.getSuppressed()) {
+          messages.append(joinMessages(suppressed, visited));
+        }
+      }
+    }
+    return messages.toString();
   }
 
   /**

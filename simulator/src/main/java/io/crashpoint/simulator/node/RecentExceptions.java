@@ -7,6 +7,7 @@ import java.io.InterruptedIOException;
 import java.nio.file.FileSystemException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -50,7 +51,8 @@ final class RecentExceptions {
 
   @SuppressWarnings("ReferenceEquality") // One exception passes through many handlers.
   void addCaught(Throwable exception) {
-    if (!caught.isEmpty() && caught.getFirst().exception() == exception) {
+    if ((!caught.isEmpty() && caught.getFirst().exception() == exception)
+        || isPlatformProbe(exception)) {
       return;
     }
     caught.addFirst(new CaughtException(exception, context.queue().getNowMicros()));
@@ -61,6 +63,13 @@ final class RecentExceptions {
         && isUnchecked(FailureClassifier.findRootCause(exception))) {
       fatalCandidates.add(exception);
     }
+  }
+
+  /** A static initializer catches exceptions to find out what the JVM supports. */
+  private static boolean isPlatformProbe(Throwable exception) {
+    return Arrays.stream(exception.getStackTrace())
+        .map(StackTraceElement::getMethodName)
+        .anyMatch(name -> name.equals("<clinit>") || name.equals("crashpoint$initialize"));
   }
 
   /** A start that succeeds has dealt with its exceptions. */
@@ -173,9 +182,7 @@ final class RecentExceptions {
                     + "; thrown outside the library, at "
                     + FailureCause.formatFrame(frame))
         .map(
-            reason ->
-                new FailureCause(
-                    reason, failure.site(), failure.stack(), failure.namesInjectedError()))
+            reason -> new FailureCause(reason, failure.site(), failure.stack(), failure.messages()))
         .orElse(failure);
   }
 

@@ -84,6 +84,6 @@ public final class StallDiagnosis {
                     FailureClassifier.formatStacks(waiters),
                     "wait in " + FailureCause.formatMethod(frame),
                     frames,
-                    false));
+                    ""));
   }
 }

@@ -11,10 +11,13 @@ import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.liveness.LivenessCheck;
 import io.crashpoint.simulator.liveness.ResourceHistory;
 import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.Capability;
 import io.crashpoint.target.LogRetention;
 import io.crashpoint.target.NodeSettings;
+import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
@@ -39,6 +42,15 @@ final class FaultCycle {
   /** The first repetitions only look for growth, so each saves one entry and awaits no deletion. */
   private static final int SHORT_REPETITION_COUNT = 4;
 
+  /** A longer snapshot interval would take too many writes to check. */
+  private static final int MAX_SNAPSHOT_INTERVAL = 100;
+
+  /**
+   * So many repetitions fill a snapshot interval, which a counter that restarts in each never
+   * reaches.
+   */
+  private static final int REPETITIONS_PER_INTERVAL = 6;
+
   private final RunContext context;
   private final Cluster cluster;
   private final Recorder recorder;
@@ -47,6 +59,9 @@ final class FaultCycle {
 
   /** The nodes that were members, and reached the leader, after every repetition. */
   private long measuredNodes = -1;
+
+  /** The nodes that carried on after an injected error, which may have cancelled a snapshot. */
+  private long nodesAfterError;
 
   private long repetitionNumber;
 
@@ -79,9 +94,7 @@ final class FaultCycle {
         // A library may hold its log for a peer until a timeout.
         context.queue().advanceTime(context.getElectionTimeouts(1));
       }
-      String cause =
-          finishRepetition(
-              step, count > SHORT_REPETITION_COUNT ? countRetainedEntries() + 1 : 1, stepIndex);
+      String cause = finishRepetition(step, computeEntryCount(step), stepIndex);
       if (context.queue().isHalted()) {
         return "the run ended";
       }
@@ -95,6 +108,29 @@ final class FaultCycle {
       }
     }
     return null;
+  }
+
+  private long computeEntryCount(Step.RepeatCycle step) {
+    int interval = step.compact() ? 0 : findLongestInterval();
+    if (interval > 0) {
+      return interval / REPETITIONS_PER_INTERVAL + 1L;
+    }
+    return repetitionNumber > SHORT_REPETITION_COUNT ? countRetainedEntries() + 1 : 1;
+  }
+
+  private int findLongestInterval() {
+    return cluster.getNodes().stream().mapToInt(this::findSnapshotInterval).max().orElse(0);
+  }
+
+  /** Returns the interval that bounds the entries after the snapshot of {@code node}, or 0. */
+  private int findSnapshotInterval(ClusterNode node) {
+    Incarnation incarnation = node.findIncarnation();
+    int interval = incarnation == null ? 0 : incarnation.getSettings().snapshotIntervalEntries();
+    boolean claimed =
+        cluster.hasCapability(Capability.BOUNDED_LOG)
+            && context.getClaimLevel() == ClaimLevel.LOG
+            && !NodeSet.contains(nodesAfterError, node.getId());
+    return claimed && interval <= MAX_SNAPSHOT_INTERVAL ? interval : 0;
   }
 
   /** A fault that is still armed or active may fail an attempt. */
@@ -124,25 +160,31 @@ final class FaultCycle {
     Nodes nodes = Nodes.createNamed(measuredNodes);
     Step catchUp = new Step.CatchUp(nodes);
     cause = dispatcher.runStep(catchUp, stepIndex);
-    return cause == null && step.compact() ? compactLogs(nodes, stepIndex) : cause;
+    boolean logBounded = step.compact() || findLongestInterval() > 0;
+    return cause == null && logBounded ? compactLogs(nodes, step.compact(), stepIndex) : cause;
   }
 
-  /** An installed or interrupted snapshot does not oblige a node to delete anything. */
-  private @Nullable String compactLogs(Nodes nodes, int stepIndex) {
+  /**
+   * Requests snapshots, or only waits for automatic ones. An installed or interrupted snapshot does
+   * not oblige a node to delete anything.
+   */
+  private @Nullable String compactLogs(Nodes nodes, boolean snapshotRequested, int stepIndex) {
     List<BooleanSupplier> checks = new ArrayList<>();
     for (ClusterNode node : cluster.selectNodes(nodes)) {
-      long savedCount = node.getSavedSnapshotCount();
+      long expectedCount = node.getSavedSnapshotCount() + (snapshotRequested ? 1 : 0);
       int incarnationNumber = node.getIncarnationNumber();
       checks.add(
           () ->
-              node.getSavedSnapshotCount() > savedCount
+              node.getSavedSnapshotCount() >= expectedCount
                   && node.isRunning()
                   && node.getIncarnationNumber() == incarnationNumber);
     }
     String cause =
-        runSteps(
-            List.of(new Step.Snapshot(nodes), new Step.Write(1), new Step.CatchUp(nodes)),
-            stepIndex);
+        snapshotRequested
+            ? runSteps(
+                List.of(new Step.Snapshot(nodes), new Step.Write(1), new Step.CatchUp(nodes)),
+                stepIndex)
+            : null;
     if (cause == null && repetitionNumber > SHORT_REPETITION_COUNT) {
       cause = waitForStableUsage(cluster.selectNodes(nodes));
     }
@@ -212,16 +254,21 @@ final class FaultCycle {
 
   private void addSamples() {
     for (ClusterNode node : cluster.selectNodes(Nodes.createNamed(measuredNodes))) {
+      TraceValidator validator = recorder.getValidator();
       histories
           .get(node.getId())
-          .addSample(node.measureUsage(), recorder.getValidator().getSavedIndex());
+          .addSample(
+              node.measureUsage(),
+              validator.getSavedIndex(),
+              validator.getNodeView(node.getId()).snapshotIndex());
+      nodesAfterError |= node.hasInjectedError() ? NodeSet.createSingleton(node.getId()) : 0;
     }
   }
 
   /** Returns the number of repetitions that the growth after {@code count} of them calls for. */
-  private long checkGrowth(long count, boolean compacted) {
+  private long checkGrowth(long count, boolean snapshotRequested) {
     for (ClusterNode node : cluster.selectNodes(Nodes.createNamed(measuredNodes))) {
-      FailureCause growth = findGrowth(node, compacted);
+      FailureCause growth = findGrowth(node, snapshotRequested);
       if (growth != null && count < Step.RepeatCycle.LEAK_REPETITION_COUNT) {
         return Math.min(2 * count, Step.RepeatCycle.LEAK_REPETITION_COUNT);
       } else if (growth != null) {
@@ -232,9 +279,13 @@ final class FaultCycle {
     return count;
   }
 
-  private @Nullable FailureCause findGrowth(ClusterNode node, boolean compacted) {
+  private @Nullable FailureCause findGrowth(ClusterNode node, boolean snapshotRequested) {
     LogRetention retention = node.isRecovering() ? null : findRetention(node);
-    return retention == null ? null : histories.get(node.getId()).findGrowth(retention, compacted);
+    return retention == null
+        ? null
+        : histories
+            .get(node.getId())
+            .findGrowth(retention, snapshotRequested, findSnapshotInterval(node));
   }
 
   /** Returns null if {@code node} is down, or its target declares no retention. */

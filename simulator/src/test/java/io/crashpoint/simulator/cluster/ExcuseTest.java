@@ -10,6 +10,7 @@ import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.TaskExecutor;
+import java.io.EOFException;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -57,14 +58,25 @@ class ExcuseTest {
   }
 
   @Test
-  void errorInAReturnValueIsNeverOutlived() {
+  void falseReturnValueExcusesOnlyALateExceptionAboutStorage() {
     String script = SCRIPT.formatted("{write: 1}");
-    File root = new File("/");
-    assertExcused(runLateFailure(script, () -> FileCalls.mkdir(new File(root, "export"))));
-    assertExcused(
-        runLateFailure(
-            "steps: [{limit_disk: {nodes: A, free_bytes: 1MB, duration: 1s}}, {wait: 30s}, {write: 1}, {wait: 31s}]",
-            () -> FileCalls.getUsableSpace(root) > 1 << 30));
+    BooleanSupplier call = () -> FileCalls.mkdir(new File("/export"));
+
+    assertExcused(runLateFailure(script, call, new IllegalStateException("cannot create export")));
+    assertExcused(runLateFailure(script, call, new UncheckedIOException(new EOFException())));
+    assertThat(runLateFailure(script, call, new IllegalStateException("bug")).violation().rule())
+        .isEqualTo(Rule.NODE_FAILED);
+  }
+
+  @Test
+  void limitedFreeSpaceExcusesOnlyALateExceptionAboutStorage() {
+    String script =
+        "steps: [{limit_disk: {nodes: A, free_bytes: 1MB, duration: 1s}}, {wait: 30s}, {write: 1}, {wait: 31s}]";
+    BooleanSupplier call = () -> FileCalls.getUsableSpace(new File("/")) > 1 << 30;
+
+    assertExcused(runLateFailure(script, call, new IllegalStateException("Disk nearly full")));
+    assertThat(runLateFailure(script, call, new NullPointerException()).violation().rule())
+        .isEqualTo(Rule.NODE_FAILED);
   }
 
   @Test
@@ -135,10 +147,11 @@ class ExcuseTest {
   }
 
   /** The node throws after 60 s if {@code fileCall} returns false after 0.5 s. */
-  private static RunOutcome runLateFailure(String script, BooleanSupplier fileCall) {
+  private static RunOutcome runLateFailure(
+      String script, BooleanSupplier fileCall, RuntimeException exception) {
     Runnable failure =
         () -> {
-          throw new IllegalStateException("cannot export");
+          throw exception;
         };
     return runScript(
         script,

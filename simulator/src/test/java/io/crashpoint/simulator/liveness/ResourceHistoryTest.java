@@ -58,20 +58,36 @@ class ResourceHistoryTest {
   @Test
   void judgesOnlyDescriptorsWhileTheLogIsNotCompacted() {
     ResourceHistory history = new ResourceHistory(200);
-    history.addSample(new ResourceUsage(5, 0, 1), 5);
-    history.addSample(new ResourceUsage(9, 1_000_000, 5), 10);
+    history.addSample(new ResourceUsage(5, 0, 1), 5, 0);
+    history.addSample(new ResourceUsage(9, 1_000_000, 5), 10, 0);
 
-    assertThat(history.findGrowth(RETENTION, false).site()).isEqualTo("growth of open descriptors");
-    assertThat(history.findGrowth(new LogRetention(4, 4096, true), false)).isNull();
+    assertThat(history.findGrowth(RETENTION, false, 0).site())
+        .isEqualTo("growth of open descriptors");
+    assertThat(history.findGrowth(new LogRetention(4, 4096, true), false, 0)).isNull();
+  }
+
+  @Test
+  void reportsALogThatOutgrowsItsSnapshotInterval() {
+    ResourceHistory withoutSnapshots = new ResourceHistory(200);
+    ResourceHistory withLateSnapshots = new ResourceHistory(200);
+    for (long index = 2; index <= 256; index += 2) {
+      withoutSnapshots.addSample(new ResourceUsage(5, 0, 1), index, 0);
+      withLateSnapshots.addSample(new ResourceUsage(5, 0, 1), index, index / 100 * 100);
+    }
+
+    assertThat(withoutSnapshots.findGrowth(RETENTION, false, 7).site())
+        .isEqualTo("growth of entries after its snapshot");
+    assertThat(withoutSnapshots.findGrowth(RETENTION, false, 0)).isNull();
+    assertThat(withLateSnapshots.findGrowth(RETENTION, false, 7)).isNull();
   }
 
   /** Each repetition saves 5 entries of at most 200 bytes. */
   private static String findGrowth(int repetitionCount, LongFunction<ResourceUsage> usageAfter) {
     ResourceHistory history = new ResourceHistory(200);
     for (long count = 1; count <= repetitionCount; count++) {
-      history.addSample(usageAfter.apply(count), 5 * count);
+      history.addSample(usageAfter.apply(count), 5 * count, 5 * count);
     }
-    FailureCause growth = history.findGrowth(RETENTION, true);
+    FailureCause growth = history.findGrowth(RETENTION, true, 0);
     return growth == null ? "" : growth.site();
   }
 }

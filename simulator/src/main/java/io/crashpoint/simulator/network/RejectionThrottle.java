@@ -1,0 +1,53 @@
+package io.crashpoint.simulator.network;
+
+import io.crashpoint.trace.Message;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Slows down a link that keeps carrying the same rejection of an append. A leader that repeats a
+ * rejected request at once may start one more endless exchange with each heartbeat. Their events
+ * grow with the square of the time, so the run would reach its event limit before a progress check
+ * times out. The throttle judges nothing: the leader keeps receiving the rejection.
+ */
+final class RejectionThrottle {
+  /** The result of {@link #computeDelayMicros} for a message whose equal is still in transit. */
+  static final long DROPPED = -1;
+
+  private static final int FREE_REPETITION_COUNT = 1_000;
+
+  /** Long enough for the {@link StormDetector} to see messages that multiply. */
+  private static final int FREE_ELECTION_TIMEOUTS = 10;
+
+  private static final int DELAYS_PER_ELECTION_TIMEOUT = 12;
+
+  private final long electionTimeoutMicros;
+  private @Nullable Message lastResponse;
+  private long firstSendMicros;
+  private long repetitionCount;
+  private long releaseMicros;
+
+  RejectionThrottle(long electionTimeoutMicros) {
+    this.electionTimeoutMicros = electionTimeoutMicros;
+  }
+
+  /** Returns the extra delay of {@code message}, or {@link #DROPPED}. */
+  long computeDelayMicros(Message message, long nowMicros) {
+    if (message.kind() != Message.Kind.APPEND_RESPONSE) {
+      return 0;
+    }
+    if (message.success() || !message.equals(lastResponse)) {
+      lastResponse = message;
+      firstSendMicros = nowMicros;
+      repetitionCount = 0;
+    }
+    if (++repetitionCount <= FREE_REPETITION_COUNT
+        || nowMicros - firstSendMicros < FREE_ELECTION_TIMEOUTS * electionTimeoutMicros) {
+      return 0;
+    }
+    if (nowMicros < releaseMicros) {
+      return DROPPED;
+    }
+    releaseMicros = nowMicros + electionTimeoutMicros / DELAYS_PER_ELECTION_TIMEOUT;
+    return releaseMicros - nowMicros;
+  }
+}
