@@ -9,12 +9,14 @@ import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.net.UnknownHostException;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.management.MBeanServer;
 
 /** Replaces the queries of memory, disk space, network and management beans with constants. */
@@ -40,6 +42,12 @@ public final class MachineCalls {
   @Replaces(Runtime.class)
   public static long freeMemory(Runtime runtime) {
     return HEAP_BYTES / 2;
+  }
+
+  /** The calling thread does all the work, as it may if the common pool is busy. */
+  @Replaces({Collection.class, List.class, Set.class})
+  public static <T> Stream<T> parallelStream(Collection<T> collection) {
+    return collection.stream();
   }
 
   @Replaces(InetAddress.class)

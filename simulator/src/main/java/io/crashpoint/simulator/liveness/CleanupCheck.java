@@ -78,7 +78,8 @@ final class CleanupCheck {
   private boolean isOverdue(
       ClusterNode node, BooleanSupplier condition, Runnable poll, long timeoutMicros) {
     return faults.isFaultFree()
-        && !liveness.waitForDeferredWork(node, condition, poll, timeoutMicros)
+        && !liveness.waitForDeferredWork(
+            node, () -> !faults.isFaultFree() || condition.getAsBoolean(), poll, timeoutMicros)
         && faults.isFaultFree();
   }
 }

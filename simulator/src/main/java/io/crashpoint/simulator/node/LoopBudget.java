@@ -58,6 +58,11 @@ final class LoopBudget {
     accessedBytes += byteCount;
   }
 
+  void chargeLookup() {
+    eventCount++;
+    context.sandbox().chargeLookup();
+  }
+
   void chargeEvent() {
     eventCount++;
     context.sandbox().chargeEvent();

@@ -264,6 +264,26 @@ public final class ThreadedLibrary {
         });
   }
 
+  public static void pollForFile(Path directory, Consumer<Object> log) {
+    startThread(
+        "reader",
+        () -> {
+          while (!Files.exists(directory.resolve("file"))) { // The next attempt follows at once.
+          }
+          log.accept("found");
+        });
+    startThread(
+        "writer",
+        () -> {
+          Thread.sleep(100);
+          Files.createFile(directory.resolve("file"));
+        });
+  }
+
+  public static void streamInParallel(Path directory, Consumer<Object> log) {
+    List.of(1, 2, 3).parallelStream().forEach(log);
+  }
+
   public static synchronized void countStarts(Path directory, Consumer<Object> log) {
     log.accept(++startCount);
   }

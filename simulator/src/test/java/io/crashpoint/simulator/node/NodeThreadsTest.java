@@ -90,6 +90,18 @@ class NodeThreadsTest {
   }
 
   @Test
+  void threadThatPollsForAFileLetsOtherThreadsRun() {
+    runProgram(SIMULATED, "pollForFile", WAIT);
+    assertThat(log).containsExactly("found");
+  }
+
+  @Test
+  void parallelStreamRunsOnItsCaller() {
+    runProgram(SIMULATED, "streamInParallel", WAIT);
+    assertThat(log).containsExactly(1, 2, 3);
+  }
+
+  @Test
   void eachIncarnationHasItsOwnStaticFields() {
     runProgram(SIMULATED, "countStarts", "steps: [{wait: 1s}, {crash: {nodes: A}}, {wait: 5s}]");
 
