@@ -29,6 +29,11 @@
       <version>${library.version}</version>
     </dependency>
     <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-grpc</artifactId>
+      <version>${library.version}</version>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
       <scope>runtime</scope>
@@ -80,7 +85,7 @@
               <goal>copy-dependencies</goal>
             </goals>
             <configuration>
-              <excludeArtifactIds>ratis-client,ratis-common,ratis-metrics,ratis-metrics-api,ratis-proto,ratis-server,ratis-server-api</excludeArtifactIds>
+              <excludeArtifactIds>ratis-client,ratis-common,ratis-grpc,ratis-metrics,ratis-metrics-api,ratis-proto,ratis-server,ratis-server-api</excludeArtifactIds>
               <outputDirectory>${target.directory}/dependencies</outputDirectory>
             </configuration>
           </execution>

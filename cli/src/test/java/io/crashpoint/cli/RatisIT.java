@@ -22,6 +22,7 @@ import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.trace.Event;
 import io.crashpoint.triage.attribution.Attributor;
 import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
@@ -33,6 +34,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the bundled release of Apache Ratis. No test depends on one seed. */
 class RatisIT {
@@ -116,6 +119,42 @@ class RatisIT {
                 """));
     RunOutcome outcome = Simulation.runScenario(BUILD.target(), scenario, RunListener.NONE);
     assertThat(outcome.verdict()).as(outcome.message()).isEqualTo(Verdict.PASS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "snapshot_store: directory",
+        "download_snapshots: true",
+        "download_snapshots: true, snapshot_store: directory",
+        "attach_state_machine_data: true"
+      })
+  void catchesUpOverGrpcAfterLostSegmentsAndARestart(String librarySettings) {
+    String script =
+        """
+            library: {use_grpc: true, %s}
+            snapshot: {bytes: 6KB, chunk_bytes: 1KiB}
+            network: {loss_percent: 1, duplicate_percent: 15, reorder_percent: 5, encoded: true}
+            steps: [{elect: A}, {write: 5}, {isolate: C}, {write: 30}, {snapshot: [A, B]},
+              {crash: {nodes: C, kind: process-kill}}]
+            """
+            .formatted(librarySettings);
+    List<Integer> restoringNodes = new ArrayList<>();
+    RunOutcome outcome =
+        Simulation.runScenario(
+            BUILD.target(),
+            BUILD.createScenario(ConfigReader.parse("grpc.yaml", script)),
+            new RunListener() {
+              @Override
+              public void onEvent(
+                  long timeMicros, int node, int incarnation, long sequence, Event event) {
+                if (event instanceof Event.SnapshotRestored) {
+                  restoringNodes.add(node);
+                }
+              }
+            });
+    assertThat(outcome.verdict()).as("%s", outcome).isEqualTo(Verdict.PASS);
+    assertThat(restoringNodes).contains(2);
   }
 
   private static List<String> listCauseSummaries(Scenario scenario) {

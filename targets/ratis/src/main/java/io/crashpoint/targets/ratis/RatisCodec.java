@@ -3,7 +3,7 @@ package io.crashpoint.targets.ratis;
 import io.crashpoint.target.PayloadCodec;
 import org.apache.ratis.util.IOUtils;
 
-/** Serializes an envelope. The serialized form of a generated message holds its wire bytes. */
+/** Serializes a payload. The serialized form of a generated message holds its wire bytes. */
 final class RatisCodec implements PayloadCodec {
   @Override
   public byte[] encodePayload(Object payload) {
@@ -12,6 +12,6 @@ final class RatisCodec implements PayloadCodec {
 
   @Override
   public Object decodePayload(byte[] bytes) {
-    return IOUtils.bytes2Object(bytes, RatisTransport.Envelope.class);
+    return IOUtils.bytes2Object(bytes, Object.class);
   }
 }

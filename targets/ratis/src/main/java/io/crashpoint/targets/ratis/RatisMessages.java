@@ -1,5 +1,6 @@
 package io.crashpoint.targets.ratis;
 
+import io.crashpoint.targets.ratis.grpc.GrpcEndpoint;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.Message.Kind;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -12,10 +13,26 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 
 /** Decodes the protocol meaning of Ratis's requests and replies. */
-final class RatisMessages {
-  private RatisMessages() {}
+final class RatisMessages implements GrpcEndpoint.CallObserver {
+  private final RatisStateMachine stateMachine;
 
-  static Message decodeRequest(Object request) {
+  RatisMessages(RatisStateMachine stateMachine) {
+    this.stateMachine = stateMachine;
+  }
+
+  @Override
+  public void waitForRecovery() {
+    stateMachine.waitForRecovery();
+  }
+
+  @Override
+  public void observeReply(Object reply) {
+    stateMachine.closeExpected |=
+        reply instanceof RequestVoteReplyProto vote && vote.getShouldShutdown();
+  }
+
+  @Override
+  public Message decodeRequest(Object request) {
     if (request instanceof AppendEntriesRequestProto append) {
       int entryCount = append.getEntriesCount();
       return entryCount == 0
@@ -34,7 +51,8 @@ final class RatisMessages {
           last.getTerm() == 0 ? 0 : last.getIndex() + 1,
           last.getTerm(),
           false);
-    } else if (request instanceof InstallSnapshotRequestProto install) {
+    } else if (request instanceof InstallSnapshotRequestProto install
+        && install.hasSnapshotChunk()) {
       TermIndexProto last = install.getSnapshotChunk().getTermIndex();
       return new Message(
           Kind.SNAPSHOT_CHUNK, install.getLeaderTerm(), last.getIndex() + 1, last.getTerm(), false);
@@ -42,12 +60,13 @@ final class RatisMessages {
     return new Message(Kind.OTHER, 0, 0, 0, false);
   }
 
-  /** A reply names too little by itself, so the leader reads it with its {@code request}. */
-  static Message decodeReply(Object request, Object reply) {
+  /** Only an append is answered after a later request, and its reply needs no request. */
+  @Override
+  public Message decodeReply(Object request, Object reply) {
     Message sent = decodeRequest(request);
     if (reply instanceof AppendEntriesReplyProto append) {
       return new Message(
-          sent.kind() == Kind.HEARTBEAT ? Kind.HEARTBEAT_RESPONSE : Kind.APPEND_RESPONSE,
+          append.getIsHearbeat() ? Kind.HEARTBEAT_RESPONSE : Kind.APPEND_RESPONSE,
           append.getTerm(),
           append.getMatchIndex() + 1,
           0,
@@ -60,6 +79,10 @@ final class RatisMessages {
           0,
           vote.getServerReply().getSuccess());
     } else if (reply instanceof InstallSnapshotReplyProto install) {
+      if (install.getResult() == InstallSnapshotResult.SNAPSHOT_INSTALLED) {
+        return new Message(
+            Kind.SNAPSHOT_RESPONSE, install.getTerm(), install.getSnapshotIndex() + 1, 0, true);
+      }
       return new Message(
           Kind.SNAPSHOT_RESPONSE,
           install.getTerm(),
@@ -67,6 +90,10 @@ final class RatisMessages {
           sent.logTerm(),
           install.getResult() == InstallSnapshotResult.SUCCESS
               && ((InstallSnapshotRequestProto) request).getSnapshotChunk().getDone());
+    } else if (reply instanceof SnapshotDownload.Chunk) {
+      SnapshotDownload.Listing snapshot = ((SnapshotDownload.ChunkRequest) request).snapshot();
+      return new Message(
+          Kind.SNAPSHOT_CHUNK, snapshot.leaderTerm(), snapshot.index() + 1, snapshot.term(), false);
     }
     return new Message(Kind.OTHER, 0, 0, 0, false);
   }

@@ -4,6 +4,7 @@ import io.crashpoint.target.LibraryRelease;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.OperationCallback;
 import io.crashpoint.target.TargetNode;
+import io.crashpoint.targets.ratis.grpc.GrpcEndpoint;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.NodeSet;
 import java.io.IOException;
@@ -12,7 +13,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -41,14 +45,17 @@ final class RatisNode implements TargetNode {
   private final ClientId clientId = ClientId.randomId();
   private final NodeEnvironment environment;
   private final RatisStateMachine stateMachine;
+  private final GrpcEndpoint grpcEndpoint;
   private final RaftServer server;
+  private final Executor requestExecutor = Executors.newSingleThreadExecutor();
   private long callCount;
 
   RatisNode(NodeEnvironment environment) throws IOException {
     this.environment = environment;
     stateMachine = new RatisStateMachine(environment);
+    grpcEndpoint = GrpcEndpoint.createInstance(environment, new RatisMessages(stateMachine));
     Parameters parameters = new Parameters();
-    parameters.put(RatisTransport.PARAMETER_NAME, stateMachine, RatisStateMachine.class);
+    parameters.put(RatisTransport.PARAMETER_NAME, stateMachine.peerCalls, PeerCalls.class);
     RaftServer.Builder builder = RaftServer.newBuilder();
     // Before release 3.0 the method is absent, and a server always recovers.
     if (LibraryRelease.hasMethod(RaftServer.Builder.class, "setOption")) {
@@ -89,8 +96,17 @@ final class RatisNode implements TargetNode {
 
   @Override
   public void receiveMessage(int sender, Object payload) {
-    ((RatisTransport.Endpoint) server.getServerRpc())
-        .receiveEnvelope(sender, (RatisTransport.Envelope) payload);
+    if (payload instanceof PeerCalls.Envelope envelope) {
+      stateMachine.peerCalls.receiveEnvelope(sender, envelope, this::handleRequest);
+    } else {
+      grpcEndpoint.receivePayload(sender, payload);
+    }
+  }
+
+  private Object handleRequest(Object request) throws IOException {
+    return request instanceof SnapshotDownload.Request download
+        ? stateMachine.createDownload().handleRequest(download)
+        : RatisTransport.handleRequest(server, request);
   }
 
   @Override
@@ -223,13 +239,13 @@ final class RatisNode implements TargetNode {
             });
   }
 
-  /** Ratis refuses a request by its reply or by an exception, which its RPC servers pass on. */
-  private static CompletableFuture<RaftClientReply> callServer(
+  /**
+   * A {@code call} may block, and must not delay the delivery of messages. Calls keep their order.
+   */
+  private CompletableFuture<RaftClientReply> callServer(
       CheckedSupplier<CompletableFuture<RaftClientReply>, IOException> call) {
-    try {
-      return call.get();
-    } catch (IOException | RuntimeException exception) {
-      return JavaUtils.completeExceptionally(exception);
-    }
+    return CompletableFuture.supplyAsync(
+            () -> JavaUtils.callAsUnchecked(call, CompletionException::new), requestExecutor)
+        .thenCompose(reply -> reply);
   }
 }

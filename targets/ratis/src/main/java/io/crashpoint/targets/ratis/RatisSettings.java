@@ -40,6 +40,16 @@ final class RatisSettings {
   /** Whether a spare starts in the role of a listener, as one must to be added as a listener. */
   static final String LISTENING_SPARES = "start_spares_as_listeners";
 
+  /** Whether each command has {@link EntryData}. */
+  static final String ENTRY_DATA = "attach_state_machine_data";
+
+  /** Whether servers use Ratis's gRPC module, and not {@link RatisTransport}. */
+  static final String GRPC = "use_grpc";
+
+  /** Whether a follower gets snapshots by {@link SnapshotDownload}. It needs {@link #GRPC}. */
+  static final String DOWNLOAD_SNAPSHOTS = "download_snapshots";
+
+  private static final String GRPC_NAME_PREFIX = "grpc_";
   private static final String PREFIX = "raft.server.";
   private static final List<String> MOSTLY_TRUE = List.of("true", "true", "true", "false");
   private static final List<String> MOSTLY_FALSE = List.of("false", "false", "false", "true");
@@ -53,9 +63,14 @@ final class RatisSettings {
     return LibraryRelease.hasMethod(RaftServerConfigKeys.Log.class, "appendEntriesComposeEnabled");
   }
 
-  /** Each literal name is a property without {@link #PREFIX}, and with underscores for its dots. */
+  /**
+   * Each literal name is a property without "raft." or "raft.server.", and with underscores for its
+   * dots.
+   */
   static SortedMap<String, List<String>> listChoices() {
     SortedMap<String, List<String>> choices = listApplicationChoices();
+    choices.put("grpc_server_heartbeat_channel", MOSTLY_TRUE);
+    choices.put("grpc_server_leader_outstanding_appends_max", List.of("8", "128", "2"));
     choices.put("leaderelection_pre-vote", List.of("true", "true", "false"));
     choices.put("log_append-entries_compose_enabled", MOSTLY_TRUE);
     choices.put("log_appender_buffer_element-limit", List.of("0", "1", "8"));
@@ -70,6 +85,8 @@ final class RatisSettings {
     choices.put("log_queue_element-limit", List.of("4096", "4096", "4"));
     choices.put("log_segment_cache_num_max", List.of("6", "6", "1"));
     choices.put("log_segment_size_max", List.of("1024", "256", "16384"));
+    choices.put("log_statemachine_data_caching_enabled", List.of("false", "true"));
+    choices.put("log_statemachine_data_sync", List.of("true", "false"));
     choices.put("read_read-index_type", List.of("COMMIT_INDEX", "COMMIT_INDEX", "APPLIED_INDEX"));
     choices.put("snapshot_retention_file_num", List.of("1", "3"));
     choices.put("snapshot_trigger-when-stop_enabled", MOSTLY_TRUE);
@@ -84,6 +101,9 @@ final class RatisSettings {
     SortedMap<String, List<String>> choices = new TreeMap<>();
     choices.put(ASYNCHRONOUS_APPLY, MOSTLY_FALSE);
     choices.put(CHANGE_MODE, listChangeModes());
+    choices.put(ENTRY_DATA, MOSTLY_FALSE);
+    choices.put(GRPC, List.of("false", "true"));
+    choices.put(DOWNLOAD_SNAPSHOTS, List.of("false", "false", "true"));
     choices.put(REPORT_DIGEST, List.of("true", "true", "false"));
     choices.put(STREAM_DIGEST, List.of("true", "false"));
     choices.put(START_FROM_DISK, MOSTLY_FALSE);
@@ -107,8 +127,17 @@ final class RatisSettings {
     RaftProperties properties = new RaftProperties();
     settings
         .library()
-        .forEach((name, value) -> properties.set(PREFIX + name.replace('_', '.'), value));
-    properties.set("raft.rpc.type", RatisTransport.class.getName());
+        .forEach(
+            (name, value) ->
+                properties.set(
+                    (name.startsWith(GRPC_NAME_PREFIX) ? "raft." : PREFIX) + name.replace('_', '.'),
+                    value));
+    boolean grpc = settings.isLibraryEnabled(GRPC);
+    properties.set("raft.rpc.type", grpc ? "GRPC" : RatisTransport.class.getName());
+    properties.setInt("raft.grpc.server.stub.pool.size", 1);
+    properties.setBoolean(
+        PREFIX + "log.appender.install.snapshot.enabled",
+        !(grpc && settings.isLibraryEnabled(DOWNLOAD_SNAPSHOTS)));
     properties.set(PREFIX + "storage.dir", environment.getDataDirectory().toString());
     properties.set(PREFIX + "rpc.timeout.min", timeoutMillis + "ms");
     properties.set(PREFIX + "rpc.timeout.max", 2 * timeoutMillis + "ms");

@@ -1,20 +1,9 @@
 package io.crashpoint.targets.ratis;
 
-import io.crashpoint.target.NodeEnvironment;
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.io.Serializable;
 import java.net.InetSocketAddress;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -35,16 +24,12 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
-import org.apache.ratis.util.JavaUtils;
 
 /**
  * Blocking calls over the simulated network, like Ratis's Netty transport. Ratis loads it by name.
  */
 public final class RatisTransport implements RpcType {
-  static final String PARAMETER_NAME = "stateMachine";
-
-  /** A request or a reply; the body of a failed call's reply is the exception's text. */
-  record Envelope(long callId, boolean reply, Object body) implements Serializable {}
+  static final String PARAMETER_NAME = "peerCalls";
 
   @Override
   public String name() {
@@ -61,84 +46,34 @@ public final class RatisTransport implements RpcType {
 
       @Override
       public RaftServerRpc newRaftServerRpc(RaftServer server) {
-        return new Endpoint(server, parameters.get(PARAMETER_NAME, RatisStateMachine.class));
+        return new Endpoint(parameters.get(PARAMETER_NAME, PeerCalls.class));
       }
     };
   }
 
-  final class Endpoint implements RaftServerRpc {
-    private final RaftServer server;
-    private final RatisStateMachine stateMachine;
-    private final NodeEnvironment environment;
-    private final Executor handlers = Executors.newCachedThreadPool();
-    private final Map<Long, CompletableFuture<Object>> pendingReplies = new HashMap<>();
-
-    Endpoint(RaftServer server, RatisStateMachine stateMachine) {
-      this.server = server;
-      this.stateMachine = stateMachine;
-      environment = stateMachine.environment;
+  /** Returns the reply of {@code server} to a {@code request} of a peer's endpoint. */
+  static Object handleRequest(RaftServer server, Object request) throws IOException {
+    if (request instanceof AppendEntriesRequestProto append) {
+      return server.appendEntries(append);
+    } else if (request instanceof RequestVoteRequestProto vote) {
+      return server.requestVote(vote);
+    } else if (request instanceof InstallSnapshotRequestProto install) {
+      return server.installSnapshot(install);
+    } else if (request instanceof StartLeaderElectionRequestProto election) {
+      return server.startLeaderElection(election);
     }
+    return server.readIndexAsync((ReadIndexRequestProto) request).join();
+  }
 
-    void receiveEnvelope(int sender, Envelope envelope) {
-      if (!envelope.reply()) {
-        handlers.execute(
-            () -> {
-              Object reply = handleRequest(envelope.body());
-              environment.sendMessage(
-                  sender,
-                  new Envelope(envelope.callId(), true, reply),
-                  RatisMessages.decodeReply(envelope.body(), reply));
-            });
-      } else if (pendingReplies.get(envelope.callId()) != null) {
-        pendingReplies.remove(envelope.callId()).complete(envelope.body());
-      }
-    }
+  private final class Endpoint implements RaftServerRpc {
+    private final PeerCalls calls;
 
-    private Object handleRequest(Object request) {
-      try {
-        if (request instanceof AppendEntriesRequestProto append) {
-          return server.appendEntries(append);
-        } else if (request instanceof RequestVoteRequestProto vote) {
-          return server.requestVote(vote);
-        } else if (request instanceof InstallSnapshotRequestProto install) {
-          return server.installSnapshot(install);
-        } else if (request instanceof StartLeaderElectionRequestProto election) {
-          return server.startLeaderElection(election);
-        }
-        return server.readIndexAsync((ReadIndexRequestProto) request).join();
-      } catch (IOException | RuntimeException exception) {
-        return exception.toString();
-      }
+    Endpoint(PeerCalls calls) {
+      this.calls = calls;
     }
 
     private Object callPeer(RaftRpcRequestProto header, Object request) throws IOException {
-      // A random id cannot match a reply to an earlier incarnation.
-      long callId = environment.getRandom().nextLong();
-      CompletableFuture<Object> future = new CompletableFuture<>();
-      pendingReplies.put(callId, future);
-      stateMachine.waitForRecovery();
-      environment.sendMessage(
-          RatisConversions.getNodeId(header.getReplyId()),
-          new Envelope(callId, false, request),
-          RatisMessages.decodeRequest(request));
-      try {
-        Object reply =
-            future.get(
-                2 * environment.getSettings().electionTimeoutMillis(), TimeUnit.MILLISECONDS);
-        if (reply instanceof String failure) {
-          throw new IOException(failure);
-        }
-        stateMachine.closeExpected |=
-            reply instanceof RequestVoteReplyProto vote && vote.getShouldShutdown();
-        return reply;
-      } catch (InterruptedException exception) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException();
-      } catch (ExecutionException | TimeoutException exception) {
-        throw new IOException(exception);
-      } finally {
-        pendingReplies.remove(callId);
-      }
+      return calls.callPeer(RatisConversions.getNodeId(header.getReplyId()), request);
     }
 
     @Override
@@ -185,10 +120,7 @@ public final class RatisTransport implements RpcType {
     }
 
     private CompletableFuture<Object> startCall(RaftRpcRequestProto header, Object request) {
-      return CompletableFuture.supplyAsync(
-          () ->
-              JavaUtils.callAsUnchecked(() -> callPeer(header, request), CompletionException::new),
-          handlers);
+      return calls.submitTask(() -> callPeer(header, request));
     }
 
     @Override

@@ -17,9 +17,7 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
-import org.apache.ratis.util.JavaUtils;
 import org.apache.ratis.util.MD5FileUtil;
-import org.apache.ratis.util.ReflectionUtils;
 import org.jspecify.annotations.Nullable;
 
 /** One file for each snapshot, with an MD5 file, in Ratis's own snapshot storage. */
@@ -66,19 +64,15 @@ final class SingleFileStore extends SimpleStateMachineStorage implements Snapsho
   public void saveSnapshot(TermIndex last, SnapshotSource source) throws IOException {
     File file = getSnapshotFile(last.getTerm(), last.getIndex());
     Path temporaryFile = file.toPath().resolveSibling("snapshot.tmp");
-    MessageDigest digester = JavaUtils.callAsUnchecked(() -> MessageDigest.getInstance("MD5"));
+    MessageDigest digester = SnapshotStore.createDigester();
     boolean streamed = settings.isLibraryEnabled(RatisSettings.STREAM_DIGEST);
     try (FileOutputStream stream = new FileOutputStream(temporaryFile.toFile())) {
       source.writeTo(streamed ? new DigestOutputStream(stream, digester) : stream, Long.MAX_VALUE);
       stream.getFD().sync();
     }
     Files.move(temporaryFile, file.toPath(), StandardCopyOption.ATOMIC_MOVE);
-    // The constructor of MD5Hash is public in some releases and private in others.
     MD5Hash digest =
-        streamed
-            ? ReflectionUtils.newInstance(
-                MD5Hash.class, new Class<?>[] {byte[].class}, (Object) digester.digest())
-            : MD5FileUtil.computeMd5ForFile(file);
+        streamed ? SnapshotStore.createHash(digester) : MD5FileUtil.computeMd5ForFile(file);
     MD5FileUtil.saveMD5File(file, digest);
     SnapshotStore.syncDirectory(file.getParentFile().toPath());
     boolean reported = settings.isLibraryEnabled(RatisSettings.REPORT_DIGEST);

@@ -92,7 +92,7 @@ final class RealFollower implements NodeObserver {
   }
 
   void postRequest(Object request) {
-    node.receiveMessage(0, new RatisTransport.Envelope(1, false, request));
+    node.receiveMessage(0, new PeerCalls.Envelope(1, false, request));
   }
 
   Message waitForReply() throws InterruptedException {
