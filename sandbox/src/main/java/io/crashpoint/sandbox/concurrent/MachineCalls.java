@@ -45,9 +45,19 @@ public final class MachineCalls {
   }
 
   /** The calling thread does all the work, as it may if the common pool is busy. */
-  @Replaces({Collection.class, List.class, Set.class})
+  @Replaces(Collection.class)
   public static <T> Stream<T> parallelStream(Collection<T> collection) {
     return collection.stream();
+  }
+
+  @Replaces(List.class)
+  public static <T> Stream<T> parallelStream(List<T> list) {
+    return list.stream();
+  }
+
+  @Replaces(Set.class)
+  public static <T> Stream<T> parallelStream(Set<T> set) {
+    return set.stream();
   }
 
   @Replaces(InetAddress.class)
