@@ -6,11 +6,8 @@ import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.simulator.node.ExceptionText;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.triage.finding.RunFinding;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,19 +80,24 @@ public record RunResult(
       crashPoints.probed(),
       corpusCandidates.size()
     };
-    LongStream stateKeys =
-        corpusCandidates.stream()
-            .flatMapToLong(candidate -> Arrays.stream(candidate.stateKey().encode()));
-    return Stream.of(
-            Arrays.stream(fields),
-            Arrays.stream(probedKeys),
-            stateKeys,
-            findings.stream()
-                .map(RunFinding::id)
-                .filter(id -> !id.equals(findingId))
-                .mapToLong(String::hashCode))
-        .flatMapToLong(values -> values)
-        .reduce(0, Digests::combine);
+    long digest = extendDigest(extendDigest(0, fields), probedKeys);
+    for (CorpusCandidate candidate : corpusCandidates) {
+      digest = extendDigest(digest, candidate.stateKey().encode());
+    }
+    for (RunFinding finding : findings) {
+      if (!finding.id().equals(findingId)) {
+        digest = Digests.combine(digest, finding.id().hashCode());
+      }
+    }
+    return digest;
+  }
+
+  private static long extendDigest(long digest, long[] values) {
+    long result = digest;
+    for (long value : values) {
+      result = Digests.combine(result, value);
+    }
+    return result;
   }
 
   /** Returns {@code digest} as reports print it. */

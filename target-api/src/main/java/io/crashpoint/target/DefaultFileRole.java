@@ -13,26 +13,26 @@ final class DefaultFileRole {
 
   /** Uses a loop, because a regular expression over every path took 2% of a campaign's time. */
   static String computeRole(String path) {
-    StringBuilder role = new StringBuilder(path.length());
-    int index = 0;
-    while (index < path.length()) {
-      if (startsUuid(path, index)) {
-        role.append("ID");
-        index += UUID_LENGTH;
-      } else if (isDigit(path, index)) {
-        role.append('N');
-        while (isDigit(path, index) && !startsUuid(path, index)) {
-          index++;
-        }
-      } else {
-        role.append(path.charAt(index++));
+    char[] role = new char[path.length()];
+    int length = 0;
+    boolean hasHyphen = path.indexOf('-') >= 0;
+    boolean isInNumber = false;
+    for (int index = 0; index < path.length(); index++) {
+      char character = path.charAt(index);
+      if (hasHyphen && startsUuid(path, index)) {
+        role[length++] = 'I';
+        role[length++] = 'D';
+        index += UUID_LENGTH - 1;
+        isInNumber = false;
+      } else if (character < '0' || character > '9') {
+        role[length++] = character;
+        isInNumber = false;
+      } else if (!isInNumber) {
+        role[length++] = 'N';
+        isInNumber = true;
       }
     }
-    return role.toString();
-  }
-
-  private static boolean isDigit(String path, int index) {
-    return index < path.length() && path.charAt(index) >= '0' && path.charAt(index) <= '9';
+    return new String(role, 0, length);
   }
 
   private static boolean startsUuid(String path, int index) {

@@ -58,11 +58,14 @@ public final class ClientRules {
     while (saved != null && saved.configuration().voters() != requested.voters()) {
       saved = saved.previous();
     }
+    if (saved != null) {
+      return;
+    }
     String message =
         "acknowledged a change to the voters " + requested + ", which no saved configuration has";
-    if (saved == null && model.complete) {
+    if (model.complete) {
       model.rejectEvent(node, Rule.UNSAVED_WRITE_ACKNOWLEDGED, "voters-not-saved", message);
-    } else if (saved == null) {
+    } else {
       model.addUndecided(
           Rule.UNSAVED_WRITE_ACKNOWLEDGED, node.id, node.incarnation, node.sequence, message);
     }

@@ -11,6 +11,7 @@ import io.crashpoint.model.state.Term;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.ProtocolProfile;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,17 +28,21 @@ public final class MembershipRules {
     if (current == null || Membership.hasSameVoters(current.configuration(), next)) {
       return;
     }
-    String change =
-        "changed the voters from "
-            + current.configuration()
-            + " to "
-            + next
-            + " at index "
-            + (parent.index + 1);
+    Supplier<String> change =
+        () ->
+            "changed the voters from "
+                + current.configuration()
+                + " to "
+                + next
+                + " at index "
+                + (parent.index + 1);
     if (parent.index >= model.history.formattedIndex
         && !isOverlappingStep(model.profile, current.configuration(), next)) {
       model.rejectEvent(
-          node, Rule.UNSAFE_MEMBERSHIP_CHANGE, "quorums-do-not-overlap", change + " in one step");
+          node,
+          Rule.UNSAFE_MEMBERSHIP_CHANGE,
+          "quorums-do-not-overlap",
+          change.get() + " in one step");
     }
     Entry pending = node.leadership == null ? null : findPendingChange(model, node, parent);
     if (pending != null) {
@@ -45,7 +50,7 @@ public final class MembershipRules {
           node,
           Rule.UNSAFE_MEMBERSHIP_CHANGE,
           "previous-change-uncommitted",
-          change + " before the change at " + pending + " was committed");
+          change.get() + " before the change at " + pending + " was committed");
     }
     // Only the leader creates entries of its term, so one of them shows that it still led.
     boolean uncommitted =
@@ -56,7 +61,7 @@ public final class MembershipRules {
           node,
           Rule.UNSAFE_MEMBERSHIP_CHANGE,
           "no-commit-in-own-term",
-          change + " before it committed an entry of term " + term.number);
+          change.get() + " before it committed an entry of term " + term.number);
     }
   }
 

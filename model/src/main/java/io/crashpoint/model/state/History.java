@@ -188,7 +188,7 @@ public final class History {
   /** Propagates facts that arrived before those that they depend on. */
   public void propagateFacts() {
     for (Term term : terms.values()) {
-      for (Entry entry : new TreeMap<>(term.entries).tailMap(1L).values()) {
+      for (Entry entry : term.entries.listEntriesFrom(1)) {
         entry.deriveFrom(entry.findAncestor(entry.index - 1));
       }
       if (term.savedIndex >= 0) {

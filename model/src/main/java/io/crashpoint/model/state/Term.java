@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** One term: its leader, and the branch of the history tree that the leader appended. */
 public final class Term {
   public final long number;
-  public final Map<Long, Entry> entries = new HashMap<>();
+  public final EntryTable entries = new EntryTable();
 
   /** The last entry of the leader's log at its election; null while unknown. */
   public @Nullable Entry base;
@@ -45,9 +45,6 @@ public final class Term {
   /** The leader's commit index when its leadership ended; {@link Long#MAX_VALUE} if unknown. */
   public long finalCommitIndex = Long.MAX_VALUE;
 
-  /** A direct-mapped cache of {@link #entries}: most events concern the newest few. */
-  private final @Nullable Entry[] recentEntries = new Entry[32];
-
   public Term(long number) {
     this.number = number;
   }
@@ -58,13 +55,7 @@ public final class Term {
   }
 
   public @Nullable Entry findEntry(long index) {
-    int slot = (int) index & (recentEntries.length - 1);
-    Entry entry = recentEntries[slot];
-    if (entry == null || entry.index != index) {
-      entry = entries.get(index);
-      recentEntries[slot] = entry;
-    }
-    return entry;
+    return entries.findEntry(index);
   }
 
   /** Returns this term's entry at {@code index}, which the caller knows to exist. */
@@ -72,7 +63,7 @@ public final class Term {
     Entry entry = findEntry(index);
     if (entry == null) {
       entry = new Entry(this, index);
-      entries.put(index, entry);
+      entries.addEntry(entry);
       firstIndex = Math.min(firstIndex, index);
     }
     return entry;

@@ -8,6 +8,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.nio.file.WatchService;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.UserPrincipalLookupService;
 import java.nio.file.spi.FileSystemProvider;
 import java.util.Set;
@@ -23,6 +24,11 @@ final class MirroredFileSystem extends FileSystem implements DiskFileSystem {
   @Override
   public FileSystemProvider provider() {
     return provider;
+  }
+
+  @Override
+  public boolean createWithParent(Path directory, FileAttribute<?>... attributes) {
+    return false;
   }
 
   @Override

@@ -88,8 +88,12 @@ public final class PathCalls {
   @Replaces(Files.class)
   public static Path createDirectories(Path directory, FileAttribute<?>... attributes)
       throws IOException {
-    if (!(directory.getFileSystem() instanceof DiskFileSystem disk && disk.hasEntry(directory))) {
+    if (!(directory.getFileSystem() instanceof DiskFileSystem disk)) {
       return Files.createDirectories(directory, attributes);
+    } else if (!disk.hasEntry(directory)) {
+      return disk.createWithParent(directory, attributes)
+          ? directory
+          : Files.createDirectories(directory, attributes);
     } else if (!Files.isDirectory(directory)) {
       throw new FileAlreadyExistsException(directory.toString());
     }

@@ -46,6 +46,11 @@ public final class SeededCollections {
     }
 
     @Override
+    public Object[] toArray() {
+      return order.toArray();
+    }
+
+    @Override
     public int size() {
       return order.size();
     }

@@ -11,13 +11,14 @@ public final class Monitors {
   private final ThreadScheduler scheduler;
 
   /** Few monitors are in use at once, and a search needs no identity hash code. */
-  private final List<Monitor> activeMonitors = new ArrayList<>();
+  private @Nullable Monitor newestMonitor;
 
   private @Nullable Monitor spareMonitor;
 
   private static final class Monitor implements OwnedLock {
     final List<ScheduledThread> entrants = new ArrayList<>();
     final List<ScheduledThread> waiters = new ArrayList<>();
+    @Nullable Monitor older;
     @Nullable Object object;
     @Nullable ScheduledThread owner;
     int holdCount;
@@ -41,7 +42,8 @@ public final class Monitors {
       monitor = spareMonitor == null ? new Monitor() : spareMonitor;
       spareMonitor = null;
       monitor.object = object;
-      activeMonitors.add(monitor);
+      monitor.older = newestMonitor;
+      newestMonitor = monitor;
     }
     monitor.useCount++;
     acquireMonitor(monitor, 1);
@@ -57,13 +59,25 @@ public final class Monitors {
       releaseMonitor(monitor);
     }
     if (--monitor.useCount == 0) {
-      activeMonitors.remove(activeMonitors.lastIndexOf(monitor));
+      unlinkMonitor(monitor);
       spareMonitor = monitor;
     }
   }
 
+  private void unlinkMonitor(Monitor monitor) {
+    if (monitor == newestMonitor) {
+      newestMonitor = monitor.older;
+      return;
+    }
+    for (Monitor newer = newestMonitor; newer != null; newer = newer.older) {
+      if (newer.older == monitor) {
+        newer.older = monitor.older;
+      }
+    }
+  }
+
   boolean isAnyInUse() {
-    return !activeMonitors.isEmpty();
+    return newestMonitor != null;
   }
 
   public boolean isHeld(Object object) {
@@ -130,11 +144,10 @@ public final class Monitors {
   }
 
   private @Nullable Monitor findMonitor(Object object) {
-    for (int index = activeMonitors.size() - 1; index >= 0; index--) {
-      if (activeMonitors.get(index).object == object) {
-        return activeMonitors.get(index);
-      }
+    Monitor monitor = newestMonitor;
+    while (monitor != null && monitor.object != object) {
+      monitor = monitor.older;
     }
-    return null;
+    return monitor;
   }
 }

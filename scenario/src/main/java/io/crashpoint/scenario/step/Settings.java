@@ -17,8 +17,19 @@ public final class Settings {
 
   private final Object[] values;
 
+  /** The integers, and the durations in microseconds, unboxed: each simulated task reads some. */
+  private final long[] numbers;
+
   private Settings(Object[] values) {
     this.values = values;
+    numbers = new long[values.length];
+    for (int index = 0; index < values.length; index++) {
+      if (values[index] instanceof Long number) {
+        numbers[index] = number;
+      } else if (values[index] instanceof Duration duration) {
+        numbers[index] = Durations.toMicros(duration);
+      }
+    }
   }
 
   /** Calls {@code valueOfSetting} for each setting in order; it returns a value of that type. */
@@ -32,7 +43,7 @@ public final class Settings {
   }
 
   public long getLong(Setting<Long> setting) {
-    return getValue(setting);
+    return numbers[setting.getIndex()];
   }
 
   public int getInt(Setting<Long> setting) {
@@ -40,7 +51,7 @@ public final class Settings {
   }
 
   public long getMicros(Setting<Duration> setting) {
-    return Durations.toMicros(getValue(setting));
+    return numbers[setting.getIndex()];
   }
 
   /** Returns the value of {@code setting} as a configuration file spells it. */

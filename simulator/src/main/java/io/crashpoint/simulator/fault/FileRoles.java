@@ -1,33 +1,27 @@
 package io.crashpoint.simulator.fault;
 
-import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.LostEffect;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Mask;
-import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.target.Target;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 
-/** Maps one node's paths to the roles that the target declares. */
+/** Maps paths to the roles that the target declares. */
 public final class FileRoles {
   /**
-   * A role, its {@link CallAddress#hashRole}, and the incarnation's calls so far by phase and kind.
+   * A role and its {@link CallAddress#hashRole}. {@code index} numbers the distinct hashes from 0.
    */
-  public record Role(String name, int hash, int[] callCounts) {}
-
-  private static final int KIND_COUNT = CallKind.values().length;
-  private static final int PHASE_COUNT = Phase.values().length;
+  public record Role(String name, int hash, int index) {}
 
   private final Target target;
   private final Map<String, Role> rolesByPath = new HashMap<>();
   private final Map<String, Role> rolesByName = new HashMap<>();
 
   /** Addresses compare roles by hash, so roles with one hash must number their calls together. */
-  private final Map<Integer, int[]> callCountsByHash = new HashMap<>();
+  private final Map<Integer, Integer> indexesByHash = new HashMap<>();
 
   private final ToLongFunction<String> hashFunction = this::getRoleHash;
 
@@ -60,23 +54,10 @@ public final class FileRoles {
     Role role = rolesByName.get(name);
     if (role == null) {
       int hash = CallAddress.hashRole(name);
-      role =
-          new Role(
-              name,
-              hash,
-              callCountsByHash.computeIfAbsent(hash, key -> new int[KIND_COUNT * PHASE_COUNT]));
+      role = new Role(name, hash, indexesByHash.computeIfAbsent(hash, key -> indexesByHash.size()));
       rolesByName.put(name, role);
     }
     return role;
-  }
-
-  /** Counts a call and returns its occurrence. */
-  public static int countCall(Role role, Phase phase, CallKind kind) {
-    return ++role.callCounts()[phase.ordinal() * KIND_COUNT + kind.ordinal()];
-  }
-
-  public void resetCallCounts() {
-    rolesByName.values().forEach(role -> Arrays.fill(role.callCounts(), 0));
   }
 
   /** Returns those of {@code effects} whose files {@code masks} treat as synced. */

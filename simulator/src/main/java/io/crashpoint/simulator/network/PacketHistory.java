@@ -7,7 +7,6 @@ import io.crashpoint.trace.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 
 /** The packets that one node has received, as far as the scenario may deliver them again. */
 final class PacketHistory {
@@ -25,14 +24,16 @@ final class PacketHistory {
   private final boolean transferRetained;
 
   PacketHistory(Scenario scenario) {
-    OptionalLong scriptedCount =
-        scenario.steps().stream()
-            .limit(scenario.script().stepCount())
-            .filter(Step.Redeliver.class::isInstance)
-            .mapToLong(step -> ((Step.Redeliver) step).count())
-            .max();
-    messageCapacity = Math.max(RECENT_PACKET_COUNT, scriptedCount.orElse(0));
-    transferRetained = scriptedCount.isPresent();
+    long scriptedCount = -1;
+    for (int index = 0;
+        index < Math.min(scenario.script().stepCount(), scenario.steps().size());
+        index++) {
+      if (scenario.steps().get(index) instanceof Step.Redeliver redeliver) {
+        scriptedCount = Math.max(scriptedCount, redeliver.count());
+      }
+    }
+    messageCapacity = Math.max(RECENT_PACKET_COUNT, scriptedCount);
+    transferRetained = scriptedCount >= 0;
     recentChunkCapacity =
         scenario.settings().getValue(Setting.SNAPSHOT_BYTES) <= SMALL_SNAPSHOT_BYTES
             ? RECENT_PACKET_COUNT

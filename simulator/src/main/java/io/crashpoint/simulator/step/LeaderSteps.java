@@ -82,11 +82,14 @@ final class LeaderSteps {
    */
   private boolean isFirstEntryCommitted() {
     ClusterNode leader = cluster.getLeader();
-    return leader == null
-        || cluster.getNodes().stream()
-            .filter(ClusterNode::isRunning)
-            .filter(node -> cluster.getNetwork().isConnected(leader.getId(), node.getId()))
-            .allMatch(node -> validator.getNodeView(node.getId()).commitIndex() > 0);
+    for (int id = 0; leader != null && id < cluster.getNodes().size(); id++) {
+      if (cluster.getNode(id).isRunning()
+          && cluster.getNetwork().isConnected(leader.getId(), id)
+          && validator.getNodeView(id).commitIndex() <= 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean isElected(long candidates, long minimumTerm) {

@@ -35,12 +35,14 @@ final class CommandSizes {
     maxValueBytes = context.getSetting(Setting.VALUE_BYTES);
     boundaryPercent = context.getSetting(Setting.BOUNDARY_PERCENT);
     boundaries =
-        LongStream.concat(
-                LongStream.of(512, 4096),
-                context.scenario().library().values().stream()
-                    .filter(value -> boundaryPercent > 0 && value.matches("[1-9][0-9]{2,9}"))
-                    .mapToLong(Long::parseLong))
-            .toArray();
+        boundaryPercent == 0
+            ? new long[0]
+            : LongStream.concat(
+                    LongStream.of(512, 4096),
+                    context.scenario().library().values().stream()
+                        .filter(value -> value.matches("[1-9][0-9]{2,9}"))
+                        .mapToLong(Long::parseLong))
+                .toArray();
     unwrittenBytes = new long[context.scenario().settings().getNodeCount()];
     logEndOffsets = new long[unwrittenBytes.length];
   }

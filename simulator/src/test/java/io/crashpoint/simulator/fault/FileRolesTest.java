@@ -11,11 +11,12 @@ class FileRolesTest {
   @Test
   void callsOfRolesWithOneHashHaveDifferentAddresses() {
     FileRoles roles = new FileRoles(new FakeTarget());
+    CallCounter counter = new CallCounter();
     FileRoles.Role first = roles.getRole("Aa");
     FileRoles.Role second = roles.getRole("BB");
 
     assertThat(second.hash()).isEqualTo(first.hash());
-    assertThat(FileRoles.countCall(first, Phase.LEADER, CallKind.WRITE)).isEqualTo(1);
-    assertThat(FileRoles.countCall(second, Phase.LEADER, CallKind.WRITE)).isEqualTo(2);
+    assertThat(counter.countCall(first, Phase.LEADER, CallKind.WRITE)).isEqualTo(1);
+    assertThat(counter.countCall(second, Phase.LEADER, CallKind.WRITE)).isEqualTo(2);
   }
 }

@@ -15,6 +15,7 @@ public final class RecordingFaultPolicy implements FaultPolicy {
   private final FaultPolicy delegate;
   private final Consumer<List<Fault>> listener;
   private final List<Fault> faults = new ArrayList<>();
+  private RunPosition position = new RunPosition(0, 0);
 
   public RecordingFaultPolicy(FaultPolicy delegate) {
     this(delegate, chosenFaults -> {});
@@ -43,6 +44,9 @@ public final class RecordingFaultPolicy implements FaultPolicy {
   }
 
   public RunPosition getPosition(int stepIndex) {
-    return new RunPosition(stepIndex, faults.size());
+    if (position.stepIndex() != stepIndex || position.chosenFaultCount() != faults.size()) {
+      position = new RunPosition(stepIndex, faults.size());
+    }
+    return position;
   }
 }

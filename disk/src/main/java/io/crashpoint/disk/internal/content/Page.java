@@ -23,21 +23,39 @@ public final class Page {
   private byte @Nullable [] bytes;
   private @Nullable PackedBytes packed;
   private final long identity;
+
+  /** The range of {@link #bytes} that this page owns. */
+  private final int arrayOffset;
+
+  private final int capacity;
   private int fillPosition;
   private long[] checkpoints = {0};
   private int checkpointCount = 1;
 
   private boolean isPooled;
 
+  /** Creates an empty bulk page. */
   Page(byte[] bytes, long identity) {
     this.bytes = bytes;
     this.identity = identity;
+    arrayOffset = 0;
+    capacity = BULK_SIZE;
+  }
+
+  /** Creates an empty small page in a range of {@code bytes}. */
+  Page(byte[] bytes, int arrayOffset, int capacity) {
+    this.bytes = bytes;
+    this.arrayOffset = arrayOffset;
+    this.capacity = capacity;
+    identity = 0;
   }
 
   /** Creates a full bulk page. */
   Page(PackedBytes packed, long identity) {
     this.packed = packed;
     this.identity = identity;
+    arrayOffset = 0;
+    capacity = BULK_SIZE;
     fillPosition = BULK_SIZE;
   }
 
@@ -46,17 +64,17 @@ public final class Page {
   }
 
   int getCapacity() {
-    return packed == null ? getBytes().length : BULK_SIZE;
+    return capacity;
   }
 
   void appendBytes(ByteBuffer source, int length) {
-    source.get(getBytes(), fillPosition, length);
+    source.get(getBytes(), arrayOffset + fillPosition, length);
     fillPosition += length;
   }
 
   void copyBytes(int position, int length, ByteBuffer target) {
     if (packed == null) {
-      target.put(getBytes(), position, length);
+      target.put(getBytes(), arrayOffset + position, length);
     } else {
       packed.copyBytes(position, length, target);
     }
@@ -99,7 +117,8 @@ public final class Page {
 
   private long hashFromCheckpoint(int index, int end) {
     return Hashes.combineHashes(
-        checkpoints[index], Hashes.hashBytes(getBytes(), index * CHECKPOINT_INTERVAL, end));
+        checkpoints[index],
+        Hashes.hashBytes(getBytes(), arrayOffset + index * CHECKPOINT_INTERVAL, arrayOffset + end));
   }
 
   void setPooled() {

@@ -13,21 +13,39 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Allocates bulk pages, and recycles a bounded number of them. Beyond that number, full pages with
- * equal bytes share one array, so that copies of a large snapshot take no memory.
+ * Allocates pages, and recycles a bounded number of them. Beyond that number, full pages with equal
+ * bytes share one array, so that copies of a large snapshot take no memory.
  */
 public final class PageAllocator {
   private static final int SAMPLE_SIZE = 64;
+
+  /** Holds the small pages of most runs. */
+  private static final int ARENA_SIZE = 2 << 20;
 
   private final long maximumPageCount;
   private final List<Page> usedPages = new ArrayList<>();
   private final Deque<byte[]> freeArrays = new ArrayDeque<>();
 
   private final Map<Long, WeakReference<byte[]>> arraysBySample = new HashMap<>();
+  private final List<Page> arenaPages = new ArrayList<>();
+  private final byte[] arena;
+  private int arenaOffset;
   private @Nullable GeneratedBytes generatedBytes;
 
   public PageAllocator(long capacityBytes) {
-    maximumPageCount = capacityBytes / Page.BULK_SIZE;
+    arena = new byte[capacityBytes >= 2 * ARENA_SIZE ? ARENA_SIZE : 0];
+    maximumPageCount = (capacityBytes - arena.length) / Page.BULK_SIZE;
+  }
+
+  /** A page in the arena needs no zeroing, and its unused capacity never enters the cache. */
+  Page allocateSmallPage(int capacity) {
+    if (capacity > arena.length - arenaOffset) {
+      return new Page(new byte[capacity], 0, capacity);
+    }
+    Page page = new Page(arena, arenaOffset, capacity);
+    arenaOffset += capacity;
+    arenaPages.add(page);
+    return page;
   }
 
   Page allocateBulkPage(long identity) {
@@ -85,5 +103,8 @@ public final class PageAllocator {
     arraysBySample.clear();
     usedPages.forEach(page -> freeArrays.addLast(page.releaseBytes()));
     usedPages.clear();
+    arenaPages.forEach(Page::releaseBytes);
+    arenaPages.clear();
+    arenaOffset = 0;
   }
 }

@@ -6,8 +6,7 @@ import io.crashpoint.disk.GeneratedBytes;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,24 +28,34 @@ final class PagePacker {
 
   /** Returns {@code bytes} packed, or null if more than half of them are literal. */
   @Nullable PackedBytes packBytes(ByteBuffer bytes) {
-    IntStream.Builder runEnds = IntStream.builder();
-    LongStream.Builder runSources = LongStream.builder();
-    ByteArrayOutputStream literals = new ByteArrayOutputStream();
+    int[] runEnds = new int[2];
+    long[] runSources = new long[2];
+    int runCount = 0;
+    ByteArrayOutputStream literals = new ByteArrayOutputStream(0);
     for (int offset = 0; offset < bytes.limit(); ) {
       int generatedStart = findGeneratedBytes(bytes, offset);
       if (literals.size() + generatedStart - offset > bytes.limit() / 2) {
         skipGeneratedBytes(bytes, generatedStart);
         return null;
       }
-      runSources.add(literals.size()).add(nextPosition);
+      if (runCount == runEnds.length) {
+        runEnds = Arrays.copyOf(runEnds, 2 * runCount);
+        runSources = Arrays.copyOf(runSources, 2 * runCount);
+      }
+      runSources[runCount] = literals.size();
+      runEnds[runCount++] = generatedStart;
       byte[] literal = new byte[generatedStart - offset];
       bytes.get(offset, literal);
       literals.writeBytes(literal);
+      runSources[runCount] = nextPosition;
       offset = skipGeneratedBytes(bytes, generatedStart);
-      runEnds.add(generatedStart).add(offset);
+      runEnds[runCount++] = offset;
     }
     return new PackedBytes(
-        generator, runEnds.build().toArray(), runSources.build().toArray(), literals.toByteArray());
+        generator,
+        Arrays.copyOf(runEnds, runCount),
+        Arrays.copyOf(runSources, runCount),
+        literals.toByteArray());
   }
 
   /** Returns the offset of the next generated word and sets its position; or else the length. */

@@ -62,7 +62,7 @@ public final class PageWriter {
   private Page startPage(int previousCapacity, ByteBuffer source, int length) {
     int capacity = Math.max(MINIMUM_PAGE_SIZE, Math.max(2 * previousCapacity, length));
     if (capacity < BULK_THRESHOLD) {
-      return fillPage(new Page(new byte[capacity], 0), source, length, null);
+      return fillPage(allocator.allocateSmallPage(capacity), source, length, null);
     }
     identity = Hashes.combineHashes(identity, length);
     if (packer == null || length < Page.BULK_SIZE) {

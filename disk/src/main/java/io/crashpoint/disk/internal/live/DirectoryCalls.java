@@ -93,6 +93,12 @@ public final class DirectoryCalls {
     return peekInode(path) != null && !gate.isFenced();
   }
 
+  /** Like {@link #hasEntry}, for a directory only. */
+  public boolean hasDirectory(PathName path) {
+    Inode inode = peekInode(path);
+    return inode != null && inode.isDirectory() && !gate.isFenced();
+  }
+
   private @Nullable Inode peekInode(PathName path) {
     PathName prefix = path.getPrefix();
     if (prefix == null) {
@@ -108,8 +114,13 @@ public final class DirectoryCalls {
         && name.getBytes(StandardCharsets.UTF_8).length > MAXIMUM_NAME_BYTES;
   }
 
-  public Inode statInode(Location location) throws IOException {
+  /** Makes the call of {@link #statInode}, and accepts a missing file. */
+  public void admitStat(Location location) throws IOException {
     gate.admitPathCall(CallKind.STAT, location);
+  }
+
+  public Inode statInode(Location location) throws IOException {
+    admitStat(location);
     return location.requireInode();
   }
 

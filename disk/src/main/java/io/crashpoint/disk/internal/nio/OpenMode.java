@@ -31,7 +31,8 @@ final class OpenMode {
   private boolean isDirect;
 
   OpenMode(Set<? extends OpenOption> options) {
-    for (OpenOption option : options) {
+    // One call on the set, whose class varies, is cheaper than the calls of an iterator.
+    for (Object option : options.toArray()) {
       if (option instanceof StandardOpenOption standard) {
         optionBits |= 1 << standard.ordinal();
       } else if (option.getClass().getName().equals("com.sun.nio.file.ExtendedOpenOption")

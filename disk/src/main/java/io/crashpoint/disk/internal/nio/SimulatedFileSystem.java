@@ -11,6 +11,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.nio.file.WatchService;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.UserPrincipalLookupService;
 import java.util.Collections;
 import java.util.List;
@@ -60,6 +61,25 @@ public final class SimulatedFileSystem extends FileSystem implements DiskFileSys
   @Override
   public boolean hasEntry(Path path) {
     return getCalls().hasEntry(SimulatedPath.castPath(path));
+  }
+
+  @Override
+  public boolean createWithParent(Path directory, FileAttribute<?>... attributes)
+      throws IOException {
+    Path parent = directory.getParent();
+    Path grandparent = parent == null ? null : parent.getParent();
+    if (parent == null
+        || grandparent == null
+        || hasEntry(parent)
+        || !getCalls().hasDirectory(SimulatedPath.castPath(grandparent))
+        || directory.toString().contains("/.")) {
+      return false;
+    }
+    getCalls().admitStat(getCalls().resolvePath(SimulatedPath.castPath(parent)));
+    PROVIDER.checkAccess(grandparent);
+    PROVIDER.createDirectory(parent, attributes);
+    PROVIDER.createDirectory(directory, attributes);
+    return true;
   }
 
   @Override

@@ -98,7 +98,7 @@ public final class Journal {
       return result;
     }
     long limit = extended[MAXIMUM_OPERATION_COUNT / 2].transaction();
-    return result.commitThrough(limit).persistOperations(old -> old.transaction() <= limit);
+    return result.persistOperations(limit, old -> old.transaction() <= limit);
   }
 
   /**
@@ -124,19 +124,18 @@ public final class Journal {
                           || operation.call().kind() == CallKind.CREATE));
       needed = Math.max(needed, includesMetadata ? file.modifiedTransaction() : 0);
     }
-    Journal result = commitThrough(needed);
+
     return change != null && change.hasTruncation
-        ? result.persistOperations(
-            operation -> operation.inode() == file.id() && operation.isTruncation())
-        : result;
+        ? persistOperations(
+            needed, operation -> operation.inode() == file.id() && operation.isTruncation())
+        : commitThrough(needed);
   }
 
   public Journal syncDirectory(int directory) {
     long needed =
         findLastTransaction(
             operation -> operation.inode() == directory || operation.changesDirectory(directory));
-    return commitThrough(needed)
-        .persistOperations(operation -> operation.changesDirectory(directory));
+    return persistOperations(needed, operation -> operation.changesDirectory(directory));
   }
 
   private long findLastTransaction(Predicate<Operation> isNeeded) {
@@ -154,7 +153,8 @@ public final class Journal {
         : new Journal(durable, operations, transaction, lastTransaction, current);
   }
 
-  private Journal persistOperations(Predicate<Operation> isSelected) {
+  /** Also commits through {@code transaction}. */
+  private Journal persistOperations(long transaction, Predicate<Operation> isSelected) {
     // Both lists are newest first.
     List<Operation> persisted = new ArrayList<>(operations.length);
     List<Operation> remaining = new ArrayList<>(0);
@@ -164,7 +164,7 @@ public final class Journal {
           .add(operation);
     }
     if (persisted.isEmpty()) {
-      return this;
+      return commitThrough(transaction);
     }
     Collections.reverse(remaining);
     DurableNames names =
@@ -172,7 +172,11 @@ public final class Journal {
             ? new DurableNames(current)
             : durable.addOperations(persisted);
     return new Journal(
-        names, remaining.toArray(NO_OPERATIONS), committedTransaction, lastTransaction, current);
+        names,
+        remaining.toArray(NO_OPERATIONS),
+        Math.max(committedTransaction, transaction),
+        lastTransaction,
+        current);
   }
 
   private static boolean isRequiredBy(Operation operation, List<Operation> laterOperations) {

@@ -71,6 +71,8 @@ public final class Namespace {
       addChange(lastChanges, operation.added(), operation.inode());
       addChange(lastChanges, operation.removed(), NO_INODE);
     }
+    // Most removed names were also added by these operations, and need not be sorted.
+    lastChanges.values().removeIf(change -> change.inode == NO_INODE && !hasSlot(change.slot));
     Entry[] changes = lastChanges.values().toArray(new Entry[0]);
     Arrays.sort(
         changes,
@@ -92,6 +94,11 @@ public final class Namespace {
     }
     System.arraycopy(entries, start, merged, mergedCount, entries.length - start);
     return new Namespace(Arrays.copyOf(merged, mergedCount + entries.length - start));
+  }
+
+  private boolean hasSlot(Slot slot) {
+    int position = findPosition(0, slot.inode(), slot.name());
+    return position < entries.length && entries[position].slot.equals(slot);
   }
 
   private static void addChange(Map<Slot, Entry> changes, @Nullable Slot slot, int inode) {

@@ -6,7 +6,10 @@ import io.crashpoint.raft.RaftNode;
 import io.crashpoint.target.NodeObserver;
 import io.crashpoint.target.OperationCallback;
 import io.crashpoint.target.TargetNode;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Forwards the harness's calls to a {@link RaftNode}. */
 final class RaftTargetNode implements TargetNode {
@@ -27,36 +30,66 @@ final class RaftTargetNode implements TargetNode {
 
   @Override
   public void proposeCommand(byte[] command, OperationCallback callback) {
-    CompletionStage<Long> index =
-        node.proposeCommand(command).thenApply(KeyValueAdapter::getResultIndex);
-    observer.reportRequest(
+    reportRequest(
         "proposeCommand",
-        index.whenComplete(
-            (value, failure) -> {
-              if (failure == null) {
-                callback.onSuccess(value);
-              } else if (failure.getCause() instanceof RaftException cause
-                  && cause.getReason() != RaftException.Reason.OUTCOME_UNKNOWN) {
-                callback.onRefusal();
-              } else {
-                callback.onFailure();
-              }
+        node.proposeCommand(command),
+        (result, failure) -> {
+          if (result != null && result.length >= Long.BYTES) {
+            callback.onSuccess(KeyValueAdapter.getResultIndex(result));
+          } else if (isRefusal(failure)) {
+            callback.onRefusal();
+          } else {
+            callback.onFailure();
+          }
+        });
+  }
+
+  private static boolean isRefusal(@Nullable Throwable failure) {
+    return (failure instanceof CompletionException ? failure.getCause() : failure)
+            instanceof RaftException cause
+        && cause.getReason() != RaftException.Reason.OUTCOME_UNKNOWN;
+  }
+
+  /**
+   * Uses {@code handle}, the only stage that wraps no failure in an exception with a stack trace.
+   */
+  private <T> void reportRequest(
+      String name,
+      CompletionStage<T> outcome,
+      BiConsumer<@Nullable T, @Nullable Throwable> listener) {
+    observer.reportRequest(
+        name,
+        outcome.handle(
+            (result, failure) -> {
+              listener.accept(result, failure);
+              return null;
             }));
   }
 
   @Override
   public void requestRead(OperationCallback callback) {
-    CompletionStage<Long> outcome = node.executeQuery(EMPTY_QUERY).thenApply(value -> 0L);
-    observer.reportRequest("executeQuery", outcome);
-    callback.reportOutcome(outcome);
+    reportRequest(
+        "executeQuery",
+        node.executeQuery(EMPTY_QUERY),
+        (value, failure) -> {
+          if (failure == null) {
+            callback.onSuccess(0);
+          } else {
+            callback.onFailure();
+          }
+        });
   }
 
   @Override
   public void changeVoters(long voters) {
-    observer.reportRequest(
+    reportRequest(
         "changeVoters",
-        node.changeVoters(TraceConversions.toNodeSet(voters))
-            .thenRun(() -> observer.reportVoterChange(voters)));
+        node.changeVoters(TraceConversions.toNodeSet(voters)),
+        (configuration, failure) -> {
+          if (failure == null) {
+            observer.reportVoterChange(voters);
+          }
+        });
   }
 
   @Override
