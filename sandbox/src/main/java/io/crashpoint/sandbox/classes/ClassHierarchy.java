@@ -43,7 +43,7 @@ public final class ClassHierarchy {
   }
 
   private Optional<Declaration> readDeclaration(String internalName) {
-    ClassReader reader = classFiles.readClass(internalName);
+    ClassReader reader = classFiles.readOutline(internalName);
     if (reader == null) {
       return Optional.empty();
     }

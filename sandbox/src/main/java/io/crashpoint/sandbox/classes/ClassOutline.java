@@ -1,0 +1,37 @@
+package io.crashpoint.sandbox.classes;
+
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+
+/**
+ * Reduces a class file to its outline: its declarations and its static initializer. The rewriting
+ * of one class reads only the outlines of others, so a changed method body affects no other class.
+ */
+public final class ClassOutline extends ClassVisitor {
+  private ClassOutline(ClassVisitor next) {
+    super(Opcodes.ASM9, next);
+  }
+
+  /** Returns {@code classFile} without debug information and without the code of its methods. */
+  public static byte[] createOutline(byte[] classFile) {
+    ClassWriter writer = new ClassWriter(0);
+    new ClassReader(classFile)
+        .accept(new ClassOutline(writer), ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
+    return writer.toByteArray();
+  }
+
+  @Override
+  public @Nullable MethodVisitor visitMethod(
+      int access,
+      String name,
+      String descriptor,
+      @Nullable String signature,
+      String @Nullable [] exceptions) {
+    MethodVisitor method = super.visitMethod(access, name, descriptor, signature, exceptions);
+    return name.equals("<clinit>") ? method : null;
+  }
+}
