@@ -57,7 +57,9 @@ class RelocationTest {
     Set<String> missing = new TreeSet<>();
     try (TargetClassLoader loader =
         new TargetClassLoader(
-            new TargetBundle("test", List.of(adapter), List.of(), List.of()), CoverageLevel.NONE)) {
+            new TargetBundle("test", List.of(adapter), List.of(), List.of()),
+            CoverageLevel.NONE,
+            new RewrittenClasses())) {
       for (String name : names) {
         // Initialization verifies the class.
         Class.forName(name.replace('/', '.'), true, loader);

@@ -103,7 +103,7 @@ class RewriteCacheTest {
       TargetBundle source, String cacheDirectory, String... names) throws Exception {
     List<Object> results = new ArrayList<>();
     try (TargetClassLoader loader =
-        new TargetClassLoader(source, CoverageLevel.FULL, cacheDirectory)) {
+        new TargetClassLoader(source, CoverageLevel.FULL, new RewrittenClasses(), cacheDirectory)) {
       for (String name : names) {
         results.add(ByteBuffer.wrap(loader.rewriteClass(name)));
       }

@@ -4,29 +4,32 @@ import io.crashpoint.campaign.library.Build;
 import io.crashpoint.campaign.library.ProcessClock;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.RewrittenClasses;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
-import java.io.BufferedReader;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.InputStreamReader;
+import java.io.OutputStream;
 import java.io.PrintStream;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
 
 /**
- * The main class of a JVM that replays finding files, each in a new class loader. It reads the URI
- * of one file from each line of standard input, and ends with that input.
+ * The main class of a JVM that replays finding files, each in a new class loader. It reads requests
+ * from standard input, and ends with that input.
  */
 public final class FreshReplay {
   /** Precedes the trace digest and the JVM's CPU seconds. The JVM may print other text. */
   static final String RESULT_PREFIX = "crashpoint-replay-result ";
+
+  private static final int REQUEST_MARKER = 1;
 
   private FreshReplay() {}
 
@@ -39,8 +42,7 @@ public final class FreshReplay {
             splitJars(arguments[2]),
             splitJars(arguments[3]),
             splitJars(arguments[4]));
-    BufferedReader input =
-        new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+    DataInputStream input = new DataInputStream(System.in);
     PrintStream output = System.out;
     // A library's own threads must not keep the JVM alive after a failure.
     Thread.currentThread()
@@ -52,16 +54,27 @@ public final class FreshReplay {
                 System.exit(1);
               }
             });
-    for (String uri = input.readLine(); uri != null; uri = input.readLine()) {
-      String digest = RunResult.formatDigest(replayFile(bundle, Path.of(URI.create(uri))));
+    while (input.read() == REQUEST_MARKER) {
+      String digest = RunResult.formatDigest(executeRequest(bundle, input));
       output.println();
       output.println(RESULT_PREFIX + digest + " " + ProcessClock.getCpuSeconds());
     }
     System.exit(0);
   }
 
-  private static long replayFile(TargetBundle bundle, Path file) {
-    try (LoadedTarget target = LoadedTarget.load(bundle)) {
+  /** Requests a replay of the finding {@code file}, on the build of {@code target}. */
+  static void writeRequest(OutputStream stream, Path file, LoadedTarget target) throws IOException {
+    DataOutputStream output = new DataOutputStream(stream);
+    output.write(REQUEST_MARKER);
+    output.writeUTF(file.toUri().toString());
+    target.getRewrittenClasses().writeClasses(output);
+    output.flush();
+  }
+
+  private static long executeRequest(TargetBundle bundle, DataInputStream input)
+      throws IOException {
+    Path file = Path.of(URI.create(input.readUTF()));
+    try (LoadedTarget target = LoadedTarget.load(bundle, RewrittenClasses.readClasses(input))) {
       Scenario scenario = Build.createScenario(ConfigReader.read(file), target);
       return Simulation.runScenario(target, scenario, RunListener.NONE).traceDigest();
     }

@@ -1,6 +1,6 @@
 package io.crashpoint.campaign.finding;
 
-import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.campaign.library.Build;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -29,11 +29,11 @@ public final class ReplayJvmPool implements AutoCloseable {
   /** A JVM between two replays, which has used {@code cpuSeconds} so far. */
   private record IdleJvm(Process process, double cpuSeconds) {}
 
-  private final TargetBundle bundle;
+  private final Build build;
   private final Deque<IdleJvm> idleJvms = new ConcurrentLinkedDeque<>();
 
-  public ReplayJvmPool(TargetBundle bundle) {
-    this.bundle = bundle;
+  public ReplayJvmPool(Build build) {
+    this.build = build;
   }
 
   /** Throws {@link IllegalStateException} if the JVM ends without a result. */
@@ -48,7 +48,7 @@ public final class ReplayJvmPool implements AutoCloseable {
             process::destroyForcibly,
             CompletableFuture.delayedExecutor(REPLAY_TIMEOUT_MINUTES, TimeUnit.MINUTES));
     try {
-      process.outputWriter(StandardCharsets.UTF_8).append(file.toUri() + "\n").flush();
+      FreshReplay.writeRequest(process.getOutputStream(), file, build.target());
       String[] fields = readResult(process.inputReader(StandardCharsets.UTF_8)).split(" ", 2);
       double cpuSeconds = Double.parseDouble(fields[1]);
       releaseJvm(new IdleJvm(process, cpuSeconds));
@@ -111,7 +111,7 @@ public final class ReplayJvmPool implements AutoCloseable {
     }
     command.addAll(List.of("-cp", System.getProperty("java.class.path")));
     command.add(FreshReplay.class.getName());
-    command.addAll(FreshReplay.formatArguments(bundle));
+    command.addAll(FreshReplay.formatArguments(build.bundle()));
     ProcessBuilder builder =
         new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
     // These variables may select a second collector or a debugger's port.
