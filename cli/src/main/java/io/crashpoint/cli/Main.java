@@ -66,6 +66,9 @@ public final class Main {
    * Parses the options of every subcommand only if {@code arguments} do not name check or replay.
    */
   static CommandLine createCommandLine(String... arguments) {
+    // Picocli would open every jar to look for Groovy, and load converters that no option has.
+    System.setProperty("picocli.disable.closures", "true");
+    System.setProperty("picocli.converters.excludes", "java.(sql|time).*");
     CommandLine root = new CommandLine(new Main());
     switch (arguments.length == 0 ? "" : arguments[0]) {
       case "check" -> root.addSubcommand(CheckCommand.class);
