@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.sandbox.coverage.CoverageLevel;
 import io.crashpoint.sandbox.runtime.ThreadMode;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -16,8 +20,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.InsnNode;
 
 class RewriteCacheTest {
   private static final String FILES = FixtureBundle.PACKAGE + ".FileLibrary";
@@ -57,6 +64,38 @@ class RewriteCacheTest {
   }
 
   @Test
+  void reusesACallerWhoseCalleeHasTheSameOutline() throws Exception {
+    String name = CALLER.replace('.', '/') + "$Worker";
+    ClassNode callee = new ClassNode();
+    new ClassReader(name).accept(callee, 0);
+    callee.methods.forEach(method -> method.instructions.insert(new InsnNode(Opcodes.NOP)));
+    ClassWriter writer = new ClassWriter(0);
+    callee.accept(writer);
+    TargetBundle changed =
+        overrideClass(home.resolve("targets/fixture/library/callee.jar"), name, writer);
+
+    assertSameAsUncached(changed, FILES, CALLER);
+
+    assertThat(countWrittenEntries()).isZero();
+  }
+
+  @Test
+  void definesTheClassesThatAnotherLoaderHasWritten() throws Exception {
+    RewrittenClasses original = new RewrittenClasses();
+    List<Object> expected = rewriteClasses(bundle, original, "", CALLER);
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    original.writeClasses(new DataOutputStream(bytes));
+    RewrittenClasses copy =
+        RewrittenClasses.readClasses(
+            new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
+
+    // Rewriting the caller for this bundle would give another class file.
+    TargetBundle changed = overrideCallee(home.resolve("mutant.jar"));
+
+    assertThat(rewriteClasses(changed, copy, "", CALLER)).isEqualTo(expected);
+  }
+
+  @Test
   void storesNothingThatDependsOnAnOverridingLibrary() throws Exception {
     assertSameAsUncached(
         overrideCallee(home.resolve("mutant.jar")), FILES, CALLER, CALLER + "$Worker");
@@ -89,6 +128,10 @@ class RewriteCacheTest {
     ClassWriter writer = new ClassWriter(0);
     writer.visit(Opcodes.V17, Opcodes.ACC_ABSTRACT, name, null, "java/lang/Thread", null);
     writer.visitMethod(Opcodes.ACC_PUBLIC | Opcodes.ACC_ABSTRACT, "start", "()V", null, null);
+    return overrideClass(jar, name, writer);
+  }
+
+  private TargetBundle overrideClass(Path jar, String name, ClassWriter writer) throws IOException {
     FixtureBundle.writeJar(jar, Map.of(name + ".class", writer.toByteArray()), 0);
     return new TargetBundle(
         "fixture", bundle.adapterJars(), List.of(jar, bundle.libraryJars().get(0)), List.of());
@@ -101,9 +144,15 @@ class RewriteCacheTest {
 
   private static List<Object> rewriteClasses(
       TargetBundle source, String cacheDirectory, String... names) throws Exception {
+    return rewriteClasses(source, new RewrittenClasses(), cacheDirectory, names);
+  }
+
+  private static List<Object> rewriteClasses(
+      TargetBundle source, RewrittenClasses classes, String cacheDirectory, String... names)
+      throws Exception {
     List<Object> results = new ArrayList<>();
     try (TargetClassLoader loader =
-        new TargetClassLoader(source, CoverageLevel.FULL, new RewrittenClasses(), cacheDirectory)) {
+        new TargetClassLoader(source, CoverageLevel.FULL, classes, cacheDirectory)) {
       for (String name : names) {
         results.add(ByteBuffer.wrap(loader.rewriteClass(name)));
       }
