@@ -28,6 +28,11 @@
       <groupId>com.dynatrace.hash4j</groupId>
       <artifactId>hash4j</artifactId>
     </dependency>
+    <dependency>
+      <groupId>net.java.dev.jna</groupId>
+      <artifactId>jna</artifactId>
+      <version>5.19.1</version>
+    </dependency>
     <!-- Widely used dependencies, which must run in the sandbox with no configuration. -->
     <dependency>
       <groupId>ch.qos.logback</groupId>

@@ -35,6 +35,9 @@ public final class WatchedTask<T> extends FutureTask<T> {
   /** Bounds a loop that no budget counts, and a wait in native code. */
   private static final Duration RUN_TIMEOUT = Duration.ofMinutes(30);
 
+  /** At most this much of the time at a breakpoint counts towards {@link #RUN_TIMEOUT}. */
+  private static final Duration SHORT_RUN_DURATION = Duration.ofMinutes(5);
+
   private static final int MAX_FRAME_COUNT = 30;
 
   /** After this many consecutive samples without memory, the heap is assumed to stay full. */
@@ -138,6 +141,15 @@ public final class WatchedTask<T> extends FutureTask<T> {
   }
 
   private void sampleThread() {
+    // A ThreadInfo stops every thread of the JVM, so a short run that is not waiting needs none.
+    Thread current = findExecutingThread();
+    if (current != null
+        && current.getState() == Thread.State.RUNNABLE
+        && sampleCount < SHORT_RUN_DURATION.dividedBy(SAMPLE_INTERVAL)) {
+      sampleCount++;
+      blockedSampleCount = 0;
+      return;
+    }
     ThreadInfo info = getThreadInfo();
     if (info == null || info.isSuspended()) {
       return;
@@ -172,9 +184,13 @@ public final class WatchedTask<T> extends FutureTask<T> {
     return false;
   }
 
-  private @Nullable ThreadInfo getThreadInfo() {
+  private @Nullable Thread findExecutingThread() {
     Thread own = thread;
-    Thread current = own == null ? null : SimulationThreads.findExecutingThread(own);
+    return own == null ? null : SimulationThreads.findExecutingThread(own);
+  }
+
+  private @Nullable ThreadInfo getThreadInfo() {
+    Thread current = findExecutingThread();
     return current == null || isDone() ? null : readThreadInfo(current.getId());
   }
 

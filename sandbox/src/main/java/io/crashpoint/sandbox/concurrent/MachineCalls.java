@@ -23,6 +23,7 @@ import javax.management.MBeanServer;
 public final class MachineCalls {
   private static final long HEAP_BYTES = 1L << 30;
 
+  private static final InetAddress LOOPBACK_ADDRESS = InetAddress.getLoopbackAddress();
   private static final String OCTET = "(25[0-5]|2[0-4][0-9]|1?[0-9]?[0-9])";
   private static final Pattern LITERAL_ADDRESS =
       Pattern.compile("(" + OCTET + "\\.){3}" + OCTET + "|\\p{XDigit}*:[:\\p{XDigit}]*");
@@ -62,7 +63,13 @@ public final class MachineCalls {
 
   @Replaces(InetAddress.class)
   public static InetAddress getLocalHost() {
-    return InetAddress.getLoopbackAddress();
+    return LOOPBACK_ADDRESS;
+  }
+
+  /** The JDK's method enters a monitor, for which parallel runs would wait. */
+  @Replaces(InetAddress.class)
+  public static InetAddress getLoopbackAddress() {
+    return LOOPBACK_ADDRESS;
   }
 
   /** Parses a literal address, which needs no lookup. A host name is an escape. */
