@@ -38,6 +38,7 @@
     <module>launcher</module>
     <module>raft-server</module>
     <module>fleet</module>
+    <module>desugar</module>
     <module>cli</module>
     <module>junit</module>
   </modules>

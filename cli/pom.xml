@@ -26,6 +26,12 @@
       <artifactId>picocli</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.crashpoint</groupId>
+      <artifactId>crashpoint-desugar</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <version>1.5.1</version>
@@ -72,6 +78,27 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <outputDirectory>${crashpoint.home}/lib</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+        <version>3.6.4</version>
+        <executions>
+          <execution>
+            <id>desugar</id>
+            <phase>package</phase>
+            <goals>
+              <goal>java</goal>
+            </goals>
+            <configuration>
+              <mainClass>io.crashpoint.desugar.Desugar</mainClass>
+              <classpathScope>compile</classpathScope>
+              <arguments>
+                <argument>${crashpoint.home}/lib</argument>
+              </arguments>
             </configuration>
           </execution>
         </executions>

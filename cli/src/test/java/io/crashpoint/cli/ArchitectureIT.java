@@ -8,9 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
-import com.tngtech.archunit.core.importer.Location;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,7 +20,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /**
- * Checks the packages and the arrows between modules in the installed jars. Arrows are transitive.
+ * Checks the packages and the arrows between modules in the compiled classes. Arrows are
+ * transitive.
  */
 class ArchitectureIT {
   private static final Map<String, List<String>> ARROWS =
@@ -50,6 +49,8 @@ class ArchitectureIT {
           Map.entry("targets.microraft", List.of("target")),
           Map.entry("server", List.of("targets.raft", "disk", "launcher")),
           Map.entry("campaign", List.of("report")),
+          Map.entry("junit", List.of("campaign")),
+          Map.entry("desugar", List.of("sandbox")),
           Map.entry("cli", List.of("fleet", "campaign")));
 
   private static final int MAX_PACKAGE_SIZE = 25;
@@ -58,13 +59,16 @@ class ArchitectureIT {
 
   @BeforeAll
   static void importClasses() throws IOException {
-    try (Stream<Path> files = Files.walk(Path.of(System.getProperty("crashpoint.home")))) {
+    // ArchUnit cannot attribute the code of a desugared lambda, so the installed jars are not read.
+    Path root = Path.of(System.getProperty("crashpoint.root"));
+    try (Stream<Path> modules =
+        Stream.concat(Files.list(root), Files.list(root.resolve("targets")))) {
       classes =
           new ClassFileImporter()
-              .importLocations(
-                  files
-                      .filter(file -> file.getFileName().toString().matches("crashpoint-.*\\.jar"))
-                      .map(jar -> Location.of(URI.create("jar:" + jar.toUri() + "!/")))
+              .importPaths(
+                  modules
+                      .map(module -> module.resolve("target/classes"))
+                      .filter(Files::isDirectory)
                       .toList());
     }
   }

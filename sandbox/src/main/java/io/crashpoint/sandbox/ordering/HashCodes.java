@@ -105,7 +105,10 @@ public final class HashCodes {
     }
     Class<?> type = object instanceof Class<?> named ? named : object.getClass();
     // The name of a lambda class contains an address, and that of a proxy class a counter.
-    return type.isHidden() || Proxy.class.isAssignableFrom(type) ? 0 : type.getName().hashCode();
+    // An installed checker has synthetic classes for its lambdas, which must hash alike.
+    boolean isLambda =
+        type.isHidden() || (type.isSynthetic() && !(type.getClassLoader() instanceof TargetLoader));
+    return isLambda || Proxy.class.isAssignableFrom(type) ? 0 : type.getName().hashCode();
   }
 
   @Replaces(Objects.class)

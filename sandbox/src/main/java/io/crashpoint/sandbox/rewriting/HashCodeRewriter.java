@@ -1,11 +1,11 @@
 package io.crashpoint.sandbox.rewriting;
 
 import io.crashpoint.sandbox.classes.ClassHierarchy;
+import io.crashpoint.sandbox.classes.RecordMethodExpander;
 import io.crashpoint.sandbox.ordering.HashCodes;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
-import org.objectweb.asm.Handle;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 
@@ -23,7 +23,7 @@ final class HashCodeRewriter extends ClassVisitor {
   /** {@code isSeeded} says whether the hash codes depend on the run's seed. */
   HashCodeRewriter(
       ClassVisitor next, ClassReader reader, ClassHierarchy hierarchy, boolean isSeeded) {
-    super(Opcodes.ASM9, next);
+    super(Opcodes.ASM9, new RecordMethodExpander(next, HashCodes.class));
     this.isSeeded = isSeeded;
     className = reader.getClassName();
     needsField =
@@ -40,9 +40,7 @@ final class HashCodeRewriter extends ClassVisitor {
       @Nullable String signature,
       String @Nullable [] exceptions) {
     MethodVisitor next = super.visitMethod(access, name, descriptor, signature, exceptions);
-    if (name.equals("hashCode")) {
-      return new RecordHashVisitor(next);
-    } else if (!needsField || !name.equals("<init>")) {
+    if (!needsField || !name.equals("<init>")) {
       return next;
     }
     return new MethodVisitor(Opcodes.ASM9, next) {
@@ -83,46 +81,5 @@ final class HashCodeRewriter extends ClassVisitor {
     method.visitInsn(Opcodes.IRETURN);
     method.visitMaxs(0, 0);
     method.visitEnd();
-  }
-
-  /** Expands the generated hash code of a record, with the formula of the JDK. */
-  private static final class RecordHashVisitor extends MethodVisitor {
-    RecordHashVisitor(MethodVisitor next) {
-      super(Opcodes.ASM9, next);
-    }
-
-    @Override
-    public void visitInvokeDynamicInsn(
-        String name, String descriptor, Handle bootstrap, Object... arguments) {
-      if (!bootstrap.getOwner().equals("java/lang/runtime/ObjectMethods")) {
-        super.visitInvokeDynamicInsn(name, descriptor, bootstrap, arguments);
-        return;
-      }
-      super.visitInsn(Opcodes.POP);
-      super.visitInsn(Opcodes.ICONST_0);
-      for (Object argument : arguments) {
-        if (argument instanceof Handle field) {
-          super.visitIntInsn(Opcodes.BIPUSH, 31);
-          super.visitInsn(Opcodes.IMUL);
-          super.visitVarInsn(Opcodes.ALOAD, 0);
-          super.visitFieldInsn(
-              Opcodes.GETFIELD, field.getOwner(), field.getName(), field.getDesc());
-          emitHashCode(field.getDesc());
-          super.visitInsn(Opcodes.IADD);
-        }
-      }
-    }
-
-    private void emitHashCode(String type) {
-      switch (type) {
-        case "B", "C", "S", "I" -> {}
-        case "Z" -> CallRewriter.emitRuntimeCall(mv, Boolean.class, "hashCode", "(Z)I");
-        case "J" -> CallRewriter.emitRuntimeCall(mv, Long.class, "hashCode", "(J)I");
-        case "F" -> CallRewriter.emitRuntimeCall(mv, Float.class, "hashCode", "(F)I");
-        case "D" -> CallRewriter.emitRuntimeCall(mv, Double.class, "hashCode", "(D)I");
-        default ->
-            CallRewriter.emitRuntimeCall(mv, HashCodes.class, "hashCode", "(Ljava/lang/Object;)I");
-      }
-    }
   }
 }

@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.rewriting;
 
+import io.crashpoint.sandbox.classes.HandleCalls;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -59,15 +60,6 @@ final class MethodReferenceRewriter extends ClassVisitor {
     super.visitEnd();
   }
 
-  private static int getCallOpcode(Handle handle) {
-    return switch (handle.getTag()) {
-      case Opcodes.H_INVOKESTATIC -> Opcodes.INVOKESTATIC;
-      case Opcodes.H_INVOKEVIRTUAL -> Opcodes.INVOKEVIRTUAL;
-      case Opcodes.H_INVOKEINTERFACE -> Opcodes.INVOKEINTERFACE;
-      default -> Opcodes.INVOKESPECIAL;
-    };
-  }
-
   /**
    * Returns a handle to a bridge if {@code target} is intercepted, and otherwise {@code target}.
    *
@@ -78,13 +70,7 @@ final class MethodReferenceRewriter extends ClassVisitor {
     String owner = target.getOwner();
     String descriptor = target.getDesc();
     if (target.getTag() == Opcodes.H_INVOKESPECIAL
-        || !isRewritten.test(
-            new MethodInsnNode(
-                getCallOpcode(target),
-                owner,
-                target.getName(),
-                descriptor,
-                target.isInterface()))) {
+        || !isRewritten.test(HandleCalls.createCall(target))) {
       return target;
     }
     String bridgeDescriptor =
@@ -120,12 +106,7 @@ final class MethodReferenceRewriter extends ClassVisitor {
       method.dup();
     }
     method.loadArgs();
-    method.visitMethodInsn(
-        getCallOpcode(target),
-        target.getOwner(),
-        target.getName(),
-        target.getDesc(),
-        target.isInterface());
+    HandleCalls.createCall(target).accept(method);
     method.returnValue();
     method.visitMaxs(0, Type.getArgumentsAndReturnSizes(descriptor) >> 2);
     method.visitEnd();
