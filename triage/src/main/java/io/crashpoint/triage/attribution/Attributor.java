@@ -333,14 +333,21 @@ public final class Attributor {
     return violated;
   }
 
-  /** A window continues through the checkpoints at which another bug hides its symptom. */
+  /**
+   * A window continues through the checkpoints at which another bug hides its symptom. One whose
+   * recovery throws does not continue into an adjacent one whose recovery finishes.
+   */
   private int findKillWindowStart(int first, int last) {
+    boolean throwing = trials.isRecoveryThrowing(checkpoints.get(last));
     int start =
         findWindowStart(
             first,
             last,
             checkpoint ->
-                trials.isViolated(checkpoint, CrashTrials.KILL) || trials.isUndecided(checkpoint));
+                throwing
+                    ? trials.isRecoveryThrowing(checkpoint)
+                    : trials.isViolated(checkpoint, CrashTrials.KILL)
+                        || trials.isUndecided(checkpoint));
     while (start < last && trials.isUndecided(checkpoints.get(start))) {
       start++;
     }

@@ -90,7 +90,7 @@ final class CauseBuilder {
               .formatted(action.getName(), crash, getRuleId(symptom)),
           repair);
     }
-    // What recovery makes of removed data varies from run to run.
+    // The rule that removed data breaks varies from run to run, but an exception names a check.
     boolean removesData = removesData(action);
     NodeAction request = start.request();
     if (removesData && request != null) {
@@ -100,7 +100,7 @@ final class CauseBuilder {
         Cause.CRASH_WINDOW
             + " after "
             + action.formatKey()
-            + (removesData ? "" : ": " + symptom.formatRule()),
+            + (removesData && symptom.failureSite().isEmpty() ? "" : ": " + symptom.formatRule()),
         "A " + crash + " after the " + action.formatKey(),
         "A %s right after the %s leaves a disk whose recovery breaks %s."
             .formatted(crash, action.getName(), getRuleId(symptom)),

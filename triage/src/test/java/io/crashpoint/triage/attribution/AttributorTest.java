@@ -106,7 +106,9 @@ class AttributorTest {
         "steps: [elect, " + KILL + "]\n" + formatFault(2, "identity", crashedCall, "process-kill");
 
     assertThat(findCause(addBug(FaultyStorage::deleteBeforeReplacing), config).signature())
-        .isEqualTo("crash-window after delete of identity in FaultyStorage.deleteBeforeReplacing");
+        .isEqualTo(
+            "crash-window after delete of identity in FaultyStorage.deleteBeforeReplacing:"
+                + " cannot-restart by IOException in FaultyStorage.checkFile");
   }
 
   @Test
