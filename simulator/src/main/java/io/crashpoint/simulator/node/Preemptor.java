@@ -10,6 +10,7 @@ import io.crashpoint.scenario.step.SwitchFilter;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Digests;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.function.BooleanSupplier;
@@ -80,6 +81,10 @@ public final class Preemptor implements PreemptionPolicy {
   private final @Nullable Object[] lastObjects = new Object[SLOT_COUNT];
   private final IdentityHashMap<Object, Usage> usages = new IdentityHashMap<>();
   private final long[] priorities = new long[PRIORITY_SLOT_COUNT];
+
+  /** By a method's hash, whether the current incarnation has reached one of its points. */
+  private final BitSet executedSlots = new BitSet(SLOT_COUNT);
+
   private long taskCount;
   private int preemptibleTaskCount;
   private int maxThreadId;
@@ -180,16 +185,17 @@ public final class Preemptor implements PreemptionPolicy {
     int occurrence = ++pointCounts[slot];
     // Class loading and lazy initialization can make a first execution outlast a timeout.
     boolean isSlow =
-        occurrence == 1
-            && slowMethodMicros > 0
+        slowMethodMicros > 0
+            && recordFirstExecution(slot)
             && drawNumber(methodHash, -2) % METHODS_PER_SLOW_METHOD == 0;
-    boolean isDrawn = --skipCounts[slot] < 0 || isSlow;
+    boolean isDue = --skipCounts[slot] < 0 || (isSlow && occurrence == 1);
+    boolean isDrawn = isDue || isSlow;
     if ((!isDrawn && (policy != Preemption.PCT || !hasPrecedence(runnableThreads, thread)))
         || isSettling.getAsBoolean()) {
       return NO_SWITCH;
     }
     long pointHash = Digests.combine((long) methodHash << Integer.SIZE | node, occurrence);
-    if (isDrawn) {
+    if (isDue) {
       skipCounts[slot] = (int) (drawNumber(pointHash, 0) % (3 + 2L * occurrence / switchRate));
     }
     long delayMicros = NO_SWITCH;
@@ -219,6 +225,17 @@ public final class Preemptor implements PreemptionPolicy {
     }
     listener.accept(new ThreadSwitch(id, methodId, node, thread.getName(), site, delayMicros));
     return delayMicros;
+  }
+
+  /** A new process loads its classes again. */
+  void startIncarnation() {
+    executedSlots.clear();
+  }
+
+  private boolean recordFirstExecution(int slot) {
+    boolean isFirst = !executedSlots.get(slot);
+    executedSlots.set(slot);
+    return isFirst;
   }
 
   /** A thread whose priority drops also stops for a time, since other nodes run in parallel. */
