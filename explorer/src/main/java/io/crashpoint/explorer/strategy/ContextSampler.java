@@ -28,6 +28,11 @@ final class ContextSampler {
   private static final int REPAIR_WEIGHT = 6;
 
   /**
+   * A shape takes time for each unsynced file, and an endless retry may leave one at each attempt.
+   */
+  private static final int MAX_SHAPES_PER_SITE = 256;
+
+  /**
    * A context in the sample.
    *
    * @param rank the contexts with the lowest ranks stay in the sample, and are probed first
@@ -70,7 +75,7 @@ final class ContextSampler {
         (view.installing() ? 1 : 0) | (view.truncationPending() ? 2 : 0) | (afterError ? 4 : 0);
     long hash =
         Digests.combine(CrashContext.hashSite(point), activity << 1 | (view.diverged() ? 1 : 0));
-    if (activity != 0 || positional) {
+    if (positional || (activity != 0 && pointCounts.incrementCount(~hash) <= MAX_SHAPES_PER_SITE)) {
       // A missing sync shows as a rare shape. Appends have too many shapes for that.
       hash = Digests.combine(hash, point.disk().getUnsyncedShape(point.roles().getHashFunction()));
     }
