@@ -179,6 +179,11 @@ final class RatisNode implements TargetNode {
           .setServersInCurrentConf(RatisConversions.createPeers(current.voters()))
           .setListenersInCurrentConf(RatisConversions.createListeners(current.learners()));
     }
+    return setConfiguration(arguments);
+  }
+
+  private CompletableFuture<RaftClientReply> setConfiguration(
+      SetConfigurationRequest.Arguments.Builder arguments) {
     return callServer(
         () ->
             server.setConfigurationAsync(
@@ -197,6 +202,10 @@ final class RatisNode implements TargetNode {
 
   @Override
   public void transferLeadership(int successor) {
+    if (environment.getSettings().isLibraryEnabled(RatisSettings.TRANSFER_BY_PRIORITY)) {
+      raisePriority(successor);
+      return;
+    }
     callServer(
         () ->
             server.transferLeadershipAsync(
@@ -207,6 +216,25 @@ final class RatisNode implements TargetNode {
                     ++callCount,
                     RatisConversions.createPeer(successor).getId(),
                     REQUEST_TIMEOUT_MILLIS)));
+  }
+
+  /** The mode keeps a delayed request from undoing a voter change. */
+  private void raisePriority(int successor) {
+    Configuration current = getConfiguration();
+    List<RaftPeer> voters = RatisConversions.createPeers(current.voters());
+    List<RaftPeer> listeners = RatisConversions.createListeners(current.learners());
+    RaftPeer preferred =
+        RaftPeer.newBuilder(RatisConversions.createPeer(successor)).setPriority(1).build();
+    setConfiguration(
+        SetConfigurationRequest.Arguments.newBuilder()
+            .setMode(Mode.COMPARE_AND_SET)
+            .setServersInCurrentConf(voters)
+            .setListenersInCurrentConf(listeners)
+            .setServersInNewConf(
+                voters.stream()
+                    .map(voter -> voter.getId().equals(preferred.getId()) ? preferred : voter)
+                    .toList())
+            .setListenersInNewConf(listeners));
   }
 
   /** Closes the server on a thread of its own, so that messages still arrive meanwhile. */

@@ -49,6 +49,9 @@ final class RatisSettings {
   /** Whether a follower gets snapshots by {@link SnapshotDownload}. It needs {@link #GRPC}. */
   static final String DOWNLOAD_SNAPSHOTS = "download_snapshots";
 
+  /** Whether leadership is transferred by giving the successor the highest priority. */
+  static final String TRANSFER_BY_PRIORITY = "transfer_by_priority";
+
   private static final String GRPC_NAME_PREFIX = "grpc_";
   private static final String PREFIX = "raft.server.";
   private static final List<String> MOSTLY_TRUE = List.of("true", "true", "true", "false");
@@ -84,10 +87,13 @@ final class RatisSettings {
     choices.put("log_queue_byte-limit", List.of("67108864", "67108864", "65536"));
     choices.put("log_queue_element-limit", List.of("4096", "4096", "4"));
     choices.put("log_segment_cache_num_max", List.of("6", "6", "1"));
+    choices.put("log_segment_cache_size_max", List.of("209715200", "209715200", "2048"));
     choices.put("log_segment_size_max", List.of("1024", "256", "16384"));
     choices.put("log_statemachine_data_caching_enabled", List.of("false", "true"));
     choices.put("log_statemachine_data_sync", List.of("true", "false"));
-    choices.put("read_read-index_type", List.of("COMMIT_INDEX", "COMMIT_INDEX", "APPLIED_INDEX"));
+    choices.put(
+        "read_read-index_type",
+        List.of("COMMIT_INDEX", "COMMIT_INDEX", "APPLIED_INDEX", "REPLIED_INDEX"));
     choices.put("snapshot_retention_file_num", List.of("1", "3"));
     choices.put("snapshot_trigger-when-stop_enabled", MOSTLY_TRUE);
     choices.put("staging_catchup_gap", List.of("1000", "10"));
@@ -106,6 +112,9 @@ final class RatisSettings {
     choices.put(DOWNLOAD_SNAPSHOTS, List.of("false", "false", "true"));
     choices.put(REPORT_DIGEST, List.of("true", "true", "false"));
     choices.put(STREAM_DIGEST, List.of("true", "false"));
+    choices.put(
+        TRANSFER_BY_PRIORITY,
+        listChangeModes().contains("COMPARE_AND_SET") ? MOSTLY_FALSE : List.of("false"));
     choices.put(START_FROM_DISK, MOSTLY_FALSE);
     choices.put(
         LISTENING_SPARES,

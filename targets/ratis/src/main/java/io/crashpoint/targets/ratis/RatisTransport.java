@@ -21,9 +21,11 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
+import org.apache.ratis.util.IOUtils;
 
 /**
  * Blocking calls over the simulated network, like Ratis's Netty transport. Ratis loads it by name.
@@ -62,7 +64,11 @@ public final class RatisTransport implements RpcType {
     } else if (request instanceof StartLeaderElectionRequestProto election) {
       return server.startLeaderElection(election);
     }
-    return server.readIndexAsync((ReadIndexRequestProto) request).join();
+    // An endless wait here would be named as the mechanism of any stall.
+    return IOUtils.getFromFuture(
+        server.readIndexAsync((ReadIndexRequestProto) request),
+        () -> "readIndex",
+        RaftServerConfigKeys.Rpc.REQUEST_TIMEOUT_DEFAULT);
   }
 
   private final class Endpoint implements RaftServerRpc {
