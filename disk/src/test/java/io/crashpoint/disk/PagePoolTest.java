@@ -16,6 +16,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PagePoolTest {
   private final PagePool pool = new PagePool(64 << 20);
@@ -32,8 +34,23 @@ class PagePoolTest {
   }
 
   @Test
-  void releasedPagesCannotBeRead() throws IOException {
-    TestDisk disk = new TestDisk(DiskImage.EMPTY, pool).runScript("append f a*300000");
+  void smallPagesKeepTheirBytesWithinAndBeyondTheArena() throws IOException {
+    TestDisk disk = new TestDisk(DiskImage.EMPTY, pool);
+    byte[][] contents = new byte[100][30_000];
+    for (int index = 0; index < contents.length; index++) {
+      new Random(index).nextBytes(contents[index]);
+      Files.write(disk.getPath("f" + index), contents[index]);
+    }
+
+    for (int index = 0; index < contents.length; index++) {
+      assertThat(Files.readAllBytes(disk.getPath("f" + index))).isEqualTo(contents[index]);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 300_000})
+  void releasedPagesCannotBeRead(int byteCount) throws IOException {
+    TestDisk disk = new TestDisk(DiskImage.EMPTY, pool).runScript("append f a*" + byteCount);
 
     pool.releaseAll();
 

@@ -15,7 +15,6 @@ import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.triage.finding.CodeLocation;
 import io.crashpoint.triage.finding.Finding;
-import io.crashpoint.triage.finding.RunFinding;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,18 +27,27 @@ public final class SummaryWriter {
   private SummaryWriter() {}
 
   public static String formatRun(RunResult result) {
-    ObjectNode line =
-        JsonNodeFactory.instance
-            .objectNode()
-            .put("run_id", result.runId())
-            .put("seed", result.seed())
-            .put("verdict", ValueType.formatName(result.verdict()))
-            .put("trace_digest", RunResult.formatDigest(result.traceDigest()))
-            .put("event_count", result.eventCount())
-            .put("full_size", result.fullSize())
-            .put("masked", !SeedToken.parse(result.seed()).schedule().masks().isEmpty());
-    result.findings().stream().map(RunFinding::id).forEach(line.putArray("finding_ids")::add);
-    return Formats.formatJson(line, false);
+    // A JSON generator for each line would take 1% of a small run. Only finding ids can need
+    // escapes.
+    ArrayNode findingIds = JsonNodeFactory.instance.arrayNode();
+    result.findings().forEach(finding -> findingIds.add(finding.id()));
+    return "{\"run_id\":"
+        + result.runId()
+        + ",\"seed\":\""
+        + result.seed()
+        + "\",\"verdict\":\""
+        + ValueType.formatName(result.verdict())
+        + "\",\"trace_digest\":\""
+        + RunResult.formatDigest(result.traceDigest())
+        + "\",\"event_count\":"
+        + result.eventCount()
+        + ",\"full_size\":"
+        + result.fullSize()
+        + ",\"masked\":"
+        + !SeedToken.parse(result.seed()).schedule().masks().isEmpty()
+        + ",\"finding_ids\":"
+        + (findingIds.isEmpty() ? "[]" : Formats.formatJson(findingIds, false))
+        + "}";
   }
 
   public static String formatSummary(CampaignReport report) {

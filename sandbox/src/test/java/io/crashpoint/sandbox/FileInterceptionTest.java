@@ -13,9 +13,11 @@ import io.crashpoint.sandbox.files.PathCalls;
 import io.crashpoint.sandbox.fixture.RandomFileLibrary;
 import io.crashpoint.sandbox.runtime.EscapeError;
 import io.crashpoint.sandbox.runtime.Sandbox;
+import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -104,6 +106,36 @@ class FileInterceptionTest {
     assertThatThrownBy(() -> PathCalls.createDirectories(file))
         .isInstanceOf(FileAlreadyExistsException.class)
         .hasMessage("/a/b/file");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a/b", "a/b/c", "a/.", "a/..", "file/a", "file/a/b"})
+  void createDirectoriesMakesTheCallsOfTheJdk(String path) throws Exception {
+    assertThat(traceDirectoryCreation(path, true)).isEqualTo(traceDirectoryCreation(path, false));
+  }
+
+  private static List<Object> traceDirectoryCreation(String path, boolean replaced)
+      throws IOException {
+    List<Object> trace = new ArrayList<>();
+    Path root =
+        new SimulatedDisk(
+                DiskImage.EMPTY,
+                call -> {
+                  trace.add(call);
+                  return null;
+                })
+            .getRoot();
+    Files.createFile(root.resolve("file"));
+    try {
+      trace.add(
+          String.valueOf(
+              replaced
+                  ? PathCalls.createDirectories(root.resolve(path))
+                  : Files.createDirectories(root.resolve(path))));
+    } catch (IOException exception) {
+      trace.add(exception.toString());
+    }
+    return trace;
   }
 
   @Test

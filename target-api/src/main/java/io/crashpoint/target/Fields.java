@@ -3,6 +3,7 @@ package io.crashpoint.target;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /** Length-prefixed fields of commands and snapshots. */
 final class Fields {
@@ -12,14 +13,15 @@ final class Fields {
     buffer.putInt(bytes.length).put(bytes);
   }
 
+  /** {@code buffer} must wrap a whole array. */
   static byte[] getBytes(ByteBuffer buffer) {
     int length = buffer.getInt();
     if (length < 0 || length > buffer.remaining()) {
       throw new BufferUnderflowException();
     }
-    byte[] bytes = new byte[length];
-    buffer.get(bytes);
-    return bytes;
+    int start = buffer.position();
+    buffer.position(start + length);
+    return Arrays.copyOfRange(buffer.array(), start, start + length);
   }
 
   /** Returns false if {@code buffer} holds fewer than {@code fieldCount} whole fields. */

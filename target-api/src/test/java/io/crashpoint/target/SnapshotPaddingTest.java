@@ -2,6 +2,7 @@ package io.crashpoint.target;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.trace.Digests;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 
@@ -32,12 +33,28 @@ final class SnapshotPaddingTest {
   }
 
   @Test
+  void bytesEqualThoseOfEarlierReleases() {
+    assertThat(Digests.hashCommand(copyPadding(BYTE_COUNT))).isEqualTo(0x32c9a2de581eL);
+  }
+
+  @Test
+  void supportsBuffersWithoutAnArray() {
+    ByteBuffer buffer = ByteBuffer.allocateDirect(3 + BYTE_COUNT);
+    createPadding().copyTo(buffer.position(3), BYTE_COUNT);
+
+    assertThat(buffer.position(3)).isEqualTo(ByteBuffer.wrap(copyPadding(BYTE_COUNT)));
+    assertThat(createPadding().countEqualBytes(buffer)).isEqualTo(BYTE_COUNT);
+  }
+
+  @Test
   void detectsAChangeOfAnyByte() {
     byte[] bytes = copyPadding(BYTE_COUNT);
     assertThat(createPadding().countEqualBytes(ByteBuffer.wrap(bytes))).isEqualTo(bytes.length);
     for (int index = 0; index < bytes.length; index++) {
       bytes[index]++;
-      assertThat(createPadding().countEqualBytes(ByteBuffer.wrap(bytes))).isLessThan(bytes.length);
+      assertThat(createPadding().countEqualBytes(ByteBuffer.wrap(bytes))).isEqualTo(index);
+      assertThat(createPadding().countEqualBytes(ByteBuffer.wrap(bytes).asReadOnlyBuffer()))
+          .isEqualTo(index);
       bytes[index]--;
     }
   }

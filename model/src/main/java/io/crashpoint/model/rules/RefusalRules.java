@@ -37,14 +37,16 @@ public final class RefusalRules {
   public void checkEvent(Model model, NodeState node, Event event) {
     if (event instanceof Event.Applied applied && applied.index() > appliedIndex) {
       appliedIndex = applied.index();
-      getCalls(applied.commandHash()).appliedIndex = appliedIndex;
-      checkCommand(model, node, event, applied.commandHash());
+      Calls calls = getCalls(applied.commandHash());
+      calls.appliedIndex = appliedIndex;
+      checkCommand(model, node, event, applied.commandHash(), calls);
     } else if (event instanceof Event.ClientCalled call && call.commandHash() != 0) {
       getCalls(call.commandHash()).callCount++;
       suspectedViolations.remove(call.commandHash());
     } else if (event instanceof Event.WriteRefused refused) {
-      getCalls(refused.commandHash()).refusalCount++;
-      checkCommand(model, node, event, refused.commandHash());
+      Calls calls = getCalls(refused.commandHash());
+      calls.refusalCount++;
+      checkCommand(model, node, event, refused.commandHash(), calls);
     }
   }
 
@@ -57,8 +59,8 @@ public final class RefusalRules {
     return callsByHash.computeIfAbsent(commandHash, hash -> new Calls());
   }
 
-  private void checkCommand(Model model, NodeState node, Event event, long commandHash) {
-    Calls calls = getCalls(commandHash);
+  private void checkCommand(
+      Model model, NodeState node, Event event, long commandHash, Calls calls) {
     if (calls.appliedIndex == 0 || calls.refusalCount < Math.max(1, calls.callCount)) {
       return;
     }

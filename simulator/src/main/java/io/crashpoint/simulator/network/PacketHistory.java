@@ -67,10 +67,13 @@ final class PacketHistory {
               case RECENT -> recentChunks;
               case LAST_TRANSFER -> lastTransfer;
             });
-    messages.stream()
-        .limit(Math.max(0, messages.size() - skipCount))
-        .skip(Math.max(0, messages.size() - count))
-        .forEach(packets::add);
+    int newerCount = messages.size();
+    for (Packet packet : messages) {
+      newerCount--;
+      if (newerCount >= skipCount && newerCount < count) {
+        packets.add(packet);
+      }
+    }
     return packets;
   }
 

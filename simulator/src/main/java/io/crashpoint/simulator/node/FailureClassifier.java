@@ -8,16 +8,15 @@ import io.crashpoint.target.InvalidSettingException;
 import io.crashpoint.trace.Event;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells a library's failures from errors of the checker or its input, and names their causes. */
@@ -53,19 +52,24 @@ final class FailureClassifier {
 
   /** A future or a reflective call wraps the error of a class that is missing or does not link. */
   private static @Nullable LinkageError findLinkageError(Throwable exception) {
-    return listCauses(exception).stream()
-        .filter(LinkageError.class::isInstance)
-        .map(LinkageError.class::cast)
-        .findFirst()
-        .orElse(null);
+    for (Throwable cause : listCauses(exception)) {
+      if (cause instanceof LinkageError error) {
+        return error;
+      }
+    }
+    return null;
   }
 
   /** Returns {@code exception} and its causes, the outermost first. */
   private static List<Throwable> listCauses(Throwable exception) {
     try {
-      return Stream.iterate(exception, Objects::nonNull, Throwable::getCause)
-          .limit(MAX_CAUSE_DEPTH)
-          .toList();
+      List<Throwable> causes = new ArrayList<>();
+      for (Throwable cause = exception;
+          cause != null && causes.size() < MAX_CAUSE_DEPTH;
+          cause = cause.getCause()) {
+        causes.add(cause);
+      }
+      return causes;
     } catch (RuntimeException causeFailure) {
       return List.of(exception); // getCause is library code.
     }

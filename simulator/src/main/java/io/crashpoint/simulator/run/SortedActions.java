@@ -8,7 +8,10 @@ import java.util.Arrays;
  */
 final class SortedActions {
   private long[] times = new long[64];
-  private Runnable[] actions = new Runnable[64];
+
+  /** A store into an array of {@link Runnable} would check the type at each move. */
+  private Object[] actions = new Object[64];
+
   private int size;
 
   /** Adds {@code action} behind all that are due at or before {@code timeMicros}. */
@@ -33,7 +36,7 @@ final class SortedActions {
 
   @SuppressWarnings("NullAway") // Elements at and above size are never read.
   Runnable removeEarliest() {
-    Runnable action = actions[--size];
+    Runnable action = (Runnable) actions[--size];
     actions[size] = null;
     return action;
   }

@@ -4,6 +4,7 @@ import io.crashpoint.scenario.step.Script;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.run.RunContext;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Retries the scripted steps of a run, and records the first that does not complete. */
@@ -34,7 +35,8 @@ final class ScriptMonitor {
 
   /** Returns whether {@code step} is the script's own, and not one that a fill step runs. */
   boolean isScripted(Step step, int stepIndex) {
-    return stepIndex < script.stepCount() && context.scenario().steps().get(stepIndex).equals(step);
+    return stepIndex < script.stepCount()
+        && Objects.equals(context.scenario().steps().get(stepIndex), step);
   }
 
   void startStep(Step step, int stepIndex) {

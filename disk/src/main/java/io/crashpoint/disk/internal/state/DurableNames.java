@@ -18,25 +18,25 @@ final class DurableNames {
   private @Nullable DurableNames previous;
   private @Nullable Namespace namespace;
 
-  /** The operations since {@link #previous}, newest first. */
-  private final List<Operation> operations;
+  /** The operations since {@link #previous}, oldest first. */
+  private final Operation[] operations;
 
   DurableNames(Namespace namespace) {
     this.namespace = namespace;
-    operations = List.of();
+    operations = new Operation[0];
     depth = 0;
   }
 
-  private DurableNames(DurableNames previous, List<Operation> operations) {
+  private DurableNames(DurableNames previous, Operation[] operations) {
     this.previous = previous;
     this.operations = operations;
     depth = previous.namespace == null ? previous.depth + 1 : 1;
   }
 
-  /** Returns the names after {@code newestFirst}. */
-  DurableNames addOperations(List<Operation> newestFirst) {
+  /** Returns the names after {@code oldestFirst}. */
+  DurableNames addOperations(Operation[] oldestFirst) {
     return new DurableNames(
-        depth < MAXIMUM_DEPTH ? this : new DurableNames(getNamespace()), newestFirst);
+        depth < MAXIMUM_DEPTH ? this : new DurableNames(getNamespace()), oldestFirst);
   }
 
   Namespace getNamespace() {
@@ -44,7 +44,9 @@ final class DurableNames {
       List<Operation> pending = new ArrayList<>();
       DurableNames names = this;
       for (; names.previous != null; names = names.previous) {
-        pending.addAll(names.operations);
+        for (int index = names.operations.length - 1; index >= 0; index--) {
+          pending.add(names.operations[index]);
+        }
       }
       Collections.reverse(pending);
       namespace = Objects.requireNonNull(names.namespace).applyOperations(pending);

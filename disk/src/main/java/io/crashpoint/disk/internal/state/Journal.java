@@ -5,7 +5,6 @@ import io.crashpoint.disk.internal.content.Hashes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -155,28 +154,40 @@ public final class Journal {
 
   /** Also commits through {@code transaction}. */
   private Journal persistOperations(long transaction, Predicate<Operation> isSelected) {
-    // Both lists are newest first.
+    int selectedCount = 0;
+    for (Operation operation : operations) {
+      selectedCount += isSelected.test(operation) ? 1 : 0;
+    }
+    if (selectedCount == 0) {
+      return commitThrough(transaction);
+    } else if (selectedCount == operations.length) {
+      return splitOperations(transaction, operations, NO_OPERATIONS);
+    }
     List<Operation> persisted = new ArrayList<>(operations.length);
-    List<Operation> remaining = new ArrayList<>(0);
+    List<Operation> remaining = new ArrayList<>(operations.length);
     for (int index = operations.length - 1; index >= 0; index--) {
       Operation operation = operations[index];
       (isSelected.test(operation) || isRequiredBy(operation, persisted) ? persisted : remaining)
           .add(operation);
     }
-    if (persisted.isEmpty()) {
-      return commitThrough(transaction);
-    }
-    Collections.reverse(remaining);
+    return splitOperations(transaction, toReversedArray(persisted), toReversedArray(remaining));
+  }
+
+  private Journal splitOperations(long transaction, Operation[] persisted, Operation[] remaining) {
     DurableNames names =
-        remaining.isEmpty() && current != null
+        remaining.length == 0 && current != null
             ? new DurableNames(current)
             : durable.addOperations(persisted);
     return new Journal(
-        names,
-        remaining.toArray(NO_OPERATIONS),
-        Math.max(committedTransaction, transaction),
-        lastTransaction,
-        current);
+        names, remaining, Math.max(committedTransaction, transaction), lastTransaction, current);
+  }
+
+  private static Operation[] toReversedArray(List<Operation> list) {
+    Operation[] array = new Operation[list.size()];
+    for (int index = 0; index < array.length; index++) {
+      array[index] = list.get(array.length - 1 - index);
+    }
+    return array;
   }
 
   private static boolean isRequiredBy(Operation operation, List<Operation> laterOperations) {
