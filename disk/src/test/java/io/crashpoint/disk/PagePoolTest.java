@@ -124,7 +124,8 @@ class PagePoolTest {
 
   @Test
   void writtenZerosTakeNoPageButAreAllocated() throws IOException {
-    PagePool pool = new PagePool(1 << 22);
+    // This pool has no arena, so the small page of the last byte outlives the release.
+    PagePool pool = new PagePool(1 << 21);
     TestDisk disk = new TestDisk(DiskImage.EMPTY, pool);
     byte[] bytes = new byte[1 << 20];
     bytes[bytes.length - 1] = 1;
