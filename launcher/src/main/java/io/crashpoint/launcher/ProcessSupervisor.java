@@ -35,7 +35,7 @@ public final class ProcessSupervisor implements AutoCloseable {
   /** The start script's compiler and page options, which shorten a worker's warm-up too. */
   private static final Pattern TUNING_OPTION =
       Pattern.compile(
-          "-XX:(Tier4\\w+=.*|\\w*Inline\\w+=.*|TypeProfileLevel=.*|[+-]UseTransparentHugePages)"
+          "-XX:(Tier\\d\\w+=.*|\\w*Inline\\w+=.*|TypeProfile\\w+=.*|[+-]UseTransparentHugePages)"
               + "|--(add-exports|add-opens|enable-native-access)=.*"
               + "|-Dsun.misc.unsafe.memory.access=.*");
 

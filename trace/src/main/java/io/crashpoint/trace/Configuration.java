@@ -1,7 +1,5 @@
 package io.crashpoint.trace;
 
-import org.jspecify.annotations.Nullable;
-
 /**
  * A cluster membership. Each component is a {@link NodeSet}.
  *
@@ -12,21 +10,6 @@ import org.jspecify.annotations.Nullable;
 public record Configuration(long voters, long outgoingVoters, long learners) {
   /** The configuration of a node that has not joined a cluster. */
   public static final Configuration EMPTY = new Configuration(0, 0, 0);
-
-  // Written out because the generated methods are slow until the optimizing compiler inlines them.
-  @Override
-  public boolean equals(@Nullable Object other) {
-    return other instanceof Configuration configuration
-        && voters == configuration.voters
-        && outgoingVoters == configuration.outgoingVoters
-        && learners == configuration.learners;
-  }
-
-  @Override
-  public int hashCode() {
-    return 31 * (31 * Long.hashCode(voters) + Long.hashCode(outgoingVoters))
-        + Long.hashCode(learners);
-  }
 
   @Override
   public String toString() {

@@ -1,6 +1,5 @@
 package io.crashpoint.trace;
 
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,19 +10,4 @@ import org.jspecify.annotations.Nullable;
  * @param configuration the membership that the entry introduces, or null
  */
 public record LogEntry(
-    long index, long term, long commandHash, @Nullable Configuration configuration) {
-  // Written out because the generated methods are slow until the optimizing compiler inlines them.
-  @Override
-  public boolean equals(@Nullable Object other) {
-    return other instanceof LogEntry entry
-        && index == entry.index
-        && term == entry.term
-        && commandHash == entry.commandHash
-        && Objects.equals(configuration, entry.configuration);
-  }
-
-  @Override
-  public int hashCode() {
-    return Objects.hash(index, term, commandHash, configuration);
-  }
-}
+    long index, long term, long commandHash, @Nullable Configuration configuration) {}

@@ -1,7 +1,5 @@
 package io.crashpoint.trace;
 
-import org.jspecify.annotations.Nullable;
-
 /**
  * The harness's own observation of a state machine.
  *
@@ -14,19 +12,4 @@ import org.jspecify.annotations.Nullable;
 public record StateDigest(long lastCommandIndex, long digest, boolean intact) {
   /** The state before the first command. */
   public static final StateDigest EMPTY = new StateDigest(0, Digests.EMPTY_STATE, true);
-
-  // Written out because the generated methods are slow until the optimizing compiler inlines them.
-  @Override
-  public boolean equals(@Nullable Object other) {
-    return other instanceof StateDigest state
-        && lastCommandIndex == state.lastCommandIndex
-        && digest == state.digest
-        && intact == state.intact;
-  }
-
-  @Override
-  public int hashCode() {
-    return 31 * (31 * Long.hashCode(lastCommandIndex) + Long.hashCode(digest))
-        + Boolean.hashCode(intact);
-  }
 }
