@@ -29,12 +29,6 @@
       <version>${library.version}</version>
     </dependency>
     <dependency>
-      <!-- The database in memory needs methods that RocksDB 5 lacks, so every release runs on that of 1.4.1. -->
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
-      <version>8.8.1</version>
-    </dependency>
-    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
       <scope>runtime</scope>

@@ -52,6 +52,8 @@ public final class KafkaTarget implements Target {
         Capability.PROGRESS_UNDER_LOAD,
         Capability.IO_ERROR_HANDLING,
         Capability.CLEAN_STOP,
+        Capability.ANY_CLOCK_ORIGIN,
+        Capability.CLOSES_DELETED_FILES,
         Capability.FOREIGN_FILES,
         Capability.SHORT_READS,
         Capability.SMALL_GROUPS,

@@ -5,6 +5,7 @@ import io.crashpoint.trace.Event;
 import io.crashpoint.trace.LogEntry;
 import io.crashpoint.trace.SnapshotMetadata;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -75,7 +76,11 @@ final class ObservedLog implements RaftLog {
 
   @Override
   public LogAppendInfo appendAsFollower(Records records, int epoch) {
-    reportAppends(records, epoch, lastFetchedEpoch());
+    // The log throws on records that it already holds, and appends none of them.
+    Iterator<? extends RecordBatch> batches = records.batches().iterator();
+    if (batches.hasNext() && batches.next().baseOffset() >= endOffset().offset()) {
+      reportAppends(records, epoch, lastFetchedEpoch());
+    }
     return log.appendAsFollower(records, epoch);
   }
 

@@ -1,5 +1,6 @@
 package io.crashpoint.targets.sofajraft;
 
+import org.rocksdb.RocksObject;
 import io.crashpoint.target.DeclaredStore;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ final class JournaledDatabase extends RocksDB {
   private @Nullable IOException journalError;
 
   JournaledDatabase(MemoryDatabase memory, DeclaredStore<Call> journal) {
-    super(memory.database.getNativeHandle());
+    super(new PrivateMembers(RocksObject.class, memory.database).readField("nativeHandle_", Long.class));
     disOwnNativeHandle();
     this.memory = memory;
     this.journal = journal;

@@ -41,8 +41,7 @@ final class JournaledLogStorage extends RocksDBLogStorage {
       memory = MemoryDatabase.acquireDatabase();
       members.writeField("confHandle", memory.configurationFamily);
       members.writeField("defaultHandle", memory.entryFamily);
-      members.writeField(
-          "writeOptions", memory.writeOptions.setSync(members.readField("sync", Boolean.class)));
+      members.writeField("writeOptions", memory.writeOptions.setSync(isSync()));
       members.writeField("totalOrderReadOptions", memory.readOptions);
       database = new JournaledDatabase(memory, replayJournal(memory));
       // RocksDB makes what it recovered from its write-ahead log durable when it opens.

@@ -1,5 +1,8 @@
 package io.crashpoint.targets.sofajraft;
 
+import io.crashpoint.target.LibraryRelease;
+import java.util.Arrays;
+import java.lang.reflect.Constructor;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -40,7 +43,7 @@ final class MemoryDatabase {
   final WriteOptions writeOptions = new WriteOptions();
   final ReadOptions readOptions = new ReadOptions().setTotalOrderSeek(true);
 
-  private final Env memory = new RocksMemEnv(Env.getDefault());
+  private final Env memory = createMemoryEnvironment();
   private final List<RocksIterator> iterators = new ArrayList<>();
   private int useCount;
 
@@ -54,8 +57,10 @@ final class MemoryDatabase {
           .setCreateMissingColumnFamilies(true)
           .setInfoLogLevel(InfoLogLevel.HEADER_LEVEL)
           .setMaxFileOpeningThreads(1)
-          .setStatsDumpPeriodSec(0)
-          .setStatsPersistPeriodSec(0);
+          .setStatsDumpPeriodSec(0);
+if (LibraryRelease.hasMethod(DBOptions.class, "setStatsPersistPeriodSec")) {
+options.setStatsPersistPeriodSec(0);
+}
       familyOptions
           .setArenaBlockSize(1 << 16)
           .setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
@@ -73,7 +78,17 @@ final class MemoryDatabase {
     entryFamily = families.get(1);
   }
 
-  static MemoryDatabase acquireDatabase() throws RocksDBException {
+  /** The constructor has no parameter in RocksDB 5. */
+private static Env createMemoryEnvironment() {
+Constructor<?> constructor = RocksMemEnv.class.getConstructors()[0];
+try {
+return (Env) constructor.newInstance(Arrays.copyOf(new Object[] {Env.getDefault()}, constructor.getParameterCount()));
+} catch (ReflectiveOperationException exception) {
+throw new LinkageError("cannot construct RocksMemEnv", exception);
+}
+}
+
+static MemoryDatabase acquireDatabase() throws RocksDBException {
     MemoryDatabase idle = IDLE_DATABASES.poll();
     return idle == null ? new MemoryDatabase() : idle;
   }

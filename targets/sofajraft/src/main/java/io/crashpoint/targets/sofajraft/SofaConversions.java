@@ -64,7 +64,11 @@ final class SofaConversions {
             meta.getLearnersList().stream().map(PeerId::parsePeer).toList()));
   }
 
-  static byte[] copyBytes(ByteBuffer buffer) {
+  /** Early releases hold an empty command as null. */
+  static byte[] copyBytes(@Nullable ByteBuffer buffer) {
+    if (buffer == null) {
+      return new byte[0];
+    }
     byte[] bytes = new byte[buffer.remaining()];
     buffer.duplicate().get(bytes);
     return bytes;

@@ -49,6 +49,7 @@ final class SofaRpcClient implements RpcClient {
   private final Map<Integer, Integer> connectionIds = new HashMap<>();
 
   private long connectedPeers;
+  private long installedPeers;
   private int callCount;
   private @Nullable ReplicatorGroup replicators;
 
@@ -75,7 +76,21 @@ final class SofaRpcClient implements RpcClient {
       environment.sendMessage(
           peer, Envelope.create(callId, false, request), SofaMessages.decodeRequest(request));
     }
-    scheduleTimeout(callId, peer, request instanceof InstallSnapshotRequest, timeoutMillis);
+    boolean install = request instanceof InstallSnapshotRequest;
+    scheduleTimeout(
+        callId, peer, install, install ? chooseInstallTimeout(peer, timeoutMillis) : timeoutMillis);
+  }
+
+  /**
+   * With {@code interrupt_first_install}, the first install call to {@code peer} fails early, as on
+   * a connection reset, so the leader repeats it during the download or the load.
+   */
+  private long chooseInstallTimeout(int peer, long timeoutMillis) {
+    boolean first = !NodeSet.contains(installedPeers, peer);
+    installedPeers |= NodeSet.createSingleton(peer);
+    return first && environment.getSettings().isLibraryEnabled("interrupt_first_install")
+        ? 1 + environment.getRandom().nextLong(environment.getSettings().heartbeatIntervalMillis())
+        : timeoutMillis;
   }
 
   private void scheduleTimeout(long callId, int peer, boolean install, long timeoutMillis) {

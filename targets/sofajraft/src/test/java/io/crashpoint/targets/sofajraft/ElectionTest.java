@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.StateMachineAdapter;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LocalStorageOutter.StablePBMeta;
+import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
+import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.rpc.RpcClient;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
@@ -21,9 +25,11 @@ import com.google.protobuf.Message;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.Lock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,7 +42,7 @@ class ElectionTest {
   @Test
   @Timeout(60)
   void s25AcknowledgesAnEntryOfATermThatItHasNotStored(@TempDir Path directory) throws Exception {
-    startNode(directory);
+    startNode(directory, 0b111, 3_600_000);
     CompletableFuture<Boolean> paused = new CompletableFuture<>();
     CompletableFuture<Boolean> resumed = new CompletableFuture<>();
     PrivateMembers members = new PrivateMembers(NodeImpl.class, node);
@@ -71,18 +77,54 @@ class ElectionTest {
     }
   }
 
-  private void startNode(Path directory) {
+  @Test
+  @Timeout(60)
+  void s27RenewsItsLeaderTimestampForEverAfterItStepsDown(@TempDir Path directory)
+      throws Exception {
+    startNode(directory, 0b1, 100);
+    try {
+      CompletableFuture<Status> written = new CompletableFuture<>();
+      node.apply(new Task(ByteBuffer.allocate(1), written::complete));
+      assertThat(written.get().isOk()).isTrue();
+      PrivateMembers members = new PrivateMembers(NodeImpl.class, node);
+      Lock lock = members.readField("writeLock", Lock.class);
+      lock.lock();
+      try {
+        members.writeField(
+            "conf",
+            new ConfigurationEntry(
+                new LogId(3, 1),
+                SofaConversions.createConfiguration(0b11, 0),
+                SofaConversions.createConfiguration(0b1, 0)));
+        members.invokeMethod("handleStepDownTimeout");
+      } finally {
+        lock.unlock();
+      }
+
+      assertThat(node.isLeader()).isFalse();
+      assertThat(members.readField("lastLeaderTimestamp", Long.class)).isEqualTo(Long.MAX_VALUE);
+    } finally {
+      node.shutdown();
+      node.join();
+    }
+  }
+
+  private void startNode(Path directory, long voters, int electionTimeoutMillis) {
     SofaRpcFactory.registerClient(createProxy(RpcClient.class, (proxy, method, arguments) -> true));
     NodeManager.getInstance().addAddress(self.getEndpoint());
     NodeOptions options = new NodeOptions();
-    options.setElectionTimeoutMs(3_600_000);
-    options.setInitialConf(SofaConversions.createConfiguration(0b111, 0));
+    options.setElectionTimeoutMs(electionTimeoutMillis);
+    options.setInitialConf(SofaConversions.createConfiguration(voters, 0));
     options.setLogUri(directory.resolve("log").toString());
     options.setRaftMetaUri(directory.toString());
     options.setFsm(
         new StateMachineAdapter() {
           @Override
-          public void onApply(Iterator entries) {}
+          public void onApply(Iterator entries) {
+            for (; entries.hasNext(); entries.next()) {
+              entries.done().run(Status.OK());
+            }
+          }
         });
     assertThat(node.init(options)).isTrue();
   }
