@@ -1,6 +1,7 @@
 package io.crashpoint.targets.microraft;
 
 import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.NodeObserver;
 import io.crashpoint.target.NodeSettings;
 import io.crashpoint.target.OperationCallback;
 import io.crashpoint.target.TargetNode;
@@ -11,12 +12,15 @@ import io.microraft.Ordered;
 import io.microraft.QueryPolicy;
 import io.microraft.RaftConfig;
 import io.microraft.RaftNode;
+import io.microraft.exception.CannotReplicateException;
+import io.microraft.exception.NotLeaderException;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.report.RaftGroupMembers;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
 /** Starts a {@link RaftNode} as an application would, and forwards the harness's calls to it. */
@@ -26,12 +30,15 @@ final class MicroRaftNode implements TargetNode {
   private static final int SNAPSHOT_BYTES_PER_ENTRY = 10_000;
 
   private final NodeSettings settings;
+  private final NodeObserver observer;
   private final JournaledStore store;
   private final RaftNode node;
   private final RaftState state;
+  private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
 
   MicroRaftNode(NodeEnvironment environment, long initialMembers) throws IOException {
     settings = environment.getSettings();
+    observer = environment.getObserver();
     ClaimReporter reporter = new ClaimReporter(environment);
     SimulatedRuntime runtime = new SimulatedRuntime(environment, reporter);
     store = new JournaledStore(environment, reporter);
@@ -103,14 +110,37 @@ final class MicroRaftNode implements TargetNode {
 
   @Override
   public void proposeCommand(byte[] command, OperationCallback callback) {
-    callback.reportOutcome(node.replicate(command).thenApply(Ordered::getCommitIndex));
+    reportRequest("replicate", node.replicate(command))
+        .whenComplete(
+            (result, failure) -> {
+              if (failure == null) {
+                callback.onSuccess(result.getCommitIndex());
+              } else if (failure instanceof NotLeaderException
+                  || failure instanceof CannotReplicateException) {
+                callback.onRefusal();
+              } else {
+                callback.onFailure();
+              }
+            });
+  }
+
+  /** A request that is queued behind {@code terminate} completes only after it. */
+  private <T> CompletionStage<T> reportRequest(String name, CompletionStage<T> outcome) {
+    observer.reportRequest(
+        name, CompletableFuture.anyOf(outcome.toCompletableFuture(), stopRequest));
+    return outcome;
   }
 
   @Override
   public void requestRead(OperationCallback callback) {
     callback.reportOutcome(
-        node.query(
-                KeyValueAdapter.NO_OP, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
+        reportRequest(
+                "query",
+                node.query(
+                    KeyValueAdapter.NO_OP,
+                    QueryPolicy.LINEARIZABLE,
+                    Optional.empty(),
+                    Optional.empty()))
             .thenApply(Ordered::getCommitIndex));
   }
 
@@ -144,24 +174,27 @@ final class MicroRaftNode implements TargetNode {
   }
 
   private void changeMember(long candidates, MembershipChangeMode mode) {
-    node.changeMembership(
-        new Endpoint(Long.numberOfTrailingZeros(candidates)),
-        mode,
-        state.committedGroupMembers().getLogIndex());
+    reportRequest(
+        "changeMembership",
+        node.changeMembership(
+            new Endpoint(Long.numberOfTrailingZeros(candidates)),
+            mode,
+            state.committedGroupMembers().getLogIndex()));
   }
 
   @Override
   public void requestSnapshot() {
-    node.takeSnapshot();
+    reportRequest("takeSnapshot", node.takeSnapshot());
   }
 
   @Override
   public void transferLeadership(int successor) {
-    node.transferLeadership(new Endpoint(successor));
+    reportRequest("transferLeadership", node.transferLeadership(new Endpoint(successor)));
   }
 
   @Override
   public CompletionStage<?> stopNode() {
+    stopRequest.complete(true);
     return node.terminate();
   }
 

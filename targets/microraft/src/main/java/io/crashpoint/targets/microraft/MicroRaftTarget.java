@@ -41,6 +41,7 @@ public final class MicroRaftTarget implements Target {
         Capability.CLEAN_STOP,
         Capability.SMALL_GROUPS,
         Capability.LEARNERS,
+        Capability.BOUNDED_LOG,
         Capability.PROGRESS_WITH_MAJORITY,
         Capability.STEADY_STATE,
         Capability.STALE_MESSAGES);

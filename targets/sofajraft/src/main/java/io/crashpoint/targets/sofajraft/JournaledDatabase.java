@@ -1,6 +1,5 @@
 package io.crashpoint.targets.sofajraft;
 
-import org.rocksdb.RocksObject;
 import io.crashpoint.target.DeclaredStore;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +8,7 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.RocksObject;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -31,7 +31,9 @@ final class JournaledDatabase extends RocksDB {
   private @Nullable IOException journalError;
 
   JournaledDatabase(MemoryDatabase memory, DeclaredStore<Call> journal) {
-    super(new PrivateMembers(RocksObject.class, memory.database).readField("nativeHandle_", Long.class));
+    super(
+        new PrivateMembers(RocksObject.class, memory.database)
+            .readField("nativeHandle_", Long.class));
     disOwnNativeHandle();
     this.memory = memory;
     this.journal = journal;

@@ -1,10 +1,10 @@
 package io.crashpoint.targets.sofajraft;
 
 import io.crashpoint.target.LibraryRelease;
-import java.util.Arrays;
 import java.lang.reflect.Constructor;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -58,9 +58,9 @@ final class MemoryDatabase {
           .setInfoLogLevel(InfoLogLevel.HEADER_LEVEL)
           .setMaxFileOpeningThreads(1)
           .setStatsDumpPeriodSec(0);
-if (LibraryRelease.hasMethod(DBOptions.class, "setStatsPersistPeriodSec")) {
-options.setStatsPersistPeriodSec(0);
-}
+      if (LibraryRelease.hasMethod(DBOptions.class, "setStatsPersistPeriodSec")) {
+        options.setStatsPersistPeriodSec(0);
+      }
       familyOptions
           .setArenaBlockSize(1 << 16)
           .setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
@@ -79,16 +79,18 @@ options.setStatsPersistPeriodSec(0);
   }
 
   /** The constructor has no parameter in RocksDB 5. */
-private static Env createMemoryEnvironment() {
-Constructor<?> constructor = RocksMemEnv.class.getConstructors()[0];
-try {
-return (Env) constructor.newInstance(Arrays.copyOf(new Object[] {Env.getDefault()}, constructor.getParameterCount()));
-} catch (ReflectiveOperationException exception) {
-throw new LinkageError("cannot construct RocksMemEnv", exception);
-}
-}
+  private static Env createMemoryEnvironment() {
+    Constructor<?> constructor = RocksMemEnv.class.getConstructors()[0];
+    try {
+      return (Env)
+          constructor.newInstance(
+              Arrays.copyOf(new Object[] {Env.getDefault()}, constructor.getParameterCount()));
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError("cannot construct RocksMemEnv", exception);
+    }
+  }
 
-static MemoryDatabase acquireDatabase() throws RocksDBException {
+  static MemoryDatabase acquireDatabase() throws RocksDBException {
     MemoryDatabase idle = IDLE_DATABASES.poll();
     return idle == null ? new MemoryDatabase() : idle;
   }
