@@ -2,6 +2,7 @@ package io.crashpoint.target;
 
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
 /**
@@ -34,6 +35,14 @@ public record NodeSettings(
           name, value, "an integer from " + minimum + " to 999999999");
     }
     return Integer.parseInt(value);
+  }
+
+  /**
+   * Returns the delay that the library setting {@code name} gives in percent of the election
+   * timeout.
+   */
+  public long getLibraryDelayNanos(String name) {
+    return TimeUnit.MILLISECONDS.toNanos(electionTimeoutMillis) / 100 * getLibraryInteger(name, 0);
   }
 
   /** Returns the library setting {@code name} as a boolean. */

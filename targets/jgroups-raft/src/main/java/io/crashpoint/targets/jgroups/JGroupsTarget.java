@@ -8,7 +8,6 @@ import io.crashpoint.target.NodeSettings;
 import io.crashpoint.target.PayloadCodec;
 import io.crashpoint.target.SettingType;
 import io.crashpoint.target.SizeLimits;
-import io.crashpoint.target.StateMachineDelay;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.ClaimLevel;
@@ -115,8 +114,8 @@ public final class JGroupsTarget implements Target {
             List.of("9182", "9182", "16"),
             "redirect",
             List.of("false", "true"),
-            StateMachineDelay.SETTING,
-            StateMachineDelay.CHOICES,
+            "snapshot_delay_percent",
+            List.of("0", "0", "10", "50"),
             "send_commits_immediately",
             List.of("false")));
   }

@@ -4,7 +4,6 @@ import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.SnapshotSink;
 import io.crashpoint.target.SnapshotSource;
-import io.crashpoint.target.StateMachineDelay;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
@@ -176,7 +175,7 @@ final class ObservedRaft extends RAFT implements StateMachine {
   @Override
   public void writeContentTo(DataOutput output) throws IOException {
     SnapshotSource source = values.captureSnapshot();
-    LockSupport.parkNanos(StateMachineDelay.getDelayNanos(environment.getSettings()));
+    LockSupport.parkNanos(environment.getSettings().getLibraryDelayNanos("snapshot_delay_percent"));
     // The leader sends the whole snapshot again in each interval, and a slow follower queues them.
     resendInterval(Math.max(resendInterval(), source.getTotalBytes() / INSTALL_BYTES_PER_MILLI));
     output.writeLong(source.getTotalBytes());
@@ -187,7 +186,7 @@ final class ObservedRaft extends RAFT implements StateMachine {
 
   @Override
   public void readContentFrom(DataInput input) throws IOException {
-    LockSupport.parkNanos(StateMachineDelay.getDelayNanos(environment.getSettings()));
+    LockSupport.parkNanos(environment.getSettings().getLibraryDelayNanos("snapshot_delay_percent"));
     SnapshotSink sink = values.beginRestore();
     for (long remaining = input.readLong(); remaining > 0; remaining -= CHUNK_BYTES) {
       byte[] chunk = new byte[(int) Math.min(remaining, CHUNK_BYTES)];
