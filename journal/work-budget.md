@@ -84,7 +84,7 @@ The variant with 4 MiB segments passed all 368 runs that two threads made in ten
 A second wrong guess: that four passes over the files are far more than a library needs. A legal variant checks each new file with a bitwise CRC, nine iterations a byte,
 and hung on a 66 MB snapshot. Each byte that a task reads or writes now earns 128 units, which a loop without I/O does not get.
 
-## Repeated rejections
+## Repeated responses
 
 Three mutants resend a rejected append at once, and start one more such exchange with each heartbeat. The other nodes' progress resets `RetryThrottle`
 and refills the budget, so one run was inconclusive after 8.4 million events and 71 CPU seconds.
@@ -94,6 +94,7 @@ and refills the budget, so one run was inconclusive after 8.4 million events and
 | A rule: too many equal rejections are a violation | Not built. A library may retry without a pause until a timer of its own cures the cause |
 | Queue repeated messages at a low rate | Not built. The queue would delay heartbeats and cause elections |
 | Drop any repeated message | Not built. Messages that decode alike may differ, such as the heartbeats of two reads |
-| Keep one equal rejection in transit, after 1,000 of them and 10 election timeouts | Chosen. The existing timeout then decides |
+| Keep one equal rejection in transit, after 1,000 of them and 10 election timeouts | The existing timeout then decides. But `entry-above-batch-limit-never-sent` repeats an acknowledgement, and 7 of its runs in 7,771 stayed inconclusive |
+| The same for any append response that comes 25 times a heartbeat | Chosen. It may drop responses to reads, but only of a node whose log has stood still for 10 election timeouts |
 
 That run is now a stall after 552,000 events. A run of `lagging-learner-gets-no-snapshot` fell from 3.2 million events to 60,000.

@@ -82,7 +82,8 @@ public record RunResult(
     };
     long digest = extendDigest(extendDigest(0, fields), probedKeys);
     for (CorpusCandidate candidate : corpusCandidates) {
-      digest = extendDigest(digest, candidate.stateKey().encode());
+      StateKey key = candidate.stateKey();
+      digest = Digests.combine(Digests.combine(digest, key.classHash()), key.stateHash());
     }
     for (RunFinding finding : findings) {
       if (!finding.id().equals(findingId)) {

@@ -5,17 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crashpoint.trace.Message;
 import org.junit.jupiter.api.Test;
 
-class RejectionThrottleTest {
+class ResponseThrottleTest {
   private static final Message REJECTION = createResponse(7, false);
 
-  private final RejectionThrottle throttle = new RejectionThrottle(1_200);
+  private final ResponseThrottle throttle = new ResponseThrottle(1_200, 300);
 
   @Test
-  void keepsOneRepeatedRejectionInTransit() {
+  void keepsOneRepeatedResponseInTransit() {
     repeatWithoutDelay(REJECTION);
 
     assertThat(throttle.computeDelayMicros(REJECTION, 12_000)).isEqualTo(100);
-    assertThat(throttle.computeDelayMicros(REJECTION, 12_099)).isEqualTo(RejectionThrottle.DROPPED);
+    assertThat(throttle.computeDelayMicros(REJECTION, 12_099)).isEqualTo(ResponseThrottle.DROPPED);
     assertThat(throttle.computeDelayMicros(REJECTION, 12_100)).isEqualTo(100);
   }
 
@@ -28,10 +28,10 @@ class RejectionThrottleTest {
   }
 
   @Test
-  void neverDelaysAnAcknowledgement() {
-    repeatWithoutDelay(createResponse(7, true));
-
-    assertThat(throttle.computeDelayMicros(createResponse(7, true), 12_000)).isZero();
+  void neverDelaysResponsesToHeartbeats() {
+    for (long micros = 0; micros < 1_000_000; micros += 300) {
+      assertThat(throttle.computeDelayMicros(createResponse(7, true), micros)).isZero();
+    }
   }
 
   private void repeatWithoutDelay(Message message) {
