@@ -14,7 +14,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.apache.ratis.util.JavaUtils;
 import org.apache.ratis.util.function.CheckedFunction;
 import org.apache.ratis.util.function.CheckedSupplier;
 
@@ -84,6 +83,14 @@ final class PeerCalls {
   /** Runs {@code task}, which makes blocking calls, on another thread. */
   <T> CompletableFuture<T> submitTask(CheckedSupplier<T, IOException> task) {
     return CompletableFuture.supplyAsync(
-        () -> JavaUtils.callAsUnchecked(task, CompletionException::new), handlers);
+        () -> {
+          // With a helper of Ratis here, findings would name it as the origin of the task's calls.
+          try {
+            return task.get();
+          } catch (IOException exception) {
+            throw new CompletionException(exception);
+          }
+        },
+        handlers);
   }
 }

@@ -93,7 +93,11 @@ public final class GrpcEndpoint {
     } else if (segment.frame() != Frame.Control.RESET) {
       environment.sendMessage(
           sender,
-          new Connection.Segment(segment.receiverId(), segment.senderId(), 0, Frame.Control.RESET));
+          new Connection.Segment(
+              /* senderId= */ segment.receiverId(),
+              /* receiverId= */ segment.senderId(),
+              0,
+              Frame.Control.RESET));
     }
   }
 }

@@ -98,7 +98,14 @@ final class SimulatedClientCall<Q, R> extends ClientCall<Q, R> {
   void closeCall(Status status, Metadata trailers) {
     if (connection.callsById.remove(callId) != null) {
       callbackExecutor.execute(
-          () -> listener.onClose(Objects.requireNonNullElse(listenerFailure, status), trailers));
+          () -> {
+            try {
+              listener.onClose(Objects.requireNonNullElse(listenerFailure, status), trailers);
+            } catch (RuntimeException exception) {
+              // gRPC only logs it too.
+              connection.endpoint.environment.writeLog("onClose threw " + exception + "\n");
+            }
+          });
     }
   }
 
