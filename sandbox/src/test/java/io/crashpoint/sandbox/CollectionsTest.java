@@ -61,6 +61,12 @@ class CollectionsTest {
   }
 
   @Test
+  void collectionsHaveTheClassesOfTheJdk() {
+    assertThat(callMethod(1, "listClasses")).isEqualTo(CollectionLibrary.listClasses());
+    assertThat(callMethod(1, "keepsClassOfSubclass")).isEqualTo(true);
+  }
+
+  @Test
   void treatsNullAndDuplicatesAsTheJdkDoes() {
     assertThat(List.<Object>copyOf((List<?>) callMethod(1, "listEdgeCases")))
         .containsExactlyElementsOf(CollectionLibrary.listEdgeCases());

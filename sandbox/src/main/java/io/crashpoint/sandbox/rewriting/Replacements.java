@@ -10,6 +10,7 @@ import io.crashpoint.sandbox.files.SimulatedFileReader;
 import io.crashpoint.sandbox.files.SimulatedFileWriter;
 import io.crashpoint.sandbox.files.SimulatedRandomAccessFile;
 import io.crashpoint.sandbox.files.StreamCalls;
+import io.crashpoint.sandbox.ordering.CollectionClasses;
 import io.crashpoint.sandbox.ordering.HashCodes;
 import io.crashpoint.sandbox.ordering.SeededCollections;
 import io.crashpoint.sandbox.ordering.SeededIdentityMap;
@@ -105,6 +106,7 @@ final class Replacements {
   private static final Map<String, String> METHODS =
       indexMethods(
           ClockCalls.class,
+          CollectionClasses.class,
           ConsoleStream.class,
           DateCalls.class,
           FileCalls.class,
