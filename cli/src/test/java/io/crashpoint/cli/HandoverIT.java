@@ -76,6 +76,20 @@ class HandoverIT {
   }
 
   @Test
+  void bisectComparesTheCausalCallUnlessItsFileIsRenamed() throws IOException {
+    String text = Files.readString(finding);
+    Path otherCall =
+        launcher.writeFile(
+            "other-call.yaml", text.replaceFirst("(signature: .*?)\\w+ of ", "$1link of "));
+    Path renamedFile =
+        launcher.writeFile(
+            "renamed-file.yaml", text.replaceFirst("(signature: .*? of )", "$1renamed-"));
+
+    launcher.runCommand("replay", otherCall, "--bisect", "--library", mutant).assertStatus(125);
+    launcher.runCommand("replay", renamedFile, "--bisect", "--library", mutant).assertStatus(1);
+  }
+
+  @Test
   void bisectAbortsOnBadUsage() {
     launcher.runCommand("replay", finding, "--bisect", "--libary", mutant).assertStatus(128);
     launcher.runCommand("replay", "absent.yaml", "--bisect").assertStatus(128);

@@ -5,14 +5,25 @@ import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.model.Violation;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
+import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
-import java.util.function.Predicate;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.triage.attribution.Attributor;
+import io.crashpoint.triage.finding.Cause;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * Decides whether a build has the bug of a finding. A refactoring renames files and call sites, and
- * moves storage calls, so this compares rules, not ids, and also runs {@link ScenarioVariants}.
+ * moves storage calls, so this compares the rule and the {@link CausalCall}, not ids, and also runs
+ * {@link ScenarioVariants}.
  */
 public final class BisectCheck {
 
@@ -31,6 +42,21 @@ public final class BisectCheck {
   /** An answer with its reason. */
   public record Result(Answer answer, String reason) {}
 
+  /** The storage call that is not synced, or that opens a crash window. */
+  private record CausalCall(String kind, String fileRole) {
+    private static final Pattern SIGNATURE_START =
+        Pattern.compile(
+            "(?:%s|%s after )([\\w-]+) of (\\S+?)(?:[:,]? |$)"
+                .formatted(Cause.MISSING_SYNC_PREFIX, Cause.CRASH_WINDOW));
+
+    static Optional<CausalCall> parseSignature(String signature) {
+      Matcher matcher = SIGNATURE_START.matcher(signature);
+      return matcher.lookingAt()
+          ? Optional.of(new CausalCall(matcher.group(1), matcher.group(2)))
+          : Optional.empty();
+    }
+  }
+
   private BisectCheck() {}
 
   public static Result checkBuild(Build build, CampaignConfig finding) {
@@ -39,22 +65,41 @@ public final class BisectCheck {
       throw new ConfigException("--bisect: expected a finding file, with finding.rule");
     }
     String exceptionName = findExceptionName(finding.finding().getOrDefault("message", ""));
-    Predicate<RunOutcome> showsBug =
-        outcome -> {
+    RecordedScenario recorded = new RecordedScenario(build, finding, "bisect");
+    Scenario ownScenario = build.createScenario(finding);
+    Set<String> fileRoles = new HashSet<>();
+    RunOutcome own =
+        WatchedTask.callWatched(
+            "a run of --bisect", () -> collectFileRoles(build, ownScenario, fileRoles));
+    // A build without the file's role may have the same file under another name.
+    Optional<CausalCall> expectedCall =
+        CausalCall.parseSignature(finding.finding().getOrDefault("signature", ""))
+            .filter(call -> fileRoles.contains(call.fileRole()));
+    BiPredicate<Scenario, RunOutcome> showsBug =
+        (scenario, outcome) -> {
           Violation violation = outcome.violation();
           return violation != null
               && violation.rule().getId().equals(rule)
-              && findExceptionName(violation.message()).equals(exceptionName);
+              && findExceptionName(violation.message()).equals(exceptionName)
+              && (expectedCall.isEmpty()
+                  || Attributor.findCauses(build.target(), scenario, outcome).stream()
+                      .map(cause -> CausalCall.parseSignature(cause.signature()))
+                      .anyMatch(expectedCall::equals));
         };
-    RecordedScenario recorded = new RecordedScenario(build, finding, "bisect");
-    RunOutcome own = WatchedTask.callWatched("a run of --bisect", recorded::runUnchanged);
-    if (showsBug.test(own)) {
-      return new Result(Answer.BAD, "its scenario breaks " + rule);
+    String symptom =
+        rule
+            + expectedCall
+                .map(call -> " by a " + call.kind() + " of " + call.fileRole())
+                .orElse("");
+    if (WatchedTask.callWatched("a run of --bisect", () -> showsBug.test(ownScenario, own))) {
+      return new Result(Answer.BAD, "its scenario breaks " + symptom);
     }
     ScenarioVariants variants = new ScenarioVariants(recorded, MAX_VARIANT_COUNT);
-    if (variants.runUntil((schedule, outcome) -> showsBug.test(outcome))) {
+    if (variants.runUntil(
+        (schedule, outcome) -> showsBug.test(recorded.createScenario(schedule), outcome))) {
       return new Result(
-          Answer.BAD, "variant " + variants.getVariantCount() + " of its scenario breaks " + rule);
+          Answer.BAD,
+          "variant " + variants.getVariantCount() + " of its scenario breaks " + symptom);
     }
     int variantCount = variants.getVariantCount();
     int passedCount = variants.getPassedCount();
@@ -66,7 +111,21 @@ public final class BisectCheck {
     return new Result(
         4 * passedCount >= variantCount ? Answer.GOOD : Answer.SKIP,
         "%d of %d variants of its scenario pass, and none breaks %s"
-            .formatted(passedCount, variantCount, rule));
+            .formatted(passedCount, variantCount, symptom));
+  }
+
+  /** Runs {@code scenario}, and adds the role of each file that it uses to {@code fileRoles}. */
+  private static RunOutcome collectFileRoles(
+      Build build, Scenario scenario, Set<String> fileRoles) {
+    return Simulation.runScenario(
+        build.target(),
+        scenario,
+        new RunListener() {
+          @Override
+          public void onCrashPoint(CrashPoint point) {
+            fileRoles.add(point.address().role());
+          }
+        });
   }
 
   /** Unrelated exceptions break the same rules; returns an empty string if there is none. */
