@@ -39,9 +39,7 @@ public record ReportedGroup(
           finding ->
               absent.addAll(
                   Objects.requireNonNullElse(absentByGroup.remove(finding.group()), List.of())));
-      groups.add(
-          new ReportedGroup(
-              earlier.isEmpty() ? FindingStatus.NEW : FindingStatus.ONGOING, findings, absent));
+      groups.add(new ReportedGroup(computeStatus(report, findings), findings, absent));
     }
     groups.sort(Comparator.comparing(ReportedGroup::getSeverity));
     absentByGroup
@@ -54,6 +52,17 @@ public record ReportedGroup(
                         List.of(),
                         absent)));
     return groups;
+  }
+
+  /** A group is a guess, so its muted findings must not make a new bug look like a known one. */
+  private static FindingStatus computeStatus(
+      CampaignReport report, List<ReportedFinding> findings) {
+    List<ReportedFinding> unmuted =
+        findings.stream().filter(finding -> !report.isMuted(finding)).toList();
+    return (unmuted.isEmpty() ? findings : unmuted)
+            .stream().anyMatch(finding -> report.findEarlier(finding).isPresent())
+        ? FindingStatus.ONGOING
+        : FindingStatus.NEW;
   }
 
   /** Returns the id of the first finding. */

@@ -100,6 +100,17 @@ class VerdictPropertyTest {
         .isEqualTo("about 2 bugs (3 findings) in 4 runs; 1 new, 1 ongoing, 1 fixed");
   }
 
+  @Test
+  void mutedFindingDoesNotMakeANewOneOfItsGroupOngoing() {
+    List<String> stalls = SIGNATURES.subList(0, 2);
+    List<EarlierFinding> baseline =
+        List.of(createEarlier(stalls.get(0), "stall", FindingStatus.ONGOING));
+    String mutes = "muted: [{signature: '* rejected', reason: known, until: 2027-02-01}]";
+
+    assertThat(createReport(mutes, stalls, stalls, baseline).formatHeadline())
+        .endsWith("(2 findings) in 4 runs; 1 new");
+  }
+
   /**
    * Returns the key "muted", and adds the signatures that it covers at {@link #TIME} to {@code
    * muted}.
