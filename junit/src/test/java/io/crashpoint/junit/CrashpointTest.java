@@ -112,6 +112,15 @@ class CrashpointTest {
   }
 
   @Nested
+  @CrashpointTarget(adapter = FaultyAdapters.FailedStart.class, library = RaftNode.class)
+  class WithFailedStart {
+    @Test
+    void namesTheExceptionInsteadOfAMissingClaim(Crashpoint crashpoint) {
+      assertFailure(crashpoint, "replication: (node-failed|cannot-restart): .*no serializer");
+    }
+  }
+
+  @Nested
   @CrashpointTarget(adapter = FaultyAdapters.NoDurabilityNotice.class, library = RaftNode.class)
   class WithoutDurabilityNotices {
     @Test

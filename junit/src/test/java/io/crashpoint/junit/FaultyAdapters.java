@@ -67,6 +67,13 @@ public final class FaultyAdapters {
     }
   }
 
+  public static final class FailedStart extends Base {
+    @Override
+    public TargetNode startNode(NodeEnvironment environment) throws IOException {
+      throw new IOException("no serializer");
+    }
+  }
+
   public static final class NoSnapshotNotice extends Base {
     @Override
     boolean isReported(Event.Claim claim) {

@@ -4,6 +4,8 @@ import static io.crashpoint.explorer.verification.ExpectedEvent.expectEvent;
 import static io.crashpoint.explorer.verification.ExpectedEvent.expectMessage;
 import static io.crashpoint.explorer.verification.ExpectedEvent.expectRecovery;
 
+import io.crashpoint.model.Rule;
+import io.crashpoint.model.Violation;
 import io.crashpoint.target.Capability;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Event;
@@ -21,6 +23,10 @@ import java.util.Set;
  */
 record ConformanceCheck(
     String name, boolean optional, String script, List<ExpectedEvent> expectedEvents) {
+  /** The rules whose violation is the cause of missing events, never their effect. */
+  private static final Set<Rule> NODE_FAILURES =
+      Set.of(Rule.NODE_FAILED, Rule.NODE_HUNG, Rule.CANNOT_RESTART);
+
   /** The check without which no other can pass. */
   static final ConformanceCheck REPLICATION =
       createCheck(
@@ -155,6 +161,10 @@ record ConformanceCheck(
   /** Judges a run of this check. A missing claim usually causes a violation, so it comes first. */
   CheckResult judgeRun(RecordedRun run, ClaimLevel level) {
     String problem = run.getProblem();
+    Violation violation = run.outcome().violation();
+    if (violation != null && NODE_FAILURES.contains(violation.rule())) {
+      return CheckResult.create(name, problem);
+    }
     List<ExpectedEvent> required =
         expectedEvents.stream().filter(item -> level.includes(item.level())).toList();
     for (ExpectedEvent expected : required) {
