@@ -252,7 +252,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED -Xmx2g</argLine>
+            <argLine>--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED --add-opens=java.base/jdk.internal.module=ALL-UNNAMED -Xmx2g</argLine>
             <systemPropertyVariables>
               <crashpoint.home>${crashpoint.home}</crashpoint.home>
               <crashpoint.root>${maven.multiModuleProjectDirectory}</crashpoint.root>

@@ -206,7 +206,7 @@ final class FailureClassifier {
             .filter(element -> target.isLibraryClass(element.getClassName()))
             .filter(element -> !ASSERTION_CLASSES.matcher(element.getClassName()).matches())
             .findFirst();
-    String reason = root.toString();
+    String reason = UnsupportedCalls.restoreClassNames(root.toString());
     return new FailureCause(
         reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH))
             + frame.map(element -> " at " + FailureCause.formatFrame(element)).orElse(""),

@@ -3,9 +3,11 @@ package io.crashpoint.simulator.node;
 import static io.crashpoint.simulator.fake.FakeRuns.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.crashpoint.model.Verdict;
 import io.crashpoint.simulator.RunOutcome;
+import java.nio.Buffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
@@ -56,6 +58,24 @@ class FailureClassifierTest {
         (failure, call) ->
             assertThatThrownBy(() -> reportFailure(new IllegalStateException(failure)))
                 .hasMessageContainingAll("not simulated", call));
+  }
+
+  @Test
+  void closedPackageIsAnErrorThatNamesItsRemedy() {
+    Throwable failure =
+        catchThrowable(() -> Buffer.class.getDeclaredField("address").setAccessible(true));
+
+    assertThatThrownBy(() -> reportFailure(failure))
+        .hasMessageContainingAll("java.nio.Buffer.address", "add java.nio to openPackages");
+  }
+
+  @Test
+  void messageNamesTheClassesOfTheJdk() {
+    Exception failure =
+        new NullPointerException("Cannot invoke \"simulated.java.util.concurrent.Future.get()\"");
+
+    assertThat(reportFailure(failure).violation().message())
+        .contains("\"java.util.concurrent.Future.get()");
   }
 
   @Test

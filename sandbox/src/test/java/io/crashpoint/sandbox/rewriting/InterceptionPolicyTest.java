@@ -1,0 +1,34 @@
+package io.crashpoint.sandbox.rewriting;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
+
+class InterceptionPolicyTest {
+  private final ClassLoader loader = new ClassLoader() {};
+
+  @Test
+  void opensAPackageOnlyToTheGivenLoader() throws IOException {
+    parsePolicy("openPackages=java.nio, sun.nio.ch").openPackagesTo(loader);
+
+    Module base = Object.class.getModule();
+    assertThat(base.isOpen("java.nio", loader.getUnnamedModule())).isTrue();
+    assertThat(base.isOpen("sun.nio.ch", loader.getUnnamedModule())).isTrue();
+    assertThat(base.isOpen("java.nio", getClass().getModule())).isFalse();
+  }
+
+  @Test
+  void rejectsAnUnknownPackage() {
+    assertThatThrownBy(() -> parsePolicy("openPackages=java.base/java.nio").openPackagesTo(loader))
+        .hasMessageContaining("'java.base/java.nio' in openPackages: expected a package");
+  }
+
+  private static InterceptionPolicy parsePolicy(String text) throws IOException {
+    return InterceptionPolicy.readPolicy(
+        new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)));
+  }
+}
