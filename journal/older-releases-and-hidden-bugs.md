@@ -42,6 +42,7 @@ Trace logging in JGroups changed the schedule, so the build printed its state on
 | SOFAJRaft 1.3.7 stops at a truncation, in 23 of 195 runs | It ran on RocksDB 8, which rejects a reversed range. Its own RocksDB 5 does not | Each release keeps its RocksDB |
 | SOFAJRaft 1.3.2 stops at an empty command | The adapter threw on its null buffer | Null is empty |
 | Kafka appends an entry twice | The adapter claimed an append before the log refused it | It claims none below the log's end |
+| Kafka keeps a deleted segment open, in 1 of 1,000 runs | A second segment of that name replaced it, and Kafka closes segments only after a minute | `CLOSES_DELETED_FILES` was withdrawn |
 | MicroRaft 0.5 commits beyond its log | It stores after it changes its memory, and later releases before | Its patch reorders the claims |
 | jgroups-raft could apply a command twice (by reading) | The adapter read the entry again after the apply, which can fail | It uses a flag |
 | `verify-target` calls SOFAJRaft 1.3.2 nondeterministic | An exception's text held an identity hash | Failure texts are not compared |
@@ -57,10 +58,12 @@ first blamed on election priorities; it also occurs without them.
 | One module for each release | Not built: five copies of 1,500 lines, in every build |
 | Patches of the adapter | Chosen: about 400 lines for Kafka 4.0 to 4.3. A bundle takes about 20 s longer |
 
-MicroRaft 0.6 and 0.8 and jgroups-raft 1.0.9 did not resolve, and were not run. SOFAJRaft before 1.3.2 and jgroups-raft 2.0 were not tried.
+MicroRaft 0.6 and 0.8 and jgroups-raft 1.0.9 did not resolve, and were not run. SOFAJRaft before 1.3.1 and jgroups-raft 2.0 were not tried.
+A patch for Kafka 3.9 ran and was dropped. Its follower erases its vote once it knows the leader, which is safe, and which the model
+reports as `double-vote` in nearly every run.
 
 ## The stored scenario of S2
 
 Release 0.2.0's file fails on the parent of commit 733a8c5b and passes on that commit, both with 0.2.0's adapter. The commit makes a
 `HashSet` iterate in the JDK's order, not in insertion order. The first pre-vote then goes to B before A, and another node wins.
-That is a deliberate fix, so the old timing is not restored. S2RATE
+That is a deliberate fix, so the old timing is not restored. With the seeds 1 to 20 the steps show the bug 3 times on 0.2.0, and twice now.

@@ -53,7 +53,6 @@ public final class KafkaTarget implements Target {
         Capability.IO_ERROR_HANDLING,
         Capability.CLEAN_STOP,
         Capability.ANY_CLOCK_ORIGIN,
-        Capability.CLOSES_DELETED_FILES,
         Capability.FOREIGN_FILES,
         Capability.SHORT_READS,
         Capability.SMALL_GROUPS,

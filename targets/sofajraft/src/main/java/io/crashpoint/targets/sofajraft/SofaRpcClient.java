@@ -37,6 +37,14 @@ final class SofaRpcClient implements RpcClient {
    */
   private static final int MAX_CALL_ELECTION_TIMEOUTS = 10;
 
+  /** Runs on the thread that completes its call. Release 1.3.1 has no default executor. */
+  private interface DirectCallback extends InvokeCallback {
+    @Override
+    default Executor executor() {
+      return Runnable::run;
+    }
+  }
+
   private final NodeEnvironment environment;
   private final Map<Long, InvokeCallback> pendingCalls = new HashMap<>();
   private final long[] chunkRequestCounts = new long[Long.SIZE];
@@ -159,7 +167,7 @@ final class SofaRpcClient implements RpcClient {
         endpoint,
         request,
         context,
-        (reply, error) -> outcome.add(error == null ? reply : error),
+        (DirectCallback) (reply, error) -> outcome.add(error == null ? reply : error),
         timeoutMillis);
     Object reply = outcome.poll(timeoutMillis, TimeUnit.MILLISECONDS);
     if (reply == null || reply instanceof Throwable) {
@@ -187,7 +195,7 @@ final class SofaRpcClient implements RpcClient {
           endpoint,
           ping,
           new InvokeContext(),
-          (reply, error) -> {},
+          (DirectCallback) (reply, error) -> {},
           environment.getSettings().electionTimeoutMillis());
     }
     return checkConnection(endpoint);

@@ -21,6 +21,9 @@ public final class SofaRpcFactory implements RaftRpcFactory {
   @Override
   public void registerProtobufSerializer(String className, Object... arguments) {}
 
+  /** The signature in release 1.3.1. */
+  public void registerProtobufSerializer(String className) {}
+
   @Override
   public RpcClient createRpcClient(ConfigHelper<RpcClient> helper) {
     return Objects.requireNonNull(client);
