@@ -15,8 +15,10 @@ import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
+import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.Event;
+import io.crashpoint.triage.attribution.NodeRecording;
 import io.crashpoint.triage.probe.RecordingFaultPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +38,8 @@ public final class ConfirmationRun implements RunListener {
    * @param excused whether the node did fail, but had data of a damaged peer, which a probe cannot
    *     know
    */
-  public record Result(Schedule schedule, RunOutcome outcome, boolean excused) {}
+  public record Result(
+      Schedule schedule, RunOutcome outcome, boolean excused, NodeRecording recording) {}
 
   private final UnconfirmedViolation violation;
 
@@ -49,6 +52,7 @@ public final class ConfirmationRun implements RunListener {
   private boolean firstCrashInjected;
   private boolean failureExcused;
   private int callIndex;
+  private RunListener recorder = RunListener.NONE;
 
   private ConfirmationRun(UnconfirmedViolation violation, boolean crashesAtReads) {
     this.violation = violation;
@@ -118,18 +122,34 @@ public final class ConfirmationRun implements RunListener {
 
   private Result runSchedule(LoadedTarget target, ScenarioFactory factory, Schedule schedule) {
     RecordingFaultPolicy policy = new RecordingFaultPolicy(this::chooseSecondCrash);
-    RunOutcome outcome =
-        Simulation.runScenario(target, factory.createScenario(schedule), this, policy);
+    Scenario scenario = factory.createScenario(schedule);
+    NodeRecording recording =
+        new NodeRecording(target, scenario, violation.crashPoint().address().node());
+    recorder = recording.getListener();
+    RunOutcome outcome = Simulation.runScenario(target, scenario, this, policy);
+    recorder = RunListener.NONE;
     return new Result(
         schedule.withAddedFaults(policy.getFaults()),
         outcome,
         failureExcused
             && outcome.violation() == null
-            && (outcome.statistics().getSituations() & Situation.EXCUSED_BY_DAMAGE.getBit()) != 0);
+            && (outcome.statistics().getSituations() & Situation.EXCUSED_BY_DAMAGE.getBit()) != 0,
+        recording);
+  }
+
+  @Override
+  public void onCrashPoint(CrashPoint point) {
+    recorder.onCrashPoint(point);
+  }
+
+  @Override
+  public void onFailure(int node, FailureCause cause) {
+    recorder.onFailure(node, cause);
   }
 
   @Override
   public void onEvent(long timeMicros, int node, int incarnation, long sequence, Event event) {
+    recorder.onEvent(timeMicros, node, incarnation, sequence, event);
     failureExcused |=
         firstCrashInjected
             && node == violation.crashPoint().address().node()
@@ -140,6 +160,7 @@ public final class ConfirmationRun implements RunListener {
 
   @Override
   public void onFault(InjectedFault fault) {
+    recorder.onFault(fault);
     CallAddress address = fault.address();
     firstCrashInjected |= violation.crashPoint().address().equals(address);
     if (!firstCrashInjected && address != null && fault.armingStep() >= 0) {

@@ -51,12 +51,17 @@ public final class Attributor {
   private final ErrorTrials errorTrials;
   private final Set<Mask> masks = new LinkedHashSet<>();
 
-  /** Replays {@code scenario}, and records the node of {@code violation} up to that event. */
-  private Attributor(LoadedTarget target, Scenario scenario, Violation violation) {
+  /** {@code history} has recorded the run of {@code outcome} up to {@code violation}. */
+  private Attributor(
+      LoadedTarget target,
+      Scenario scenario,
+      Violation violation,
+      NodeHistory history,
+      RunOutcome outcome) {
     this.target = target;
     this.scenario = scenario;
-    history = new NodeHistory(target, scenario, NodeHistory.End.createAt(violation));
-    outcome = Simulation.runScenario(target, scenario, history);
+    this.history = history;
+    this.outcome = outcome;
     Violation actual = outcome.violation();
     boolean endsRun =
         actual != null
@@ -69,6 +74,13 @@ public final class Attributor {
     errorTrials = new ErrorTrials(target, scenario, history, symptom);
   }
 
+  /** Replays {@code scenario}, and records the node of {@code violation} up to that event. */
+  private static Attributor replayRun(LoadedTarget target, Scenario scenario, Violation violation) {
+    NodeHistory history = new NodeHistory(target, scenario, NodeHistory.End.createAt(violation));
+    return new Attributor(
+        target, scenario, violation, history, Simulation.runScenario(target, scenario, history));
+  }
+
   /**
    * Returns the distinct causes of the violation in {@code outcome}: at least one, and several if
    * the run fails until all of them are repaired.
@@ -76,6 +88,15 @@ public final class Attributor {
    * @throws IllegalStateException if {@code scenario} does not replay to {@code outcome}
    */
   public static List<Cause> findCauses(LoadedTarget target, Scenario scenario, RunOutcome outcome) {
+    return findCauses(target, scenario, outcome, null);
+  }
+
+  /** Uses {@code recording}, made in the run of {@code outcome}, instead of a replay if it can. */
+  public static List<Cause> findCauses(
+      LoadedTarget target,
+      Scenario scenario,
+      RunOutcome outcome,
+      @Nullable NodeRecording recording) {
     Violation violation = Objects.requireNonNull(outcome.violation());
     if (violation.rule() == Rule.NO_PROGRESS
         && !outcome.failureSite().isEmpty()
@@ -87,7 +108,11 @@ public final class Attributor {
               NodeAction.listLibraryFrames(target, outcome.failureStack()),
               outcome.statistics().getEventCount() - 1));
     }
-    Attributor attributor = new Attributor(target, scenario, violation);
+    NodeHistory recorded = recording == null ? null : recording.findHistory(violation);
+    Attributor attributor =
+        recorded == null
+            ? replayRun(target, scenario, violation)
+            : new Attributor(target, scenario, violation, recorded, outcome);
     long digest = attributor.outcome.traceDigest();
     if (digest != outcome.traceDigest()) {
       throw new IllegalStateException(
@@ -99,7 +124,7 @@ public final class Attributor {
     }
     Optional<Violation> restartFailure = attributor.history.getRestartFailures().findFailure();
     if (violation.cause().equals("stalled") && restartFailure.isPresent()) {
-      attributor = new Attributor(target, scenario, restartFailure.get());
+      attributor = replayRun(target, scenario, restartFailure.get());
     }
     Set<String> ids = new HashSet<>();
     return attributor.explainViolation().stream().filter(cause -> ids.add(cause.id())).toList();

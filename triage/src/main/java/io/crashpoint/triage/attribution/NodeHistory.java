@@ -44,13 +44,26 @@ final class NodeHistory implements RunListener {
       return new End(violation.node(), violation.incarnation(), violation.sequence());
     }
 
+    private static final int UNKNOWN_INCARNATION = -2;
+
+    /**
+     * Returns an end that becomes known if an event of {@code node} is the run's first violation.
+     */
+    static End createAtFirstViolation(int node) {
+      return new End(node, UNKNOWN_INCARNATION, -1);
+    }
+
+    boolean isUnknown() {
+      return incarnation == UNKNOWN_INCARNATION;
+    }
+
     static End createUnreachable(int node) {
       return new End(node, -1, -1);
     }
   }
 
   private final LoadedTarget target;
-  private final End end;
+  private End end;
   private final long maxSnapshotCount;
   private final ArrayDeque<Checkpoint> checkpoints = new ArrayDeque<>();
   private final ArrayDeque<Checkpoint> snapshotCheckpoints = new ArrayDeque<>();
@@ -100,6 +113,10 @@ final class NodeHistory implements RunListener {
     }
   }
 
+  End getEnd() {
+    return end;
+  }
+
   /** Returns the masks that applied to the node's last crash. */
   List<Mask> getMasks() {
     return masks;
@@ -136,7 +153,9 @@ final class NodeHistory implements RunListener {
 
   @Override
   public void onFailure(int node, FailureCause cause) {
-    if (node == end.node() && incarnation == end.incarnation() && offendingAction == null) {
+    if (node == end.node()
+        && (incarnation == end.incarnation() || end.isUnknown())
+        && offendingAction == null) {
       failureFrames = NodeAction.listLibraryFrames(target, cause.stack());
       failureSite = cause.site();
     }
@@ -161,6 +180,11 @@ final class NodeHistory implements RunListener {
 
   private void recordOwnEvent(int number, long sequence, Event event) {
     finishCall();
+    Violation first =
+        end.isUnknown() && lastPoint != null ? lastPoint.validator().getFirstViolation() : null;
+    if (first != null && End.createAt(first).equals(new End(end.node(), number, sequence))) {
+      end = End.createAt(first);
+    }
     if (number == end.incarnation() && sequence == end.sequence()) {
       offendingAction = NodeAction.captureEvent(target, event, eventCount);
       violatedInRecovery =
@@ -174,6 +198,10 @@ final class NodeHistory implements RunListener {
 
   private void startIncarnation(int number, Event.DiskOrigin origin) {
     incarnation = number;
+    if (end.isUnknown()) {
+      failureFrames = List.of();
+      failureSite = "";
+    }
     ioError = null;
     lossAtStop = Loss.NONE;
     request = null;
