@@ -312,6 +312,8 @@ steps:
       FindingGroup group = runCampaign(mutant, config).getFindingGroups().get(0);
       assertThat(shrinkGroup(createExecutor(mutant, config), group).scenario().faults())
           .extracting(fault -> fault.effect().kind())
+          // The shrinker may move the last step's kill to a storage call.
+          .filteredOn(kind -> kind != FaultKind.PROCESS_KILL)
           .containsExactly(expectedKind);
     }
   }

@@ -1,7 +1,7 @@
 package io.crashpoint.report;
 
 import io.crashpoint.model.Rule;
-import io.crashpoint.report.evidence.Evidence;
+import io.crashpoint.report.evidence.RenderedEvidence;
 import io.crashpoint.triage.finding.CodeLocation;
 import io.crashpoint.triage.finding.Finding;
 import io.crashpoint.triage.grouping.FindingClues;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record ReportedFinding(
     Finding finding,
     List<CodeLocation> suspectedLocations,
-    Evidence evidence,
+    RenderedEvidence evidence,
     Path file,
     String fileText,
     @Nullable Path seedConfig,
@@ -43,7 +43,7 @@ public record ReportedFinding(
 
   /** Returns the content of {@code file}, and of the library's log if it has one, by file name. */
   public Map<String, String> formatFiles() {
-    List<String> logLines = evidence.log().formatLines();
+    List<String> logLines = evidence.logLines();
     return logLines.isEmpty()
         ? Map.of(getId() + ".yaml", fileText)
         : Map.of(getId() + ".yaml", fileText, getId() + ".log", String.join("\n", logLines) + "\n");

@@ -196,7 +196,7 @@ public final class SummaryWriter {
         .put("voters", ValueType.formatName(violation.voters()))
         .put("message", violation.message())
         .put("first_run_id", finding.group().firstRunId())
-        .put("disk_model", ValueType.formatName(reported.evidence().diskRequirement().model()))
+        .put("disk_model", ValueType.formatName(reported.evidence().diskModel()))
         .put("step_count", finding.scenario().steps().size())
         .put("needs_mask", !finding.scenario().masks().isEmpty())
         .put("crash_count", finding.faultCount())

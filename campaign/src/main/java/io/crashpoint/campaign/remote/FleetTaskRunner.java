@@ -12,7 +12,6 @@ import io.crashpoint.campaign.task.NumberedTask;
 import io.crashpoint.campaign.task.StateReports;
 import io.crashpoint.campaign.task.TaskCodec;
 import io.crashpoint.campaign.task.TaskOutput;
-import io.crashpoint.explorer.SearchSnapshot;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.explorer.plan.SearchSummary;
 import io.crashpoint.model.Verdict;
@@ -67,8 +66,7 @@ public final class FleetTaskRunner implements TaskRunner {
   private final TaskCodec codec;
 
   /** A merge does not read the snapshots that its tasks had. */
-  private final TaskCodec mergeCodec =
-      new TaskCodec(snapshot -> "", hash -> SearchSnapshot.createEmpty());
+  private final TaskCodec mergeCodec;
 
   private final Path jarDirectory;
   private final CampaignInputs inputs;
@@ -77,7 +75,9 @@ public final class FleetTaskRunner implements TaskRunner {
 
   public FleetTaskRunner(byte[] specification, ArtifactStore artifacts) throws IOException {
     this.artifacts = artifacts;
-    codec = new SnapshotArtifacts(artifacts).createCodec();
+    SnapshotArtifacts snapshots = new SnapshotArtifacts(artifacts);
+    codec = snapshots.createCodec();
+    mergeCodec = snapshots.createCodecWithoutSnapshots();
     jarDirectory = Files.createTempDirectory("crashpoint-jars");
     CampaignSpecification linked =
         codec

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Function;
 
 /** Stores each search snapshot once, as an artifact, and keeps the latest ones decoded. */
 final class SnapshotArtifacts {
@@ -22,9 +23,23 @@ final class SnapshotArtifacts {
     this.artifacts = artifacts;
   }
 
-  /** Returns a codec that encodes a snapshot as its hash. */
+  /** Returns a codec that encodes snapshots and evidence as their hashes. */
   TaskCodec createCodec() {
-    return new TaskCodec(this::writeSnapshot, this::readSnapshot);
+    return createArtifactCodec(this::writeSnapshot, this::readSnapshot);
+  }
+
+  /** Returns a codec that decodes every snapshot as an empty one. */
+  TaskCodec createCodecWithoutSnapshots() {
+    return createArtifactCodec(snapshot -> "", hash -> SearchSnapshot.createEmpty());
+  }
+
+  private TaskCodec createArtifactCodec(
+      Function<SearchSnapshot, String> writer, Function<String, SearchSnapshot> reader) {
+    return new TaskCodec(
+        writer,
+        reader,
+        source -> EvidenceArtifact.writeEvidence(artifacts, codec, source),
+        hash -> new EvidenceArtifact(artifacts, codec, hash));
   }
 
   synchronized List<String> listCachedHashes() {

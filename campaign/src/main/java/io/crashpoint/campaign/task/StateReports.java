@@ -56,7 +56,7 @@ public final class StateReports {
             .toList());
   }
 
-  /** Replays each confirmed finding once more for its evidence, and then reads {@code usage}. */
+  /** Reads the evidence of each confirmed finding, and then {@code usage}. */
   public static CampaignReport createReport(
       Build build, CampaignInputs inputs, CampaignState state, Supplier<Usage> usage) {
     SearchPlan search = state.getMainSearch();
@@ -115,14 +115,10 @@ public final class StateReports {
     List<ReportedFinding> findings = new ArrayList<>();
     for (FindingGroup group : state.getTriage().listGroups(state.getMainSearch().getTotals())) {
       ShrunkFinding shrunk = state.getTriage().findConfirmed(group.id());
-      try {
-        if (shrunk != null) {
-          findings.add(
-              shrunk.createReportedFinding(
-                  build, group, inputs.commands(), inputs.findingsDirectory()));
-        }
-      } catch (RuntimeException exception) {
-        checks.add(ShrunkFinding.createFailure(group, exception.toString()));
+      if (shrunk != null) {
+        findings.add(
+            shrunk.createReportedFinding(
+                build, group, inputs.commands(), inputs.findingsDirectory()));
       }
     }
     return findings;

@@ -12,7 +12,9 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.dataformat.smile.SmileGenerator;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
+import io.crashpoint.campaign.finding.EvidenceSource;
 import io.crashpoint.explorer.SearchSnapshot;
+import io.crashpoint.report.evidence.RenderedEvidence;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
@@ -41,12 +43,21 @@ public final class TaskCodec {
   private final ObjectMapper mapper;
 
   public TaskCodec() {
+    addConversion(
+        EvidenceSource.class,
+        RenderedEvidence.class,
+        EvidenceSource::readEvidence,
+        evidence -> () -> evidence);
     mapper = createMapper();
   }
 
-  /** Encodes each snapshot as the hash that {@code writer} gives it. */
+  /** Encodes each snapshot and each finding's evidence as the hash that its writer gives it. */
   public TaskCodec(
-      Function<SearchSnapshot, String> writer, Function<String, SearchSnapshot> reader) {
+      Function<SearchSnapshot, String> writer,
+      Function<String, SearchSnapshot> reader,
+      Function<EvidenceSource, String> evidenceWriter,
+      Function<String, EvidenceSource> evidenceReader) {
+    addConversion(EvidenceSource.class, String.class, evidenceWriter, evidenceReader);
     addConversion(SearchSnapshot.class, String.class, writer, reader);
     mapper = createMapper();
   }

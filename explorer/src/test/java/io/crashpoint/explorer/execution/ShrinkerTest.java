@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.triage.finding.Finding;
 import io.crashpoint.triage.finding.FindingGroup;
@@ -63,6 +64,7 @@ class ShrinkerTest {
     assertThat(FindingId.compute(replay)).isEqualTo(group.example().symptomId());
     assertThat(executor.getScenarioFactory().createScenario(parseSeed(executor, finding.seed())))
         .usingRecursiveComparison()
+        .withEqualsForType(CallAddress::isSameCall, CallAddress.class)
         .isEqualTo(finding.scenario());
     assertThat(shrinkGroup(executor, group).seed()).isEqualTo(finding.seed());
   }

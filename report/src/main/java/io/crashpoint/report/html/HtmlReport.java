@@ -4,6 +4,8 @@ import gg.jte.ContentType;
 import gg.jte.TemplateEngine;
 import gg.jte.output.StringOutput;
 import io.crashpoint.report.CampaignReport;
+import io.crashpoint.report.evidence.Evidence;
+import io.crashpoint.triage.finding.Cause;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.Map;
@@ -17,6 +19,11 @@ public final class HtmlReport {
 
   public static String renderReport(CampaignReport report) {
     return renderTemplate("report.jte", Map.of("report", report));
+  }
+
+  /** Returns the part of a finding's card that shows its run. */
+  public static String renderEvidence(Evidence evidence, Cause cause) {
+    return renderTemplate("evidence.jte", Map.of("evidence", evidence, "cause", cause));
   }
 
   /** Encodes {@code text} for a data URL, so that a page needs no other file. */

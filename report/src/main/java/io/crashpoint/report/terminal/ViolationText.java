@@ -19,7 +19,6 @@ import io.crashpoint.triage.finding.FindingGroup;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Formats a violation like a compiler error: a headline, then labelled lines. */
@@ -45,18 +44,17 @@ public final class ViolationText {
   /** Explains the violation in {@code evidence}. */
   public static String formatViolation(
       Evidence evidence, List<Cause> causes, String replayCommand) {
-    return describeEvidence(
-            evidence, text -> causes.forEach(cause -> text.appendCause(cause, List.of())))
-        .appendField("replay", replayCommand)
-        .getText();
+    ViolationText result = startText(evidence.getViolation());
+    causes.forEach(cause -> result.appendCause(cause, List.of()));
+    result.text.append(formatEvidence(evidence));
+    return result.appendField("replay", replayCommand).getText();
   }
 
   /** Explains {@code reported}, with the runs that showed it. */
   public static String formatFinding(CampaignReport report, ReportedFinding reported) {
-    ViolationText result =
-        describeEvidence(
-            reported.evidence(),
-            text -> text.appendCause(reported.finding().cause(), reported.suspectedLocations()));
+    ViolationText result = startText(reported.finding().violation());
+    result.appendCause(reported.finding().cause(), reported.suspectedLocations());
+    result.text.append(reported.evidence().text());
     result.appendList(
         "symptoms", List.copyOf(reported.finding().group().symptomIds()), MAX_LOSS_COUNT);
     return result
@@ -138,13 +136,16 @@ public final class ViolationText {
     }
   }
 
-  /** {@code introduction} appends what follows the headline. */
-  private static ViolationText describeEvidence(
-      Evidence evidence, Consumer<ViolationText> introduction) {
-    Violation violation = evidence.getViolation();
+  private static ViolationText startText(Violation violation) {
     ViolationText result = new ViolationText();
     result.text.append(formatHeadline(violation)).append('\n');
-    introduction.accept(result);
+    return result;
+  }
+
+  /** Returns the labelled lines that describe the violating run of {@code evidence}. */
+  public static String formatEvidence(Evidence evidence) {
+    Violation violation = evidence.getViolation();
+    ViolationText result = new ViolationText();
     result.appendField("promise", violation.rule().getPromise());
     result.appendField(
         "node", NodeSet.formatNode(violation.node()) + ", incarnation " + violation.incarnation());
@@ -175,7 +176,7 @@ public final class ViolationText {
         evidence.log().listLastLines(violation.node(), MAX_LOG_LINE_COUNT),
         MAX_LOG_LINE_COUNT);
     result.appendList("steps", evidence.formatSteps(), MAX_STEP_COUNT);
-    return result.appendField("disk model", evidence.describeDiskModel());
+    return result.appendField("disk model", evidence.describeDiskModel()).getText();
   }
 
   private void appendFault(FaultEvidence fault) {

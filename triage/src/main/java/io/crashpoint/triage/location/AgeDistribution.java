@@ -1,7 +1,6 @@
 package io.crashpoint.triage.location;
 
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /** How long before a set of events each outcome had been executed. */
 final class AgeDistribution {
@@ -43,8 +42,11 @@ final class AgeDistribution {
 
   /** Returns the share of the events before which the outcome was executed. */
   double computeShare(int outcomeIndex) {
-    return IntStream.range(0, RunSpectrum.NEVER).map(age -> getCount(outcomeIndex, age)).sum()
-        / Math.max(1.0, sampleCount);
+    int count = 0;
+    for (int age = 0; age < RunSpectrum.NEVER; age++) {
+      count += getCount(outcomeIndex, age);
+    }
+    return count / Math.max(1.0, sampleCount);
   }
 
   private int getCount(int outcomeIndex, int age) {

@@ -34,8 +34,8 @@ public final class PreemptionTrial {
   /** Bounds the number of tested methods times the work of the shrunk run. */
   private static final long WORK_BUDGET = 600_000;
 
-  /** The control of a costlier run, such as a livelock, would take minutes. */
-  private static final long MAX_RUN_WORK = 600_000;
+  /** The control of a costlier run, such as a livelock, would take longer than its shrinking. */
+  private static final long MAX_RUN_WORK = 250_000;
 
   private static final Pattern SITE = Pattern.compile("(.+)\\.([^.]+)\\((.*):([0-9]+)\\)");
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Follows one run of a fully instrumented build, and measures how long ago each outcome of each
- * site was executed. An outcome's index is {@code siteIndex * OUTCOME_COUNT + outcome}.
+ * site was executed. An {@link OutcomeIndex} numbers the outcomes.
  */
 final class RunSpectrum implements RunListener {
   /** The age class of an outcome that was not executed. */
@@ -59,13 +59,15 @@ final class RunSpectrum implements RunListener {
     }
   }
 
+  private final OutcomeIndex outcomes;
   private final Sampler sampler;
   private final Clock clusterClock = new Clock();
   private final Clock[] nodeClocks = new Clock[Long.SIZE];
   private final Sandbox sandbox = Sandbox.getCurrent();
   private @Nullable CallAddress lastCall;
 
-  RunSpectrum(Sampler sampler) {
+  RunSpectrum(OutcomeIndex outcomes, Sampler sampler) {
+    this.outcomes = outcomes;
     this.sampler = sampler;
     Arrays.setAll(nodeClocks, node -> new Clock());
   }
@@ -86,8 +88,8 @@ final class RunSpectrum implements RunListener {
 
   private void addExecution(int siteIndex, int outcome) {
     NodeEnvironment environment = sandbox.getEnvironment();
-    if (environment != null) {
-      int outcomeIndex = siteIndex * CoverageRecorder.OUTCOME_COUNT + outcome;
+    int outcomeIndex = outcomes.findIndex(siteIndex, outcome);
+    if (environment != null && outcomeIndex >= 0) {
       clusterClock.addExecution(outcomeIndex);
       nodeClocks[environment.getNodeId()].addExecution(outcomeIndex);
     }

@@ -95,6 +95,7 @@ final class Spectra {
   private final Ages anyEvents = new Ages();
   private final AgeDistribution ordinaryRunEnds = new AgeDistribution();
   private final AgeDistribution neighbourRunEnds = new AgeDistribution();
+  private final OutcomeIndex outcomes = new OutcomeIndex();
   private int failingRunCount;
 
   Spectra(LoadedTarget target, String findingId, Set<String> symptomIds) {
@@ -146,6 +147,7 @@ final class Spectra {
     Queue<PendingSample> pending = new ArrayDeque<>();
     RunSpectrum spectrum =
         new RunSpectrum(
+            outcomes,
             (eventIndex, kind, sample) -> {
               if (isOrdinary) {
                 addSamplesBefore(eventIndex - FAILURE_EVENT_COUNT, pending);
@@ -200,16 +202,29 @@ final class Spectra {
         stackIndexes.isEmpty()
             ? List.of(lastIndex, lastIndex, lastIndex)
             : List.of(lastIndex, stackIndexes.get(0), Collections.max(stackIndexes));
-    new RunSpectrum(
+    RunSpectrum spectrum =
+        new RunSpectrum(
+            outcomes,
             (eventIndex, kind, sample) -> {
               for (int anchor = 0; anchor < ANCHOR_COUNT; anchor++) {
-                if (eventIndex == indexes.get(anchor)) {
+                if (eventIndex == Math.min(lastIndex, indexes.get(anchor))) {
                   anchors.get(anchor).failing().addSample(sample.get());
                   anchors.get(anchor).eventKinds().add(kind);
                 }
               }
-            })
-        .runScenario(target.getInstrumentedCopy(), scenario);
+              if (eventIndex == lastIndex) {
+                throw new EventLimitException();
+              }
+            });
+    try {
+      spectrum.runScenario(target.getInstrumentedCopy(), scenario);
+    } catch (EventLimitException exception) {
+      outcomes.closeIndex();
+    }
+  }
+
+  OutcomeIndex getOutcomes() {
+    return outcomes;
   }
 
   /** Returns how unusually recent the outcome is at the anchors, from 0 to 1. */

@@ -4,14 +4,12 @@ import io.crashpoint.sandbox.LibraryCode;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.coverage.CoverageSite;
 import io.crashpoint.sandbox.coverage.LibraryCoverage;
-import io.crashpoint.sandbox.runtime.CoverageRecorder;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.seed.SeedToken;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
-import io.crashpoint.simulator.recording.RunStatistics;
 import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.CodeLocation;
 import io.crashpoint.triage.finding.Finding;
@@ -83,7 +81,7 @@ public final class SuspectRanker {
     coverage = target.getInstrumentedCopy().getCoverage();
     this.spectra = spectra;
     outcomesByMethod =
-        IntStream.range(0, coverage.getSiteCount() * CoverageRecorder.OUTCOME_COUNT)
+        IntStream.range(0, spectra.getOutcomes().getOutcomeCount())
             .filter(outcome -> spectra.computeFailingShare(outcome) > 0)
             .boxed()
             .collect(Collectors.groupingBy(outcome -> getLocation(outcome).formatTopLevelMethod()));
@@ -93,7 +91,8 @@ public final class SuspectRanker {
    * Returns one line of each of the most suspect methods, the most likely first.
    *
    * @param factory that of the campaign, whose fresh scenarios show which code is common
-   * @param statistics those of the finding's shrunk run
+   * @param eventCount the events of the finding's shrunk run up to its violation, or until its
+   *     stall is evident
    * @param otherRuns unshrunk scenarios that show the finding
    * @param changedMethods those that differ from a build on which it was not found
    */
@@ -101,12 +100,12 @@ public final class SuspectRanker {
       LoadedTarget target,
       ScenarioFactory factory,
       Finding finding,
-      RunStatistics statistics,
+      long eventCount,
       List<Scenario> otherRuns,
       Set<String> changedMethods) {
     Scenario scenario = finding.scenario();
     Spectra spectra = new Spectra(target, finding.cause().id(), finding.group().symptomIds());
-    spectra.addFailingRun(scenario, finding.cause(), statistics.getEventCount());
+    spectra.addFailingRun(scenario, finding.cause(), eventCount);
     spectra.addRuns(
         Spectra.Source.EXAMPLES,
         otherRuns.stream()
@@ -124,6 +123,7 @@ public final class SuspectRanker {
     if (finding.cause().isStorageCause()) {
       ranker.scoreStorageCode();
     }
+
     return ranker.scores.entrySet().stream()
         .filter(entry -> ranker.code.getMethod(entry.getKey()).hasLogic())
         .sorted(
@@ -254,7 +254,7 @@ public final class SuspectRanker {
   }
 
   private CodeLocation getLocation(int outcomeIndex) {
-    CoverageSite site = coverage.getSite(outcomeIndex / CoverageRecorder.OUTCOME_COUNT);
+    CoverageSite site = coverage.getSite(spectra.getOutcomes().getSiteIndex(outcomeIndex));
     String fileName = LibraryCode.getTopLevelName(site.className().replace('.', '/')) + ".java";
     return CodeLocation.convertFrame(
         new StackTraceElement(site.className(), site.methodName(), fileName, site.line()));

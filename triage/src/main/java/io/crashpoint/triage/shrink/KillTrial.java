@@ -91,7 +91,10 @@ public final class KillTrial implements RunListener {
                     actual,
                     outcome.traceDigest(),
                     counter.faultCount))
-        .map(replaced -> new Shrinker.Result(replaced, outcome.statistics()))
+        .map(
+            replaced ->
+                new Shrinker.Result(
+                    replaced, outcome.statistics(), outcome.statistics().getEventCount()))
         .orElse(shrunk);
   }
 

@@ -1,18 +1,19 @@
 package io.crashpoint.triage.shrink;
 
+import io.crashpoint.disk.FileSummary;
 import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Reduction;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.seed.SeedToken;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
-import io.crashpoint.simulator.recording.RunStatistics;
+import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.triage.attribution.Attributor;
 import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.FindingId;
@@ -20,278 +21,210 @@ import io.crashpoint.triage.finding.RunFinding;
 import io.crashpoint.triage.location.EventLimitException;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
 import io.crashpoint.triage.probe.Prober;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs edited schedules for the shrinker, within a counted budget, and says whether they still show
- * the symptom of one finding.
+ * Runs the shrinker's candidates, says whether they still show one finding, and counts the work.
  */
 final class Reproducer {
-  /** The events that shrinking one finding may execute, its attributions included. */
-  private static final long WORK_BUDGET = 3_000_000;
+  private static final long WORK_PER_EVENT = 16;
+  private static final long PROBE_WORK = 1_000;
 
-  /** A library with its own threads takes about this many times as long for an event. */
-  private static final long THREADED_EVENT_COST = 16;
+  /** Added to the work of a run, which counts a large write at a fifth of its time. */
+  private static final long BYTES_PER_WORK = 128;
 
-  /** A run with more work for each event, as with large snapshots, is charged by its work. */
-  private static final long RUN_WORK_PER_EVENT = 16;
+  /** An attribution replays the run, and costs about this many runs in all. */
+  private static final int RUNS_PER_ATTRIBUTION = 2;
 
-  private static final long PROBE_EVENT_COUNT = 100;
-  private static final long SNAPSHOT_BYTES_PER_EVENT = 8_000;
+  /** A trial is abandoned at this multiple of the events of the run that it edits, plus some. */
+  private static final double MAX_EVENT_FACTOR = 1.3;
 
-  /** An attribution replays the run, and makes about this many runs in all. */
-  private static final int RUNS_PER_ATTRIBUTION = 3;
+  private static final long EXTRA_EVENT_COUNT = 1_000;
 
-  /** A trial is abandoned at twice the events of the run that it edits, plus this many. */
-  private static final long EXTRA_EVENT_COUNT = 2_000;
-
-  /** A move takes up to three runs. After this many failures, only some edits try one. */
-  private static final int MAX_FAILED_MOVE_COUNT = 16;
-
-  private static final int MOVE_INTERVAL = 5;
-  private static final int MAX_PROBED_POINT_COUNT = 16;
-  private static final int MAX_RERUN_POINT_COUNT = 2;
+  /** Bounds the probes of one trial. */
+  private static final long MAX_PROBE_WORK = 24_000;
 
   /**
-   * A run of {@code schedule}.
-   *
-   * @param faults those at storage calls, whether the schedule or a step asked for them, but not
-   *     the script's addressed ones
-   * @param effects one for each crash of a node and each I/O error
-   * @param lastStepIndex the step in which it ended
-   * @param work its share of the budget
+   * The {@code outcome} of a trial under the full timeouts, and the finding's {@code cause} in it.
    */
-  record Trial(
-      Schedule schedule,
-      Scenario scenario,
-      RunOutcome outcome,
-      List<StepRelativeFault> faults,
-      List<FaultEffect> effects,
-      int lastStepIndex,
-      long work) {}
-
-  private record Edit(Schedule schedule, List<StepRelativeFault> faults) {}
+  record Verification(RunOutcome outcome, Cause cause) {}
 
   private final LoadedTarget target;
   private final ScenarioFactory factory;
   private final boolean keepsNode;
-  private final String findingId;
-  private final String symptomId;
-  private final Violation original;
-
-  private final Map<Schedule, Optional<Cause>> causesBySchedule = new HashMap<>();
-  private final Set<Edit> failedEdits = new HashSet<>();
-  private boolean requiresCause;
-  private long maxEventCount = Long.MAX_VALUE;
-  private long expectedTrialWork;
+  private final RunFinding example;
+  private boolean shortTimeouts;
   private long work;
-
-  /** The failed edits since a move of the last fault succeeded. */
-  private int editsSinceMove;
 
   /** Whether a probe has shown the finding; points that no probe confirms then get no run. */
   private boolean shownByProbe;
+
+  /** Whether a crash has shown the finding although its probe did not, so that it needs peers. */
+  private boolean hiddenFromProbes;
 
   Reproducer(LoadedTarget target, ScenarioFactory factory, boolean keepsNode, RunFinding example) {
     this.target = target;
     this.factory = factory;
     this.keepsNode = keepsNode;
-    findingId = example.id();
-    symptomId = example.symptomId();
-    original = example.violation();
-  }
-
-  /** Runs the reduced {@code schedule}; returns null if it exceeds the event limit. */
-  @Nullable Trial runSchedule(Schedule schedule) {
-    return runSchedule(
-        schedule, factory.createScenario(schedule), createRun(schedule, List.of(), null));
-  }
-
-  /** Sets the run that later trials edit, which gives their expected work and their event limit. */
-  void setBase(Trial base) {
-    maxEventCount = 2 * base.outcome().statistics().getEventCount() + EXTRA_EVENT_COUNT;
-    expectedTrialWork = base.work();
-  }
-
-  /** From now on, a trial with the finding's symptom must also have its cause. */
-  void requireCause() {
-    requiresCause = true;
+    this.example = example;
   }
 
   /**
-   * Returns whether {@code trial} shows the symptom with the same answers, and in a sweep on the
-   * same node.
+   * Replays the example. If it is a stall that short timeouts show too, all trials use those.
+   *
+   * @throws IllegalStateException if it has another trace digest
    */
-  boolean isReproduced(@Nullable Trial trial) {
-    if (trial == null) {
-      return false;
+  Trial replayExample() {
+    Schedule schedule = factory.getSchedule(SeedToken.parse(example.seed()));
+    if (schedule.reduction() == null) {
+      schedule = schedule.withReduction(Reduction.createIdentity(factory.createScenario(schedule)));
     }
-    Violation violation = trial.outcome().violation();
-    return violation != null
-        && FindingId.compute(trial.outcome()).equals(symptomId)
-        && violation.data() == original.data()
-        && violation.voters() == original.voters()
-        && (violation.node() == original.node() || !keepsNode)
-        && (!requiresCause || findCause(trial).isPresent());
-  }
-
-  /** Returns the finding's cause, if the violating {@code trial} has it. */
-  Optional<Cause> findCause(Trial trial) {
-    return causesBySchedule.computeIfAbsent(
-        trial.schedule(),
-        schedule -> {
-          work += RUNS_PER_ATTRIBUTION * trial.work();
-          return Attributor.findCause(target, trial.scenario(), trial.outcome(), findingId);
-        });
-  }
-
-  /**
-   * Returns a run of the reduced {@code schedule} with {@code faults} that shows the finding, or
-   * null. An edit shifts storage calls, so the last fault is also tried at other calls of the same
-   * kind.
-   */
-  @Nullable Trial reproduceFinding(Schedule schedule, List<StepRelativeFault> faults) {
-    Edit edit = new Edit(schedule, List.copyOf(faults));
-    if (!hasBudget() || failedEdits.contains(edit)) {
-      return null;
-    }
-    Trial trial = runEdit(schedule, faults);
-    if (trial == null) {
-      failedEdits.add(edit);
-    }
-    return trial;
-  }
-
-  private @Nullable Trial runEdit(Schedule schedule, List<StepRelativeFault> faults) {
-    StepRelativeFault lastFault = faults.isEmpty() ? null : faults.get(faults.size() - 1);
-    StepRelativeRun run = createRun(schedule, faults, lastFault);
-    Scenario scenario = factory.createScenario(schedule);
-    Trial trial = runSchedule(schedule, scenario, run);
-    if (isReproduced(trial)) {
+    shortTimeouts = example.violation().cause().equals("stalled");
+    Trial trial = shortTimeouts ? runSchedule(schedule, Long.MAX_VALUE) : null;
+    if (trial != null) {
       return trial;
     }
-    if (lastFault == null
-        || (++editsSinceMove > MAX_FAILED_MOVE_COUNT && editsSinceMove % MOVE_INTERVAL != 0)) {
-      return null;
-    }
-    if (run.isPending(lastFault)) {
-      // That was already the run without the last fault.
-      trial = rerunAtPoints(schedule, scenario, run, lastFault, MAX_RERUN_POINT_COUNT);
-    } else {
-      run.releasePoints();
-      trial =
-          moveFault(
-              schedule, faults.subList(0, faults.size() - 1), lastFault, MAX_RERUN_POINT_COUNT);
-    }
-    if (trial != null) {
-      editsSinceMove = 0;
+    shortTimeouts = false;
+    trial = runSchedule(schedule, Long.MAX_VALUE);
+    if (trial == null || trial.outcome().traceDigest() != example.traceDigest()) {
+      throw createReplayFailure();
     }
     return trial;
   }
 
+  IllegalStateException createReplayFailure() {
+    return new IllegalStateException(
+        "seed "
+            + example.seed()
+            + " did not replay to trace digest "
+            + HexFormat.of().toHexDigits(example.traceDigest())
+            + "; the target is not deterministic");
+  }
+
   /**
-   * Returns a run with {@code earlierFaults} that shows the finding, or null. It tries no further
-   * fault; then {@code fault} at a call of its kind whose probe shows the finding; or else at the
-   * {@code rerunCount} calls whose occurrence is nearest to its own.
+   * Returns a run of {@code candidate}, an edit of {@code base}, that shows the finding's symptom,
+   * or null. An edit shifts storage calls, so the run omits the crash whose recovery violated, and
+   * probes find its earliest new position.
    */
-  @Nullable Trial moveFault(
-      Schedule schedule,
-      List<StepRelativeFault> earlierFaults,
-      StepRelativeFault fault,
-      int rerunCount) {
-    if (!hasBudget()) {
+  @Nullable Trial runCandidate(Trial base, Candidate candidate) {
+    Schedule schedule = candidate.createSchedule();
+    Scenario scenario = factory.createScenario(schedule);
+    List<StepRelativeFault> faults = new ArrayList<>(candidate.faults.values());
+    Trial.LastCrash crash = hiddenFromProbes ? null : base.lastCrash();
+    if (crash != null && crash.fault() != null) {
+      StepRelativeFault fault = faults.remove(faults.size() - 1);
+      crash = new Trial.LastCrash(crash.precedingSite(), fault.effect(), fault);
+    }
+    long maxEventCount =
+        (long) (MAX_EVENT_FACTOR * base.outcome().statistics().getEventCount()) + EXTRA_EVENT_COUNT;
+    StepRelativeRun run = new StepRelativeRun(schedule, faults, crash, maxEventCount);
+    Trial trial = runScenario(schedule, scenario, run);
+    if (run.isAbandoned()) {
+      work += 2 * base.work();
+    }
+    if (trial != null || crash == null) {
+      return trial;
+    }
+    Schedule crashed = placeCrash(schedule, scenario, run, crash.effect());
+    trial = crashed == null ? null : runSchedule(crashed, 2 * maxEventCount);
+    hiddenFromProbes = trial != null && !shownByProbe;
+    return trial;
+  }
+
+  private @Nullable Schedule placeCrash(
+      Schedule schedule, Scenario scenario, StepRelativeRun run, FaultEffect crash) {
+    CapturedCrashPoint point = choosePoint(scenario, run, crash);
+    run.releasePoints();
+    return point == null
+        ? null
+        : schedule
+            .withFaults(run.getFaultPolicy().getFaults().subList(0, point.chosenFaultCount()))
+            .withFault(new Fault(point.address(), crash), null);
+  }
+
+  private @Nullable CapturedCrashPoint choosePoint(
+      Scenario scenario, StepRelativeRun run, FaultEffect crash) {
+    Prober prober = new Prober(scenario, /* reuseRecoveries= */ true, /* capturePoints= */ false);
+    List<CapturedCrashPoint> points = run.getPoints();
+    if (points.isEmpty()) {
       return null;
     }
-    StepRelativeRun run = createRun(schedule, earlierFaults, fault);
-    Scenario scenario = factory.createScenario(schedule);
-    Trial trial = runSchedule(schedule, scenario, run);
-    return isReproduced(trial) ? trial : rerunAtPoints(schedule, scenario, run, fault, rerunCount);
-  }
-
-  private @Nullable Trial rerunAtPoints(
-      Schedule schedule,
-      Scenario scenario,
-      StepRelativeRun run,
-      StepRelativeFault fault,
-      int rerunCount) {
-    List<Schedule> movedSchedules =
-        choosePoints(scenario, run, fault, rerunCount).stream()
-            .map(
-                point ->
-                    schedule
-                        .withFaults(
-                            run.getFaultPolicy().getFaults().subList(0, point.chosenFaultCount()))
-                        .withFault(new Fault(point.address(), fault.effect()), null))
-            .toList();
-    run.releasePoints();
-    for (Schedule moved : movedSchedules) {
-      Trial trial = runSchedule(moved);
-      if (isReproduced(trial)) {
-        return trial;
-      }
-    }
-    return null;
-  }
-
-  private List<CapturedCrashPoint> choosePoints(
-      Scenario scenario, StepRelativeRun run, StepRelativeFault fault, int rerunCount) {
-    List<CapturedCrashPoint> points = run.getSitePoints();
-    if (fault.isCrash()) {
-      Prober prober = new Prober(scenario, /* reuseRecoveries= */ true, /* capturePoints= */ false);
-      for (List<CapturedCrashPoint> group : List.of(run.getPointsAfterFaults(), points)) {
-        int stride = group.size() / MAX_PROBED_POINT_COUNT + 1;
-        for (int index = 0; index < group.size(); index += stride) {
-          work +=
-              PROBE_EVENT_COUNT * getEventCost()
-                  + scenario.settings().getLong(Setting.SNAPSHOT_BYTES) / SNAPSHOT_BYTES_PER_EVENT;
-          if (prober.probeCrash(group.get(index), fault.effect()).findingId().equals(symptomId)) {
-            shownByProbe = true;
-            return List.of(group.get(index));
-          }
+    long probeWork =
+        PROBE_WORK * getWorkFactor()
+            + points.get(points.size() - 1).disk().listFiles().stream()
+                    .mapToLong(FileSummary::size)
+                    .sum()
+                / BYTES_PER_WORK;
+    long stride = points.size() * probeWork / MAX_PROBE_WORK + 1;
+    for (int index = 0; index < points.size(); index++) {
+      if ((points.size() - 1 - index) % stride == 0 || index == run.getDuePointIndex()) {
+        work += probeWork;
+        if ((!keepsNode || points.get(index).address().node() == example.violation().node())
+            && prober
+                .probeCrash(points.get(index), crash)
+                .findingId()
+                .equals(example.symptomId())) {
+          shownByProbe = true;
+          return points.get(index);
         }
       }
     }
-    return points.stream()
-        .filter(
-            point ->
-                point.address().node() == fault.node() && !point.address().equals(fault.address()))
-        .sorted(
-            Comparator.comparingInt((CapturedCrashPoint point) -> -point.chosenFaultCount())
-                .thenComparingInt(
-                    point -> Math.abs(point.address().occurrence() - fault.address().occurrence())))
-        .limit(shownByProbe ? 0 : rerunCount)
-        .toList();
+    return shownByProbe || run.getDuePointIndex() < 0 ? null : points.get(run.getDuePointIndex());
   }
 
-  private StepRelativeRun createRun(
-      Schedule schedule, List<StepRelativeFault> faults, @Nullable StepRelativeFault movedFault) {
-    return new StepRelativeRun(getReduction(schedule), faults, movedFault, maxEventCount);
+  /** Returns null unless {@code trial} has the finding's cause under the full timeouts. */
+  @Nullable Verification verifyTrial(Trial trial) {
+    RunOutcome outcome =
+        shortTimeouts
+            ? Simulation.runScenario(target, trial.scenario(), RunListener.NONE)
+            : trial.outcome();
+    work += shortTimeouts ? measureWork(outcome) : RUNS_PER_ATTRIBUTION * trial.work();
+    return showsSymptom(outcome)
+        ? Attributor.findCause(target, trial.scenario(), outcome, example.id())
+            .map(cause -> new Verification(outcome, cause))
+            .orElse(null)
+        : null;
   }
 
-  private @Nullable Trial runSchedule(Schedule schedule, Scenario scenario, StepRelativeRun run) {
+  /** Estimates the work of {@link #verifyTrial}. */
+  long estimateVerificationWork(Trial trial) {
+    return shortTimeouts
+        ? trial.work()
+            * Math.max(10, example.eventCount() / trial.outcome().statistics().getEventCount())
+        : RUNS_PER_ATTRIBUTION * trial.work();
+  }
+
+  long getWork() {
+    return work;
+  }
+
+  private @Nullable Trial runSchedule(Schedule schedule, long maxEventCount) {
+    return runScenario(
+        schedule,
+        factory.createScenario(schedule),
+        new StepRelativeRun(schedule, List.of(), null, maxEventCount));
+  }
+
+  private @Nullable Trial runScenario(Schedule schedule, Scenario scenario, StepRelativeRun run) {
     RunOutcome outcome;
     try {
-      outcome = Simulation.runScenario(target, scenario, run, run.getFaultPolicy());
+      outcome =
+          shortTimeouts
+              ? Simulation.runWithShortTimeouts(target, scenario, run, run.getFaultPolicy())
+              : Simulation.runScenario(target, scenario, run, run.getFaultPolicy());
     } catch (EventLimitException exception) {
-      work += Math.max(maxEventCount * getEventCost(), 2 * expectedTrialWork);
       return null;
     }
-    RunStatistics statistics = outcome.statistics();
-    long trialWork =
-        Math.max(
-                statistics.getEventCount() * getEventCost(),
-                statistics.getWork() / RUN_WORK_PER_EVENT)
-            + statistics.getLoopCost();
+    long trialWork = measureWork(outcome) + run.getWrittenBytes() / BYTES_PER_WORK;
     work += trialWork;
+    if (!showsSymptom(outcome)) {
+      return null;
+    }
     List<Fault> scripted =
         scenario.faults().subList(0, scenario.faults().size() - schedule.faults().size());
     List<StepRelativeFault> faults =
@@ -302,54 +235,43 @@ final class Reproducer {
                         .noneMatch(fault -> fault.address().equals(injected.address())))
             .toList();
     List<Fault> chosenFaults = run.getFaultPolicy().getFaults();
-    Scenario addressed =
-        new Scenario(
-            scenario.seed(),
-            scenario.settings(),
-            scenario.library(),
-            scenario.steps(),
-            scenario.script(),
-            Stream.concat(scenario.faults().stream(), chosenFaults.stream()).toList(),
-            scenario.masks());
+    Trial.LastCrash crash = run.findUnrecoveredCrash(Objects.requireNonNull(outcome.violation()));
+    boolean movable =
+        crash != null
+            && (crash.fault() == null
+                ? 1 > 0
+                : !faults.isEmpty() && faults.get(faults.size() - 1).equals(crash.fault()));
     return new Trial(
         schedule.withAddedFaults(chosenFaults),
-        addressed,
+        scenario.withSeedAndFaults(
+            scenario.seed(),
+            Stream.concat(scenario.faults().stream(), chosenFaults.stream()).toList()),
         outcome,
         faults,
-        run.getInjectedEffects(),
+        run.getFaultCount(),
+        movable ? crash : null,
         run.getStepIndex(),
         trialWork);
   }
 
-  /** Restores the whole budget, and allows the next trial whatever it costs. */
-  void resetBudget() {
-    work = 0;
-    expectedTrialWork = 0;
+  /** The symptom must have the same answers, and in a sweep the same node. */
+  private boolean showsSymptom(RunOutcome outcome) {
+    Violation actual = outcome.violation();
+    Violation expected = example.violation();
+    return actual != null
+        && FindingId.compute(outcome).equals(example.symptomId())
+        && actual.data() == expected.data()
+        && actual.voters() == expected.voters()
+        && (actual.node() == expected.node() || !keepsNode);
   }
 
-  /** Leaves a tenth of the budget for the last edits, which decide what faults a report names. */
-  void renewBudget() {
-    work = Math.min(work, WORK_BUDGET - WORK_BUDGET / 10);
+  private long measureWork(RunOutcome outcome) {
+    return outcome.statistics().getWork() * getWorkFactor()
+        + WORK_PER_EVENT * outcome.statistics().getLoopCost();
   }
 
-  /** Returns whether the budget covers one more trial. */
-  boolean hasBudget() {
-    return work + expectedTrialWork <= WORK_BUDGET;
-  }
-
-  boolean hasHalfOfBudget() {
-    return work <= WORK_BUDGET / 2;
-  }
-
-  long getWork() {
-    return work;
-  }
-
-  private long getEventCost() {
-    return target.getThreadMode() == ThreadMode.SIMULATED ? THREADED_EVENT_COST : 1;
-  }
-
-  static Reduction getReduction(Schedule schedule) {
-    return Objects.requireNonNull(schedule.reduction());
+  /** A library with its own threads takes about twice as long for the same work. */
+  private long getWorkFactor() {
+    return target.getThreadMode() == ThreadMode.SIMULATED ? 2 : 1;
   }
 }

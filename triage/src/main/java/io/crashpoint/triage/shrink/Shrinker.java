@@ -1,212 +1,198 @@
 package io.crashpoint.triage.shrink;
 
-import io.crashpoint.model.Rule;
+import io.crashpoint.disk.Loss;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.generation.ScenarioFactory;
-import io.crashpoint.scenario.seed.Reduction;
-import io.crashpoint.scenario.seed.Schedule;
-import io.crashpoint.scenario.seed.SeedToken;
-import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Step;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Settings;
+import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.node.ThreadSwitch;
 import io.crashpoint.simulator.recording.RunStatistics;
 import io.crashpoint.triage.finding.Finding;
 import io.crashpoint.triage.finding.FindingGroup;
-import io.crashpoint.triage.finding.RunFinding;
-import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
- * Shrinks a violating run greedily: its faults, steps, settings, operation counts and lost writes.
- * The result is a function of the run alone.
+ * Shrinks a violating run: its faults, steps, settings, operation counts and lost writes. The
+ * result is a function of the run alone.
  */
 public final class Shrinker {
-  private static final int MAX_PASS_COUNT = 4;
+  /** In the units of {@link RunStatistics#getWork}; about ten CPU seconds. */
+  private static final long MAX_WORK = 24_000_000;
 
-  private static final int MAX_ROUND_COUNT = 2_000;
-  private static final long RANDOM_REMOVAL_WORK = 500_000;
-  private static final int SMALL_STEP_COUNT = 15;
-  private static final int SMALL_FAULT_COUNT = 4;
-  private static final int KILL_LEVEL = 3;
+  /** Trials end after so much work without a success, for each step that the run still has. */
+  private static final long MAX_FAILED_WORK_PER_STEP = 250_000;
 
-  /** A shrunk finding, and the {@code statistics} of its run. */
-  public record Result(Finding finding, RunStatistics statistics) {}
+  /** A costly run gets this many failed trials in addition. */
+  private static final int EXTRA_FAILED_TRIAL_COUNT = 12;
+
+  private static final long LARGE_SNAPSHOT_BYTES = 100_000;
+
+  /** The last edits decide what faults a report names, so they have work of their own. */
+  private static final long MAX_FAULT_SIMPLIFICATION_WORK = 3_000_000;
+
+  /** No trial is made that is expected to gain less than this fraction of a step. */
+  private static final double MIN_EXPECTED_GAIN = 0.06;
+
+  /**
+   * A shrunk finding, and the {@code statistics} of its run.
+   *
+   * @param symptomEventCount the events up to the violation, or until short timeouts show the stall
+   */
+  public record Result(Finding finding, RunStatistics statistics, long symptomEventCount) {}
 
   private final Reproducer reproducer;
-  private final RandomStream random = new RandomStream(0, "shrinker", 0);
   private final ShrinkState state;
-  private final FaultShrinker faultShrinker;
-  private final SettingShrinker settingShrinker;
+  private long unchargedWork;
 
-  private Shrinker(Reproducer reproducer, Reproducer.Trial original) {
+  private Shrinker(Reproducer reproducer) {
     this.reproducer = reproducer;
-    state = new ShrinkState(reproducer, original);
-    faultShrinker = new FaultShrinker(state, random);
-    settingShrinker = new SettingShrinker(state);
+    state = new ShrinkState(reproducer);
   }
 
   /**
-   * Returns {@code group} with its shortest example shrunk. A result that stays large is a local
-   * minimum, so the next example is then shrunk too, if half of the budget remains.
+   * Returns {@code group} with its shortest example shrunk.
    *
    * @param keepsNode whether the violation must stay on its node, as that of a sweep must
-   * @throws IllegalStateException if an example does not replay to its trace digest
+   * @throws IllegalStateException if the example does not replay to its trace digest
    */
   public static Result shrinkGroup(
       LoadedTarget target, ScenarioFactory factory, boolean keepsNode, FindingGroup group) {
-    Reproducer reproducer = new Reproducer(target, factory, keepsNode, group.example());
-    Result first = shrinkExample(reproducer, factory, group, group.example());
-    if (measureExcess(first) == 0
-        || group.examples().size() == 1
-        || !reproducer.hasHalfOfBudget()) {
-      return first;
-    }
-    RunFinding next = group.examples().get(1);
-    Result second =
-        shrinkExample(new Reproducer(target, factory, keepsNode, next), factory, group, next);
-    return measureExcess(second) < measureExcess(first) ? second : first;
-  }
+    Shrinker shrinker = new Shrinker(new Reproducer(target, factory, keepsNode, group.example()));
+    shrinker.shrinkRun(target.getTarget().getSettingChoices());
+    Trial shrunk = shrinker.state.getBest();
 
-  private static int measureExcess(Result result) {
-    Finding finding = result.finding();
-    return Math.max(0, finding.scenario().steps().size() - SMALL_STEP_COUNT)
-        + Math.max(0, finding.faultCount() - SMALL_FAULT_COUNT);
-  }
-
-  private static Result shrinkExample(
-      Reproducer reproducer, ScenarioFactory factory, FindingGroup group, RunFinding example) {
-    Schedule schedule = factory.getSchedule(SeedToken.parse(example.seed()));
-
-    Reduction reduction =
-        Objects.requireNonNullElseGet(
-            schedule.reduction(), () -> Reduction.createIdentity(factory.createScenario(schedule)));
-    Reproducer.Trial original =
-        Objects.requireNonNull(reproducer.runSchedule(schedule.withReduction(reduction)));
-    if (original.outcome().traceDigest() != example.traceDigest()) {
-      throw new IllegalStateException(
-          "seed "
-              + example.seed()
-              + " did not replay to trace digest "
-              + HexFormat.of().toHexDigits(example.traceDigest())
-              + "; the target is not deterministic");
-    }
-    Reproducer.Trial shrunk = new Shrinker(reproducer, original).shrinkTrial();
-
-    Finding finding =
+    Reproducer.Verification verification = shrinker.state.getVerification();
+    RunOutcome outcome = verification.outcome();
+    return new Result(
         new Finding(
             group,
-            reproducer.findCause(shrunk).orElseThrow(),
+            verification.cause(),
             factory.formatSeed(shrunk.schedule()),
             shrunk.scenario(),
-            Objects.requireNonNull(shrunk.outcome().violation()),
-            shrunk.outcome().traceDigest(),
-            shrunk.effects().size());
-    return new Result(finding, shrunk.outcome().statistics());
+            Objects.requireNonNull(outcome.violation()),
+            outcome.traceDigest(),
+            shrunk.faultCount()),
+        outcome.statistics(),
+        Math.min(
+            outcome.statistics().getEventCount(), shrunk.outcome().statistics().getEventCount()));
   }
 
-  private Reproducer.Trial shrinkTrial() {
-    if (Objects.requireNonNull(state.getBest().outcome().violation()).rule()
-        == Rule.RESOURCE_LEAK) {
-      reproducer.requireCause();
-      return new LeakShrinker(reproducer, state.getBest()).shrinkTrial();
-    }
-    if (settingShrinker.hasLargeSnapshots()) {
+  private void shrinkRun(Map<String, List<String>> libraryChoices) {
+    Settings settings = state.getBest().scenario().settings();
+    if (settings.getLong(Setting.SNAPSHOT_BYTES) > LARGE_SNAPSHOT_BYTES) {
       // One run with large snapshots may exceed the budget, so this edit is not charged.
-      reproducer.resetBudget();
-      state.pinFaults();
-      reproducer.resetBudget();
-      settingShrinker.shrinkSnapshots();
+      tryEdit(
+          candidate ->
+              candidate.simplifiedSettings.addAll(
+                  List.of(Setting.SNAPSHOT_BYTES, Setting.SNAPSHOT_CHUNK_BYTES)));
     }
-    reproducer.setBase(state.getBest());
+    unchargedWork = reproducer.getWork();
     do {
-      state.pinFaults();
-      settingShrinker.removeSwitches(ThreadSwitch::methodId);
-      faultShrinker.advanceLastFault();
-      settingShrinker.shrinkSnapshots();
-      shrinkGreedily();
-    } while (state.restoreCause());
-    do {
-      shrinkRandomly();
-      reproducer.renewBudget();
-      settingShrinker.simplifyDiskModel();
-      faultShrinker.simplifyFaults();
-      settingShrinker.removeSwitches(ThreadSwitch::id);
-    } while (state.restoreCause());
-    return state.getBest();
-  }
-
-  private void shrinkRandomly() {
-    long maxWork = reproducer.getWork() + RANDOM_REMOVAL_WORK;
-    for (int round = 0;
-        round < MAX_ROUND_COUNT
-            && isLarge()
-            && reproducer.hasBudget()
-            && reproducer.getWork() < maxWork;
-        round++) {
-      if (removeRandomly()) {
-        shrinkGreedily();
+      applyEdits(trial -> EditGenerator.listEdits(trial, libraryChoices));
+      simplifyFaults();
+      applyEdits(trial -> EditGenerator.listSwitchEdits(trial, ThreadSwitch::methodId));
+      applyEdits(trial -> EditGenerator.listSwitchEdits(trial, ThreadSwitch::id));
+      if (!isNormalized(state.getBest())) {
+        tryEdit(candidate -> {});
       }
-    }
-  }
-
-  private boolean isLarge() {
-    return state.getScenario().steps().size() > SMALL_STEP_COUNT
-        || state.getBest().effects().size() > SMALL_FAULT_COUNT;
+    } while (!state.verifyBest());
   }
 
   /**
-   * A finding that depends on timing survives no removal of one chunk, because each shifts the
-   * schedule. Each random subset is a new chance that the shifted schedule shows it too.
+   * A seed holds only the hashes of file roles, and may hold steps and faults that are never
+   * reached.
    */
-  private boolean removeRandomly() {
-    int keptPercent = 30 + random.nextInt(65);
-    List<Reduction.KeptStep> steps =
-        state.getSteps().stream().filter(step -> random.drawPercent(keptPercent)).toList();
-    List<StepRelativeFault> faults = new ArrayList<>();
-    for (int index = 0; index < state.getFaults().size(); index++) {
-      if (index == state.getFaults().size() - 1 || random.drawPercent(keptPercent)) {
-        faults.add(state.getFaults().get(index));
+  private static boolean isNormalized(Trial trial) {
+    return new Candidate(trial).stepLevels.size() == trial.getReduction().keptSteps().size()
+        && trial.outcome().unreachedFaultCount() == 0
+        && trial.schedule().faults().stream()
+            .noneMatch(fault -> fault.address().role().startsWith("#"));
+  }
+
+  private void applyEdits(Function<Trial, List<Edit>> generator) {
+    EditPlanner planner = new EditPlanner();
+    long successWork = reproducer.getWork();
+    while (hasBudget(unchargedWork, MAX_WORK) && hasBudget(successWork, computeMaxFailedWork())) {
+      if (state.isVerificationDue() && !state.verifyBest()) {
+
+        planner = new EditPlanner();
+        successWork = reproducer.getWork();
+      }
+      EditPlanner.Plan plan = planner.planTrial(generator.apply(state.getBest()));
+      if (plan.expectedGain() < MIN_EXPECTED_GAIN) {
+        return;
+      }
+      Candidate candidate = new Candidate(state.getBest());
+      int stepCount = candidate.stepLevels.size();
+      plan.edits().forEach(edit -> edit.action().accept(candidate));
+      if (!planner.hasFailed(plan) && state.tryCandidate(candidate)) {
+        planner.recordSuccess();
+        successWork = reproducer.getWork();
+      } else {
+        planner.recordFailure(plan, stepCount);
       }
     }
-    return steps.size() + faults.size() < state.getSteps().size() + state.getFaults().size()
-        && state.tryEdit(state.getReduction().withKeptSteps(steps), faults);
   }
 
-  private void shrinkGreedily() {
-    long previousCount = -1;
-    for (int pass = 0; pass < MAX_PASS_COUNT && previousCount != state.getAcceptedCount(); pass++) {
-      previousCount = state.getAcceptedCount();
-      faultShrinker.removeFaults();
-      Chunks.removeChunks(state::getSteps, this::trySteps);
-      settingShrinker.simplifySettings();
-      simplifySteps();
-      Chunks.removeChunks(() -> state.getBest().schedule().masks(), state::tryMasks);
+  private void simplifyFaults() {
+    long startWork = reproducer.getWork();
+    for (Setting<?> setting : List.of(Setting.PREEMPTION, Setting.DISK_MODEL)) {
+      if (hasBudget(startWork, MAX_FAULT_SIMPLIFICATION_WORK)
+          && EditGenerator.isSimplifiable(state.getBest().scenario().settings(), setting)) {
+        tryEdit(candidate -> candidate.simplifiedSettings.add(setting));
+      }
     }
-  }
-
-  private void simplifySteps() {
-    for (int index = 0; index < state.getSteps().size(); index++) {
-      boolean crash = state.getScenario().steps().get(index) instanceof Step.Crash;
-      for (int level = crash ? KILL_LEVEL : Reduction.MAX_LEVEL;
-          index < state.getSteps().size() && level > state.getSteps().get(index).level();
-          level--) {
-        Step step = state.getScenario().steps().get(index);
-        // A level that halves a count to below 1 repeats a lower level.
-        boolean counted =
-            step instanceof Step.Counted repeated
-                && repeated.count() >> (level - state.getSteps().get(index).level()) > 0;
-        if (crash || counted) {
-          List<Reduction.KeptStep> steps = new ArrayList<>(state.getSteps());
-          steps.set(index, new Reduction.KeptStep(steps.get(index).index(), level));
-          trySteps(steps);
+    for (int index = 0; index < new Candidate(state.getBest()).faults.size(); index++) {
+      int faultIndex = index;
+      StepRelativeFault fault = state.getBest().faults().get(index);
+      for (FaultEffect effect : listSimplerEffects(fault.effect())) {
+        if (effect.equals(fault.effect())
+            || !hasBudget(startWork, MAX_FAULT_SIMPLIFICATION_WORK)
+            || tryEdit(candidate -> candidate.faults.put(faultIndex, fault.withEffect(effect)))) {
+          break;
         }
       }
     }
   }
 
-  private void trySteps(List<Reduction.KeptStep> steps) {
-    state.tryEdit(state.getReduction().withKeptSteps(steps), state.getFaults());
+  /**
+   * Returns the effects to try instead of {@code effect}, simplest first and all without peers. A
+   * power loss precedes an I/O error, which would wrongly suggest a bug in error handling.
+   */
+  private static List<FaultEffect> listSimplerEffects(FaultEffect effect) {
+    FaultEffect kill = FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL);
+    FaultEffect powerLoss = FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL);
+    FaultEffect withoutPeers = FaultEffect.create(effect.kind(), effect.loss());
+    return switch (effect.kind()) {
+      case POWER_LOSS -> List.of(kill, powerLoss, withoutPeers);
+      case EIO, ENOSPC, SHORT_WRITE -> List.of(powerLoss, withoutPeers);
+      case PROCESS_KILL, SLOW_CALL -> List.of(withoutPeers);
+    };
+  }
+
+  private boolean tryEdit(Consumer<Candidate> action) {
+    Candidate candidate = new Candidate(state.getBest());
+    action.accept(candidate);
+    return state.tryCandidate(candidate);
+  }
+
+  /**
+   * Returns whether one more trial keeps the work since {@code startWork} within {@code maxWork}.
+   */
+  private boolean hasBudget(long startWork, long maxWork) {
+    return reproducer.getWork() + state.getBest().work() - startWork <= maxWork;
+  }
+
+  private long computeMaxFailedWork() {
+    Trial best = state.getBest();
+    return MAX_FAILED_WORK_PER_STEP * (best.lastStepIndex() + 1)
+        + EXTRA_FAILED_TRIAL_COUNT * best.work();
   }
 }

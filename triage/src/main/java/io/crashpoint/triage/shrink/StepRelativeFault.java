@@ -17,12 +17,4 @@ record StepRelativeFault(
   StepRelativeFault withEffect(FaultEffect otherEffect) {
     return new StepRelativeFault(node, site, step, callCount, address, otherEffect);
   }
-
-  StepRelativeFault withPosition(int otherNode, int otherStep, int otherCallCount) {
-    return new StepRelativeFault(otherNode, site, otherStep, otherCallCount, address, effect);
-  }
-
-  boolean isCrash() {
-    return effect.kind().isCrash();
-  }
 }

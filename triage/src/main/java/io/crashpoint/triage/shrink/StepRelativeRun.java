@@ -1,6 +1,9 @@
 package io.crashpoint.triage.shrink;
 
+import io.crashpoint.disk.CallKind;
+import io.crashpoint.model.Violation;
 import io.crashpoint.scenario.seed.Reduction;
+import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Phase;
@@ -20,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,32 +41,46 @@ final class StepRelativeRun implements RunListener {
   }
 
   private final List<Reduction.KeptStep> steps;
-  private final @Nullable StepRelativeFault movedFault;
+  private final Trial.@Nullable LastCrash movedCrash;
   private final List<PendingFault> pendingFaults = new ArrayList<>();
   private final Map<Long, Integer> stepCallCounts = new HashMap<>();
-  private final int[] callsSinceFault = new int[NodeSet.MAX_NODE_COUNT];
+  private final long[] lastMutationSites = new long[NodeSet.MAX_NODE_COUNT];
+  private final long[] precedingSites = new long[NodeSet.MAX_NODE_COUNT];
+  private final Map<Integer, Trial.LastCrash> lastCrashesByNode = new HashMap<>();
+
+  /** By node, the sequence number of its running incarnation's recovery; -1 until then. */
+  private final long[] recoverySequences = new long[NodeSet.MAX_NODE_COUNT];
+
   private final RecordingFaultPolicy faultPolicy = new RecordingFaultPolicy(this::chooseFault);
   private final List<StepRelativeFault> injectedFaults = new ArrayList<>();
-  private final List<FaultEffect> injectedEffects = new ArrayList<>();
-  private final List<CapturedCrashPoint> sitePoints = new ArrayList<>();
-  private final List<CapturedCrashPoint> pointsAfterFaults = new ArrayList<>();
+  private final List<CapturedCrashPoint> points = new ArrayList<>();
   private final CaptureBudget captureBudget = new CaptureBudget();
+  private final int[] callsSinceFault = new int[NodeSet.MAX_NODE_COUNT];
   private int stepIndex;
+  private long writtenBytes;
+  private int faultCount;
+  private int duePointIndex = -1;
+  private boolean currentPointCaptured;
   private long remainingEventCount;
   private final ReadTracker reads = new ReadTracker();
   private long currentSite;
   private int currentCallCount;
 
-  /** Captures the points to which {@code movedFault} might move, unless it is null. */
+  /**
+   * Injects {@code faults}, and captures the points that could replace that of {@code movedCrash}.
+   */
   StepRelativeRun(
-      Reduction reduction,
+      Schedule schedule,
       List<StepRelativeFault> faults,
-      @Nullable StepRelativeFault movedFault,
+      Trial.@Nullable LastCrash movedCrash,
       long maxEventCount) {
     remainingEventCount = maxEventCount;
-    steps = reduction.keptSteps();
-    this.movedFault = movedFault;
+    steps = Objects.requireNonNull(schedule.reduction()).keptSteps();
+    this.movedCrash = movedCrash;
     faults.forEach(fault -> pendingFaults.add(new PendingFault(fault)));
+    if (movedCrash != null && movedCrash.fault() != null) {
+      pendingFaults.add(new PendingFault(movedCrash.fault()));
+    }
   }
 
   @Override
@@ -76,32 +94,44 @@ final class StepRelativeRun implements RunListener {
     if (remainingEventCount-- == 0) {
       throw new EventLimitException();
     }
+    if (event instanceof Event.Started || event instanceof Event.Recovered) {
+      recoverySequences[node] = event instanceof Event.Started ? -1 : sequence;
+    }
   }
 
   @Override
   public void onCrashPoint(CrashPoint point) {
     CallAddress address = point.address();
     reads.recordCall(address);
+    writtenBytes += address.call() == CallKind.WRITE ? point.call().length() : 0;
     currentSite = Digests.combine(CrashContext.hashCall(address), point.previousCallHash());
     currentCallCount = stepCallCounts.merge(currentSite + address.node(), 1, Integer::sum);
-    if (movedFault == null) {
+    long precedingSite = lastMutationSites[address.node()];
+    precedingSites[address.node()] = precedingSite;
+    if (address.call().isMutation()) {
+      lastMutationSites[address.node()] = currentSite;
+    }
+    if (movedCrash == null) {
       return;
     }
     captureBudget.countCall(point);
-    if (currentSite == movedFault.site()
-        && reads.isLatestCallStable()
-        && captureBudget.reserveCapture(point)) {
-      sitePoints.add(CapturedCrashPoint.capturePoint(point, faultPolicy.getPosition(stepIndex)));
-    }
-    if (address.call().isMutation()
-        && address.phase() != Phase.RECOVERY
-        && callsSinceFault[address.node()] > 0) {
-      int callCount = callsSinceFault[address.node()]++;
-      if ((callCount == 1 || callCount == 4 || callCount == 16)
-          && captureBudget.reserveCapture(point)) {
-        pointsAfterFaults.add(
-            CapturedCrashPoint.capturePoint(point, faultPolicy.getPosition(stepIndex)));
-      }
+    StepRelativeFault fault = movedCrash.fault();
+    int callCount =
+        address.call().isMutation()
+                && address.phase() != Phase.RECOVERY
+                && callsSinceFault[address.node()] > 0
+            ? callsSinceFault[address.node()]++
+            : 0;
+    // A crash soon after an earlier fault often shows what that fault has damaged.
+    boolean isCandidate =
+        address.call().isMutation()
+            && (precedingSite == movedCrash.precedingSite() || Integer.bitCount(callCount) == 1);
+    currentPointCaptured =
+        (isCandidate || (fault != null && currentSite == fault.site()))
+            && reads.isLatestCallStable()
+            && captureBudget.reserveCapture(point);
+    if (currentPointCaptured) {
+      points.add(CapturedCrashPoint.capturePoint(point, faultPolicy.getPosition(stepIndex)));
     }
   }
 
@@ -130,23 +160,35 @@ final class StepRelativeRun implements RunListener {
       return null;
     }
     pendingFaults.remove(due);
+    if (movedCrash != null && due.fault.equals(movedCrash.fault())) {
+      duePointIndex = currentPointCaptured ? points.size() - 1 : -1;
+      return null;
+    }
     return due.fault.effect();
   }
 
   @Override
   public void onFault(InjectedFault fault) {
-    injectedEffects.add(fault.effect());
+    faultCount++;
     callsSinceFault[fault.node()] = 1;
+    int node = fault.node();
     CallAddress address = fault.address();
+    StepRelativeFault relative = null;
     if (address != null) {
-      injectedFaults.add(
+      relative =
           new StepRelativeFault(
-              fault.node(),
-              currentSite,
-              getOriginalStep(),
-              currentCallCount,
-              address,
-              fault.effect()));
+              node, currentSite, getOriginalStep(), currentCallCount, address, fault.effect());
+      injectedFaults.add(relative);
+    }
+    if (fault.effect().kind().isCrash()) {
+      lastCrashesByNode.put(
+          node,
+          new Trial.LastCrash(
+              (address == null ? lastMutationSites : precedingSites)[node],
+              fault.effect(),
+              relative));
+    } else {
+      lastCrashesByNode.remove(node);
     }
   }
 
@@ -155,9 +197,20 @@ final class StepRelativeRun implements RunListener {
     return stepIndex < steps.size() ? steps.get(stepIndex).index() : Integer.MAX_VALUE;
   }
 
-  /** Returns whether the run never reached {@code fault}. */
-  boolean isPending(StepRelativeFault fault) {
-    return pendingFaults.stream().anyMatch(pending -> pending.fault.equals(fault));
+  /** Returns the last crash of the node of {@code violation}, if its recovery is what violated. */
+  Trial.@Nullable LastCrash findUnrecoveredCrash(Violation violation) {
+    long sequence = recoverySequences[violation.node()];
+    return sequence < 0 || sequence == violation.sequence()
+        ? lastCrashesByNode.get(violation.node())
+        : null;
+  }
+
+  boolean isAbandoned() {
+    return remainingEventCount < 0;
+  }
+
+  long getWrittenBytes() {
+    return writtenBytes;
   }
 
   int getStepIndex() {
@@ -174,24 +227,22 @@ final class StepRelativeRun implements RunListener {
     return injectedFaults;
   }
 
-  /** Returns one effect for each crash of a node and each I/O error. */
-  List<FaultEffect> getInjectedEffects() {
-    return injectedEffects;
+  int getFaultCount() {
+    return faultCount;
   }
 
-  /** Returns the points at the site of the moved fault, on any node. */
-  List<CapturedCrashPoint> getSitePoints() {
-    return sitePoints;
+  /** Returns the points, on any node, to which the crash could move. */
+  List<CapturedCrashPoint> getPoints() {
+    return points;
   }
 
-  /** Returns a few points soon after each fault, where a crash often shows the finding. */
-  List<CapturedCrashPoint> getPointsAfterFaults() {
-    return pointsAfterFaults;
+  /** Returns the index of the point at which the moved crash was due, or -1. */
+  int getDuePointIndex() {
+    return duePointIndex;
   }
 
   /** Releases the captured disks, which keep the run's snapshots in memory. */
   void releasePoints() {
-    sitePoints.clear();
-    pointsAfterFaults.clear();
+    points.clear();
   }
 }
