@@ -106,8 +106,8 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <!-- Each test class starts processes of its own, so one fork needs several cores. -->
-          <forkCount>0.16C</forkCount>
+          <!-- A test class uses about one core, and up to 2 GiB with its processes. -->
+          <forkCount>4</forkCount>
         </configuration>
         <executions>
           <execution>

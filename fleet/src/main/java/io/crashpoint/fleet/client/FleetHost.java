@@ -106,7 +106,7 @@ public final class FleetHost implements CampaignHost, AutoCloseable {
     } while (!page.isEmpty());
   }
 
-  /** Throws {@link IllegalArgumentException} if the ledger has no result of the task. */
+  /** Throws {@link IllegalArgumentException} if the task is unknown or has not finished. */
   public StoredTask readTask(String campaignId, long taskId)
       throws IOException, InterruptedException {
     return retryRequest(() -> client.fetchTask(new TaskKey(campaignId, taskId)));
