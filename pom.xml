@@ -44,6 +44,8 @@
   </modules>
 
   <properties>
+    <!-- Test JVMs are short-lived: these options save a third of their CPU time. -->
+    <test.jvm.options>-XX:+UseSerialGC -XX:FreqInlineSize=80 -XX:InlineSmallCode=500 -XX:MaxInlineLevel=6</test.jvm.options>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- A fixed timestamp makes jars reproducible; a seed names its build by their content. -->
@@ -252,7 +254,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED --add-opens=java.base/jdk.internal.module=ALL-UNNAMED -Xmx2g</argLine>
+            <argLine>--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED --add-opens=java.base/jdk.internal.module=ALL-UNNAMED -Xmx2g ${test.jvm.options}</argLine>
             <systemPropertyVariables>
               <crashpoint.home>${crashpoint.home}</crashpoint.home>
               <crashpoint.root>${maven.multiModuleProjectDirectory}</crashpoint.root>
@@ -269,7 +271,7 @@
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>-Xmx2g</argLine>
+            <argLine>-Xmx2g ${test.jvm.options}</argLine>
             <systemPropertyVariables>
               <crashpoint.home>${crashpoint.home}</crashpoint.home>
               <crashpoint.root>${maven.multiModuleProjectDirectory}</crashpoint.root>

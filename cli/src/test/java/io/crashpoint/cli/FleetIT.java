@@ -255,6 +255,7 @@ final class FleetIT {
             "--threads",
             8,
             "--java-option=-Xmx600M",
+            "--java-option=-XX:TieredStopAtLevel=4",
             "--coordinator",
             fleet.getUrls());
     fleet
