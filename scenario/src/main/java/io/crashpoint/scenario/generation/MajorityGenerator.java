@@ -12,8 +12,8 @@ import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 
 /**
- * Generates the end of a run in which a minority fails for good, so that no spare copy or vote
- * hides a stall.
+ * Generates the steps in which a minority fails and the majority must progress, so that no spare
+ * copy or vote hides a stall.
  */
 final class MajorityGenerator {
   private final Settings settings;
@@ -59,6 +59,16 @@ final class MajorityGenerator {
     steps.addStep(new Step.SettleMajority(minority.plus(others)));
     if (failedRequest && profile.isPermitted(Setting.STEADY_STATE_PERCENT)) {
       steps.addStep(HALF, new Step.CheckSteadyState());
+    }
+  }
+
+  /** The minority fails in whatever state the earlier steps have left. */
+  void addImmediateFailure() {
+    Nodes voters = voterChanges.getVoters();
+    Nodes minority = random.drawNodes(voters, (voters.countNamed() - 1) / 2);
+    if (!minority.isEmpty()) {
+      addFailure(minority, voters.minus(minority));
+      steps.addStep(new Step.SettleMajority(minority));
     }
   }
 

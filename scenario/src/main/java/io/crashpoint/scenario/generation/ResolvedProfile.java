@@ -14,6 +14,7 @@ import io.crashpoint.target.LogRetention;
 import io.crashpoint.target.Target;
 import io.crashpoint.trace.Digests;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,12 +29,14 @@ import java.util.stream.Stream;
  * A profile with every default filled in for one target.
  *
  * @param choices the choices of each setting
+ * @param freeSettings those that neither the file nor the target restricts
  * @param target its claims are those that hold in the runs of this profile
  * @param tag 16 bits of a hash of all that affects the profile's scenarios
  */
 record ResolvedProfile(
     Profile profile,
     Map<Setting<?>, List<?>> choices,
+    Set<Setting<?>> freeSettings,
     SortedMap<String, List<String>> libraryChoices,
     Target target,
     int tag) {
@@ -108,22 +111,18 @@ record ResolvedProfile(
                 profile.faults().stream().map(ScenarioWriter::formatFault).toList(),
                 String.valueOf(profile.scenarioSeed()))
             .toString();
+    Set<Setting<?>> freeSettings = new HashSet<>(choices.keySet());
+    freeSettings.removeIf(
+        setting ->
+            profile.choices().containsKey(setting)
+                || !profile.getChoices(setting).equals(choices.get(setting)));
     return new ResolvedProfile(
         profile,
         choices,
+        freeSettings,
         libraryChoices,
         target,
         (int) Digests.combine(0, identity.hashCode()) & 0xffff);
-  }
-
-  /** Returns the settings that neither the file nor the target restricts. */
-  List<Setting<?>> listFreeSettings() {
-    return Setting.listSettings().stream()
-        .filter(
-            setting ->
-                !profile.choices().containsKey(setting)
-                    && getChoices(setting).equals(profile.getChoices(setting)))
-        .toList();
   }
 
   /** Returns whether a run of this profile may have a positive value of {@code setting}. */

@@ -6,6 +6,7 @@ import static io.crashpoint.scenario.distribution.Distribution.Chance.SOMETIMES;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.USUALLY;
 
 import io.crashpoint.disk.Loss;
+import io.crashpoint.scenario.distribution.Distribution;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Nodes;
@@ -48,7 +49,9 @@ final class ResourceGenerator {
         new ArrayList<>(
             Collections.nCopies(settings.getInt(Setting.RESOURCE_LIMITS), this::addLimit));
     if (random.drawPercent(settings.getLong(Setting.CYCLE_PERCENT))) {
-      templates.add(steps.drawOption(SOMETIMES) ? this::addPersistentFault : this::addCycle);
+      for (int index = 0; index < Distribution.CYCLE_COUNT; index++) {
+        templates.add(steps.drawOption(SOMETIMES) ? this::addPersistentFault : this::addCycle);
+      }
     }
     return templates;
   }
@@ -128,7 +131,7 @@ final class ResourceGenerator {
   /** A requested snapshot would hide an automatic one that never comes. */
   private void addRepetitions(boolean heal) {
     long count = MIN_REPETITION_COUNT;
-    while (count < MAX_REPETITION_COUNT && steps.drawOption(SOMETIMES)) {
+    while (count < MAX_REPETITION_COUNT && SOMETIMES.drawOutcome(random)) {
       count *= 2;
     }
     boolean automatic = settings.getLong(Setting.SNAPSHOT_INTERVAL) > 0;

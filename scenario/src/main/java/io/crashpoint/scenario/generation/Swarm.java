@@ -5,6 +5,7 @@ import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The settings of a swarm run: most faults and disturbances are off, and a few settings are
@@ -18,7 +19,7 @@ public final class Swarm {
   private Swarm() {}
 
   /** Returns {@code drawn} with each setting in {@code free} off, extreme or unchanged. */
-  static Settings drawSettings(Settings drawn, List<Setting<?>> free, long seed) {
+  static Settings drawSettings(Settings drawn, Set<Setting<?>> free, long seed) {
     RandomStream random = new RandomStream(seed, "swarm", 0);
     int offPercent = random.drawElement(Distribution.SWARM_OFF_PERCENTS);
     int extremePercent = random.drawElement(Distribution.SWARM_EXTREME_PERCENTS);
@@ -27,9 +28,9 @@ public final class Swarm {
           if (!free.contains(setting)) {
             return drawn.getValue(setting);
           }
-          List<String> extremes = Distribution.listExtremes(setting);
+          List<?> extremes = Distribution.listExtremes(setting);
           if (!extremes.isEmpty() && random.drawPercent(extremePercent)) {
-            return setting.getType().parse(random.drawElement(extremes));
+            return random.drawElement(extremes);
           }
           return (hasOffValue(setting) && random.drawPercent(offPercent)
                   ? Settings.SIMPLEST

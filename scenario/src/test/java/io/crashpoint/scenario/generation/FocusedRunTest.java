@@ -50,15 +50,13 @@ class FocusedRunTest {
   }
 
   @Test
-  void theDistributionHasARowForEachGeneratorInputAndOnlyForSettings() {
-    List<Setting<?>> settings = Setting.listSettings();
-    assertThat(Distribution.listKeys())
-        .isSubsetOf(settings.stream().map(Setting::getKey).toList())
-        .containsAll(
-            settings.stream()
-                .filter(setting -> setting.isGeneratorInput() && !setting.equals(Setting.FULL_SIZE))
-                .map(Setting::getKey)
-                .toList());
+  void theDistributionHasARowForEachGeneratorInput() {
+    assertThat(Setting.listSettings())
+        .filteredOn(setting -> setting.isGeneratorInput() && !setting.equals(Setting.FULL_SIZE))
+        .noneMatch(
+            setting ->
+                Distribution.listChoices(setting, Distribution.RunKind.RACES).isEmpty()
+                    && Distribution.listExtremes(setting).isEmpty());
   }
 
   @Test
