@@ -13,7 +13,6 @@ import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
-import java.time.Duration;
 
 /**
  * Generates the step templates in which a voter returns with an empty disk or an older copy of it.
@@ -60,8 +59,8 @@ final class DiskLossGenerator {
     Nodes voters = voterChanges.getVoters();
     Nodes node = random.drawNodes(voters, 1);
     steps.addStep(new Step.Heal(ALL));
-    if (!fullSize && steps.drawOption(SOMETIMES)) {
-      addRollbackInElection(node, voters);
+    if (!fullSize && steps.drawOption(RARELY)) {
+      addRollbackOfNewLeader(node);
       return;
     }
     steps.addStep(SOMETIMES, new Step.Elect(node));
@@ -82,6 +81,8 @@ final class DiskLossGenerator {
       steps.addStep(new Step.RollBackDisk(node, drawEventCount()));
     } else if (settings.getLong(Setting.VOTER_CHANGES) > 0 && steps.drawOption(SOMETIMES)) {
       addRollbackAmongFormerVoters(node, voterChanges);
+    } else if (steps.drawOption(SOMETIMES)) {
+      addRollbackInElection(node, voters);
     } else {
       addRollbackAcrossPartition(node, voterChanges);
     }
@@ -94,54 +95,58 @@ final class DiskLossGenerator {
     return steps.drawOption(SOMETIMES) ? 0 : random.drawBetween(1, 1L << random.drawBetween(2, 8));
   }
 
-  /**
-   * The node forgets an election, in which it is usually the candidate. Messages of that election
-   * then reach its later incarnations.
-   */
+  /** Messages of the lost incarnation, and the replies to them, arrive after the rollback. */
   private void addRollbackInElection(Nodes node, Nodes voters) {
+    Nodes delayed =
+        random.drawNodes(
+            voters.minus(node), 1 + random.nextInt(Math.max(1, voters.countNamed() / 2)));
+    steps.addStep(HALF, new Step.Pause(delayed, steps.drawElectionSpan()));
+    boolean duringElection = random.nextBoolean();
+    Step election = new Step.Elect(random.nextBoolean() ? ALL : node);
+    Step rollback =
+        new Step.RollBackDisk(node, duringElection ? random.drawBetween(1, 40) : drawEventCount());
+    steps.addStep(duringElection ? rollback : election);
+    steps.addStep(duringElection ? election : rollback);
+    steps.addStep(HALF, new Step.Elect(node));
+    steps.addStep(HALF, new Step.Redeliver(ALL, random.drawBetween(1, 24)));
+  }
+
+  /**
+   * The node forgets the election that it has just won, restarts several times, and receives the
+   * messages that led to that election again.
+   */
+  private void addRollbackOfNewLeader(Nodes node) {
+    Step pause =
+        new Step.Wait(
+            settings
+                .getValue(Setting.DISK_LATENCY)
+                .multipliedBy(12)
+                .plus(FaultEffect.DEFAULT_DOWNTIME));
     steps.addWrites(3, true);
     steps.addStep(new Step.CatchUp(node));
     steps.addStep(new Step.CopyDisk(node, 0));
-    steps.addStep(
-        RARELY, new Step.Pause(random.drawNodes(voters.minus(node), 1), steps.drawElectionSpan()));
-    boolean duringElection = steps.drawOption(RARELY);
-    steps.addStepIf(duringElection, new Step.RollBackDisk(node, random.drawBetween(1, 40)));
-    Nodes candidate = steps.drawOption(USUALLY) ? node : random.drawNodes(voters, 1);
     if (steps.drawOption(USUALLY)) {
-      steps.addStep(new Step.Transfer(candidate));
+      steps.addStep(new Step.Transfer(node));
       steps.addStep(
           new Step.Wait(settings.getValue(Setting.NETWORK_DELAY).multipliedBy(3).dividedBy(2)));
     }
-    steps.addStep(new Step.Elect(candidate));
-    steps.addStep(USUALLY, new Step.Isolate(node));
-    addRequestAndWait(new Step.Burst(1, node));
-    steps.addStepIf(!duringElection, new Step.RollBackDisk(node, 0));
-    for (int restartCount = random.nextInt(4); restartCount >= 0; restartCount--) {
-      steps.addStep(new Step.Wait(getRecoveryDuration()));
-      steps.addStepIf(restartCount == 0 && steps.drawOption(HALF), new Step.Heal(node));
-      long messageCount = steps.drawOption(HALF) ? 12 : random.drawBetween(1, 12);
-      addRequestAndWait(
-          new Step.Redeliver(
-              node, messageCount, restartCount == 0 ? 0 : random.nextLong(messageCount)));
-      if (restartCount > 0) {
-        steps.addCrash(node, FaultEffect.DEFAULT_DOWNTIME);
-      }
+    steps.addStep(new Step.Elect(node));
+    steps.addStep(new Step.Isolate(node));
+    steps.addStep(new Step.Burst(1, node));
+    steps.addStep(pause);
+    steps.addStep(new Step.RollBackDisk(node, 0));
+    for (int restartCount = random.nextInt(4); restartCount > 0; restartCount--) {
+      steps.addStep(pause);
+      steps.addStep(new Step.Redeliver(node, 12, random.drawBetween(1, 11)));
+      steps.addStep(pause);
+      steps.addCrash(node, FaultEffect.DEFAULT_DOWNTIME);
     }
+    steps.addStep(pause);
+    steps.addStep(HALF, new Step.Heal(node));
+    steps.addStep(new Step.Redeliver(node, random.drawBetween(1, 12)));
     steps.addStep(new Step.Wait(steps.drawDuration()));
     steps.addStep(new Step.Burst(1, node));
     steps.addStep(new Step.Heal(ALL));
-  }
-
-  private void addRequestAndWait(Step request) {
-    steps.addStep(request);
-    steps.addStep(new Step.Wait(getRecoveryDuration()));
-  }
-
-  private Duration getRecoveryDuration() {
-    return settings
-        .getValue(Setting.DISK_LATENCY)
-        .multipliedBy(12)
-        .plus(FaultEffect.DEFAULT_DOWNTIME);
   }
 
   /** The node takes part in what one side of a partition decides, and returns on the other side. */

@@ -32,6 +32,7 @@ final class LifecycleGenerator {
   private final boolean cleanStops;
   private final boolean latentDamage;
   private final boolean lostFiles;
+  private final boolean voterChangesPermitted;
 
   LifecycleGenerator(
       Settings settings,
@@ -45,7 +46,7 @@ final class LifecycleGenerator {
     this.voterChanges = voterChanges;
     changeableChoices = profile.listChangeableChoices(settings);
     cleanStops = profile.target().getCapabilities().contains(Capability.CLEAN_STOP);
-
+    voterChangesPermitted = profile.isPermitted(Setting.VOTER_CHANGES);
     latentDamage =
         settings.getDiskModel() == DiskModel.CORRUPT && profile.isPermitted(Setting.INSTALLS);
     lostFiles =
@@ -229,11 +230,11 @@ final class LifecycleGenerator {
     }
     steps.addStep(new Step.ChangeLearners(learners, false));
     steps.addStep(USUALLY, new Step.CatchUp(learners));
-    switch (random.nextInt(6)) {
-      case 0, 3 -> addLaggingLearners(learners);
+    switch (random.nextInt(7)) {
+      case 0, 5 -> addLaggingLearners(learners);
       case 1 -> steps.addStep(new Step.Snapshot(Nodes.ALL));
       case 2 -> steps.addStep(new Step.Transfer(learners));
-
+      case 3, 4 -> addSplitWithLearners(learners);
       default -> {
         // The learners must not complete a quorum for a commit, a read or an election.
         steps.addStep(
@@ -266,6 +267,31 @@ final class LifecycleGenerator {
       steps.addStep(new Step.CatchUp(learners));
       steps.addSuccessorCheck(USUALLY, learners);
     }
+  }
+
+  /**
+   * A leader keeps only its learners, and may try to promote them. It must serve nothing once the
+   * other voters have saved a write.
+   */
+  private void addSplitWithLearners(Nodes learners) {
+    Nodes node = voterChanges.drawVoter();
+    Nodes peers = voterChanges.getVoters().minus(node);
+    Nodes isolated = learners.plus(node);
+    if (peers.countNamed() < 2) {
+      return;
+    }
+    steps.addStep(new Step.Elect(node));
+    steps.addWrites(2, true);
+    steps.addStep(new Step.CatchUp(Nodes.ALL));
+    steps.addStep(new Step.Isolate(isolated));
+    if (voterChangesPermitted && random.nextBoolean()) {
+      Nodes voters = isolated.plus(random.drawNodes(peers, 1));
+      steps.addStep(new Step.ChangeVoters(voters, ChangeStage.REQUESTED));
+    }
+    steps.addStep(new Step.Elect(peers));
+    steps.addStep(new Step.Write(1));
+    steps.addStep(new Step.Burst(random.drawBetween(1, 3), node, steps.drawOption(USUALLY)));
+    steps.addStep(new Step.Wait(settings.getValue(Setting.HEARTBEAT_INTERVAL)));
   }
 
   private void addLostFile() {
