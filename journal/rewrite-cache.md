@@ -8,7 +8,8 @@ Every command, and every confirming JVM, rewrote the same classes.
 |---|---|
 | The class's own bytes (the prototype) | Goes stale: a call is rewritten according to its callee's superclasses |
 | The build id | Every mutant or new build misses all entries |
-| The bytes and origin of every class that the rewriting looked up, the policy, and the sandbox's jars | Chosen |
+| The bytes and origin of every class that the rewriting looked up, the policy, and the sandbox's jars | Chosen first, but one changed method made all callers of its class miss |
+| The same with only the outline of each other class: its declarations and static initializer | Chosen. The rewriters receive nothing but that outline, so the key cannot omit an input |
 
 An entry is stored only if all of those classes equal the installed library's, so the cache holds nothing of a build under test.
 
@@ -20,6 +21,9 @@ adds arbitrary integers and could collide with an integer placeholder.
 
 One file for each class, with a checksum and no lock. A reader that meets a half-written file rewrites the class. A single archive
 would need a merge at exit, and a confirming JVM would not see its parent's entries. A new entry overwrites the stale one, so the size is bounded.
+
+The confirming JVM receives its parent's rewritten classes on standard input, including those of the build under test. A private
+directory would need no new code, but would leave a mutant's classes behind after a kill.
 
 ## Measurements
 

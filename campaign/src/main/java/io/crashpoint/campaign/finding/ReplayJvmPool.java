@@ -92,6 +92,7 @@ public final class ReplayJvmPool implements AutoCloseable {
         List.of(
             "-XX:TieredStopAtLevel=1",
             "-XX:C1MaxInlineSize=12",
+            "-XX:-UseDynamicNumberOfCompilerThreads",
             "-XX:+UseSerialGC",
             "-XX:InitialRAMPercentage=0",
             "-XX:NewSize=32m",

@@ -34,6 +34,7 @@ public final class ResumeLog implements Closeable {
   private @Nullable TaskCodec codec;
   private @Nullable RandomAccessFile access;
   private boolean sealed;
+  private boolean deferred;
 
   /** Another build of the checker, or another {@code campaignKey}, has another file. */
   public ResumeLog(Path directory, String campaignKey) {
@@ -74,9 +75,16 @@ public final class ResumeLog implements Closeable {
     boolean isFinal =
         execution.output() instanceof TaskOutput.Searched last
             && last.summary().end() == SearchSummary.End.FINDING;
-    if (!isFinal && !sealed && System.nanoTime() - firstWriteNanos >= 0) {
+    if (!isFinal && !sealed && !deferred && System.nanoTime() - firstWriteNanos >= 0) {
       writeTasks();
     }
+  }
+
+  /**
+   * Makes only {@link #close} write tasks, which suits a JVM whose lifetime is short and bounded.
+   */
+  void deferWrites() {
+    deferred = true;
   }
 
   /** Returns whether {@link #appendTask} has accepted every task. */
