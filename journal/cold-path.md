@@ -80,5 +80,4 @@ suggested 0.48; it left out the mutants with the slowest search and triage.
 - Scenarios have 6.1 steps against the release's 4.6. On equal examples the new shrinker was no worse than the old (4.8 against 5.1),
   so we suspect the new search's runs, which combine more features. That is not verified.
 
-Not tried: one instrumented copy of the library for both search and locations, and passing the rewritten classes of the build
-under test to the confirming JVM.
+[cold-jvm.md](cold-jvm.md) continues with the fixed cost.
