@@ -13,14 +13,14 @@ final class Fields {
     buffer.putInt(bytes.length).put(bytes);
   }
 
-  /** {@code buffer} must wrap a whole array. */
+  /** {@code buffer} must wrap an array. */
   static byte[] getBytes(ByteBuffer buffer) {
     int length = buffer.getInt();
     if (length < 0 || length > buffer.remaining()) {
       throw new BufferUnderflowException();
     }
-    int start = buffer.position();
-    buffer.position(start + length);
+    int start = buffer.arrayOffset() + buffer.position();
+    buffer.position(buffer.position() + length);
     return Arrays.copyOfRange(buffer.array(), start, start + length);
   }
 
