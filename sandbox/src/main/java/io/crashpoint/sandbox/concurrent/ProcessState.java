@@ -1,6 +1,9 @@
 package io.crashpoint.sandbox.concurrent;
 
+import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.runtime.TargetLoader;
 import io.crashpoint.sandbox.threads.StaticFields;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The static fields of {@code Thread}, for one incarnation. */
@@ -11,8 +14,20 @@ public final class ProcessState extends StaticFields {
   int unnamedThreadCount;
   SimulatedThread.@Nullable UncaughtExceptionHandler defaultExceptionHandler;
 
+  private @Nullable ClassLoader targetLoader;
+
   static ProcessState getCurrent() {
     return (ProcessState) getInstance(INDEX, ProcessState.class);
+  }
+
+  /** A node has one loader, so the stack is searched once in each incarnation. */
+  static ClassLoader getTargetLoader() {
+    ProcessState state = getCurrent();
+    if (!(state.targetLoader instanceof TargetLoader)
+        || Sandbox.getCurrent().getProcess() == null) {
+      state.targetLoader = Sandbox.findTargetLoader();
+    }
+    return Objects.requireNonNull(state.targetLoader);
   }
 
   @Override

@@ -355,7 +355,7 @@ public class SimulatedThread implements Runnable {
   }
 
   public ClassLoader getContextClassLoader() {
-    return contextClassLoader == null ? Sandbox.findTargetLoader() : contextClassLoader;
+    return contextClassLoader == null ? ProcessState.getTargetLoader() : contextClassLoader;
   }
 
   public void setContextClassLoader(@Nullable ClassLoader loader) {

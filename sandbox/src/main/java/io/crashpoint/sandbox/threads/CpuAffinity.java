@@ -16,6 +16,10 @@ final class CpuAffinity {
   /** Stands for all processors of the process. */
   static final int ANY_CPU = -1;
 
+  private static final int PR_FUTEX_HASH = 78;
+  private static final int PR_FUTEX_HASH_SET_SLOTS = 1;
+  private static final int FUTEX_SLOT_COUNT = 16_384;
+
   /** The size of glibc's {@code cpu_set_t}. */
   private static final int MASK_WORD_COUNT = 16;
 
@@ -38,6 +42,8 @@ final class CpuAffinity {
             "pthread_getaffinity_np",
             "setAffinity",
             "pthread_setaffinity_np",
+            "controlProcess",
+            "prctl",
             "getCurrentCpu",
             "sched_getcpu");
 
@@ -48,6 +54,9 @@ final class CpuAffinity {
     static native int setAffinity(long thread, long maskBytes, long[] mask);
 
     static native int getCurrentCpu();
+
+    static native int controlProcess(
+        int option, long operation, long value, long flags, long unused);
   }
 
   /** Creates the affinity of the calling thread. */
@@ -61,6 +70,9 @@ final class CpuAffinity {
         FunctionMapper mapper = (library, method) -> Libc.FUNCTIONS_BY_METHOD.get(method.getName());
         Native.register(
             Libc.class, NativeLibrary.getProcess(Map.of(Library.OPTION_FUNCTION_MAPPER, mapper)));
+        // Since 6.17, Linux sizes a process's futex table by its processors, and each wake-up would
+        // scan dozens of parked threads.
+        Libc.controlProcess(PR_FUTEX_HASH, PR_FUTEX_HASH_SET_SLOTS, FUTEX_SLOT_COUNT, 0, 0);
         return Libc.getAffinity(Libc.getThreadHandle(), MASK_WORD_COUNT * Long.BYTES, PROCESS_MASK)
             == 0;
       }

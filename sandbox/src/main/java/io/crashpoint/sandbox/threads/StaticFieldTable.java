@@ -25,6 +25,10 @@ final class StaticFieldTable {
     return fields == null ? initializeFields(index, type) : fields;
   }
 
+  boolean isInitializing(@Nullable ScheduledThread thread) {
+    return initializations.values().stream().anyMatch(running -> running.thread.equals(thread));
+  }
+
   private StaticFields initializeFields(int index, Class<?> type) {
     ScheduledThread thread = scheduler.getCurrentThread();
     Initialization running = initializations.get(type);

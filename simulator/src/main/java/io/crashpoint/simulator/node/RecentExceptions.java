@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.node;
 
+import io.crashpoint.sandbox.threads.ThreadScheduler;
 import io.crashpoint.simulator.run.RunContext;
 import java.io.EOFException;
 import java.io.IOException;
@@ -7,7 +8,6 @@ import java.io.InterruptedIOException;
 import java.nio.file.FileSystemException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -51,8 +51,7 @@ final class RecentExceptions {
 
   @SuppressWarnings("ReferenceEquality") // One exception passes through many handlers.
   void addCaught(Throwable exception) {
-    if ((!caught.isEmpty() && caught.getFirst().exception() == exception)
-        || isPlatformProbe(exception)) {
+    if ((!caught.isEmpty() && caught.getFirst().exception() == exception) || isPlatformProbe()) {
       return;
     }
     caught.addFirst(new CaughtException(exception, context.queue().getNowMicros()));
@@ -66,10 +65,9 @@ final class RecentExceptions {
   }
 
   /** A static initializer catches exceptions to find out what the JVM supports. */
-  private static boolean isPlatformProbe(Throwable exception) {
-    return Arrays.stream(exception.getStackTrace())
-        .map(StackTraceElement::getMethodName)
-        .anyMatch(name -> name.equals("<clinit>") || name.equals("crashpoint$initialize"));
+  private static boolean isPlatformProbe() {
+    ThreadScheduler threads = ThreadScheduler.findCurrent();
+    return threads != null && threads.isInitializingClass();
   }
 
   /** A start that succeeds has dealt with its exceptions. */
