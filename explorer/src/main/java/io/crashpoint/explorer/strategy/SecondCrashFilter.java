@@ -1,6 +1,8 @@
 package io.crashpoint.explorer.strategy;
 
+import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.FileSummary;
+import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.explorer.RecoveryAnswer;
@@ -34,7 +36,9 @@ final class SecondCrashFilter {
 
   private record Violated(String findingId, RecoveryAnswer answer) implements Outcome {}
 
-  private record Recovered(RecoveredState state, List<FileSummary> files) implements Outcome {}
+  /** {@code contentHash} covers the names and the bytes of the {@code files} that recovery left. */
+  private record Recovered(RecoveredState state, List<FileSummary> files, long contentHash)
+      implements Outcome {}
 
   private final Scenario scenario;
   private final Set<Disk> disks = new HashSet<>();
@@ -63,14 +67,18 @@ final class SecondCrashFilter {
     NodeSetup setup = point.nextSetup();
     IsolatedNode.Recovery recovery =
         IsolatedNode.probeRecovery(
-            setup.target(), setup.scenario(), point.address().node(), image, point.roles());
+            setup.target(), setup.scenario(), point.address().node(), image, point.roles(), true);
     RecoveredState state = recovery.state();
     if (state == null) {
       return new Failed(Objects.requireNonNull(recovery.failure()).kind(), recovery.failureSite());
     }
     RecoveryCheck check = point.validator().checkRecovery(point.obligation(), state);
+    DiskState finalDisk = recovery.points().get(recovery.points().size() - 1).disk();
     return check.violation() == null
-        ? new Recovered(state, recovery.files())
+        ? new Recovered(
+            state,
+            finalDisk.listFiles(),
+            finalDisk.createImage(DiskModel.LINUX, Loss.NONE).getFingerprint())
         : new Violated(
             FindingId.compute(check.violation(), ""),
             ExhaustiveStrategy.createAnswer(state, check));

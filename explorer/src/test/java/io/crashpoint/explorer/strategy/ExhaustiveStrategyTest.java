@@ -5,6 +5,7 @@ import static io.crashpoint.explorer.TestTargets.addStartHook;
 import static io.crashpoint.explorer.TestTargets.createExecutor;
 import static io.crashpoint.explorer.TestTargets.createUnsafely;
 import static io.crashpoint.explorer.TestTargets.executeFirstRun;
+import static io.crashpoint.explorer.TestTargets.syncPath;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.disk.CallKind;
@@ -20,6 +21,8 @@ import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.Phase;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -114,5 +117,38 @@ class ExhaustiveStrategyTest {
     assertThat(repeat.isRequired()).isTrue();
     assertThat(result.recovery().data()).isEqualTo(Answer.CORRECT);
     assertThat(result.crashPoints().recoveries()).isZero();
+    assertThat(result.crashPoints().reusedRecoveries()).as("skipped second crashes").isPositive();
+  }
+
+  @Test
+  void secondCrashThatLeavesOtherBytesInEqualFilesGetsARun() {
+    assertThat(countSecondCrashRuns(0)).as("the audited crash").isEqualTo(1);
+    assertThat(countSecondCrashRuns(1)).isGreaterThanOrEqualTo(3);
+  }
+
+  /** Each start adds {@code increment} to the only byte of a file, three times. */
+  private static int countSecondCrashRuns(int increment) {
+    LoadedTarget target =
+        addStartHook(
+            directory -> {
+              Path file = directory.resolve("counter");
+              for (int index = 0; index < 3; index++) {
+                byte[] content = Files.exists(file) ? Files.readAllBytes(file) : new byte[1];
+                content[0] = (byte) (content[0] + increment);
+                Files.write(file, content, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                syncPath(file);
+              }
+              syncPath(directory);
+            });
+    RunExecutor executor =
+        createExecutor(
+            target,
+            "disk: {model: process}\nsweep: {nodes: B, phase: follower, recovery: true}" + STEPS);
+    Fault first = executeFirstRun(executor).corpusCandidates().get(0).fault();
+    Schedule crashed = Schedule.createFresh(0, 1).withFault(first, null);
+    return executor
+        .executeRun(new RunTask(1, crashed, 1), new SearchState())
+        .corpusCandidates()
+        .size();
   }
 }

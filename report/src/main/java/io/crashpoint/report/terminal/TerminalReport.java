@@ -7,6 +7,7 @@ import io.crashpoint.report.Check;
 import io.crashpoint.report.EarlierFinding;
 import io.crashpoint.report.Formats;
 import io.crashpoint.report.ReportedGroup;
+import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.config.Strategy;
 import io.crashpoint.scenario.step.ValueType;
@@ -78,6 +79,15 @@ public final class TerminalReport {
             + (report.campaign().config().getStrategy() == Strategy.RECOVERED_STATE
                 ? "; " + Formats.formatCount(totals.getRecoveredStateCount(), "recovered state")
                 : ""));
+    if (report.campaign().config().isEnabled(Option.SWEEP_RECOVERY)) {
+      lines.add(
+          formatLine(
+              "second crash",
+              Formats.formatNumber(totals.getCrashPoints().recoveries())
+                  + " recovered, "
+                  + Formats.formatNumber(totals.getCrashPoints().reusedRecoveries())
+                  + " skipped because their disk repeats"));
+    }
     if (!report.describeExcuses().isEmpty()) {
       lines.add(formatLine("excuses", String.join(", ", report.describeExcuses())));
     }
