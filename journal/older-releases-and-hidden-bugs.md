@@ -41,6 +41,10 @@ Trace logging in JGroups changed the schedule, so the build printed its state on
 | SOFAJRaft never installs a snapshot | An install timeout of one election timeout. The leader closes its reader at each timeout | Only the first call to each peer fails early |
 | SOFAJRaft 1.3.7 stops at a truncation, in 23 of 195 runs | It ran on RocksDB 8, which rejects a reversed range. Its own RocksDB 5 does not | Each release keeps its RocksDB |
 | SOFAJRaft 1.3.2 stops at an empty command | The adapter threw on its null buffer | Null is empty |
+| A SOFAJRaft follower ignores its leader | Only the follower had `close_connections`, so the leader kept using a closed connection | The setting is the same on all nodes |
+| A SOFAJRaft node fails in a burst, or at a request | The adapter let an exception of `apply`, or of Bolt's executor selector, escape | Both fail only that call |
+| A SOFAJRaft node stops without a fault | RocksDB still failed after an earlier injected error | The adapter passes that error as the cause |
+| A SOFAJRaft voter change never completes | The check's own writes, a snapshot each second and a throttle: S23, which is not claimed | The check then also waits without writes |
 | Kafka appends an entry twice | The adapter claimed an append before the log refused it | It claims none below the log's end |
 | Kafka keeps a deleted segment open, in 1 of 1,000 runs | A second segment of that name replaced it, and Kafka closes segments only after a minute | `CLOSES_DELETED_FILES` was withdrawn |
 | MicroRaft 0.5 commits beyond its log | It stores after it changes its memory, and later releases before | Its patch reorders the claims |

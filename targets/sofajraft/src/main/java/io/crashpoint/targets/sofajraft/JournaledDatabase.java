@@ -84,6 +84,10 @@ final class JournaledDatabase extends RocksDB {
     recordCall(call, payload, options.sync());
   }
 
+  @Nullable IOException getJournalError() {
+    return journalError;
+  }
+
   /** After an I/O error in its write-ahead log, RocksDB fails every write. */
   void recordCall(Call call, byte[] payload, boolean sync) throws RocksDBException {
     try {

@@ -120,6 +120,10 @@ final class JournaledLogStorage extends RocksDBLogStorage {
     }
   }
 
+  @Nullable IOException findWriteError() {
+    return database == null ? null : database.getJournalError();
+  }
+
   /** Takes no lock, because a killed thread may hold it. */
   void releaseNativeMemory() {
     if (memory != null) {

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /** Runs each request on the executor that its processor selects, as the Bolt server does. */
@@ -46,25 +45,25 @@ final class SofaRpcServer implements RpcServer {
     }
     String className = request.body().getClass().getName();
     RpcProcessor<Object> processor = Objects.requireNonNull(processors.get(className));
-    Executor executor = processor.executor();
-    if (request.body() instanceof AppendEntriesRequest append) {
-      executor =
-          processor
-              .executorSelector()
-              .select(
-                  className,
-                  AppendEntriesRequestHeader.newBuilder()
-                      .setGroupId(append.getGroupId())
-                      .setPeerId(append.getPeerId())
-                      .setServerId(append.getServerId())
-                      .build());
-    }
     try {
+      Executor executor = processor.executor();
+      if (request.body() instanceof AppendEntriesRequest append) {
+        executor =
+            processor
+                .executorSelector()
+                .select(
+                    className,
+                    AppendEntriesRequestHeader.newBuilder()
+                        .setGroupId(append.getGroupId())
+                        .setPeerId(append.getPeerId())
+                        .setServerId(append.getServerId())
+                        .build());
+      }
       Objects.requireNonNullElse(executor, defaultExecutor)
           .execute(() -> processor.handleRequest(new Call(connection, request), request.body()));
-    } catch (RejectedExecutionException exception) {
+    } catch (RuntimeException exception) {
       // Bolt also survives this, and fails the call.
-      environment.writeLog("the executor of a connection rejected a request\n");
+      environment.writeLog("no executor accepted a request: " + exception + "\n");
     }
   }
 
