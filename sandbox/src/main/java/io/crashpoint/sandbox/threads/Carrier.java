@@ -21,6 +21,7 @@ final class Carrier {
   private final Thread thread;
   private volatile boolean hasTurn;
   private @Nullable Runnable task;
+  private long reportedCpuNanos;
 
   /** Null until the thread has run for a simulation that is bound to a processor. */
   private @Nullable CpuAffinity affinity;
@@ -45,8 +46,12 @@ final class Carrier {
     return carrier;
   }
 
-  void returnToPool() {
+  /** The result is the CPU time in nanoseconds that the thread has used since it left the pool. */
+  long returnToPool() {
+    long cpuNanos = SimulationThreads.readCpuNanos(thread) - reportedCpuNanos;
+    reportedCpuNanos += cpuNanos;
     POOL.push(this);
+    return cpuNanos;
   }
 
   Thread getThread() {

@@ -78,12 +78,17 @@ final class CarrierGroup {
     passTurn(simulationCarrier);
   }
 
-  /** Returns the carriers to the pool once none of them is in use. */
-  void returnIdleCarriers() {
+  /**
+   * Returns the carriers to the pool once none is in use; the result is their CPU time in
+   * nanoseconds.
+   */
+  long returnIdleCarriers() {
+    long cpuNanos = 0;
     while (busyCarrierCount == 0 && firstIdleCarrier != null) {
       Carrier carrier = firstIdleCarrier;
       firstIdleCarrier = carrier.nextIdleCarrier;
-      carrier.returnToPool();
+      cpuNanos += carrier.returnToPool();
     }
+    return cpuNanos;
   }
 }

@@ -24,12 +24,12 @@ public final class SimulationThreads {
     return thread == null || SharedLocks.isWaiting(thread) ? null : thread;
   }
 
-  /** Returns the CPU time of the calling thread, and of the simulated threads that it has ended. */
+  /** Returns the CPU time of the calling thread, and of the simulated threads of its ended runs. */
   public static long getCpuNanos() {
-    return readOwnCpuNanos() + Sandbox.getCurrent().getDelegatedCpuNanos();
+    return THREADS.getCurrentThreadCpuTime() + Sandbox.getCurrent().getDelegatedCpuNanos();
   }
 
-  static long readOwnCpuNanos() {
-    return THREADS.getCurrentThreadCpuTime();
+  static long readCpuNanos(Thread thread) {
+    return THREADS.getThreadCpuTime(thread.getId());
   }
 }
