@@ -24,6 +24,7 @@ silence doubles, since a fixed one would reset a slow link for ever.
 |---|---|
 | 2.4.1 closes its proxies with a parallel stream, which was an escape | With threads, it runs on its caller |
 | Netty's allocator reads a property that each node sets, in an initializer that all runs share | The adapter hides that class too |
+| A snapshot of 2.3 GB exhausted 1,200 MiB: the timeout task of each chunk references it | Above 64 MiB, a follower downloads the snapshot. That run then passed in the same heap |
 | A false stall: a client call blocked the thread that delivers messages | Client calls have their own thread. The blocking transport had this defect too |
 
 About 25 findings of gRPC, download and priority runs were traced in their logs. One was that false stall, and five were new defects (R36 to R40).

@@ -52,6 +52,11 @@ final class RatisSettings {
   /** Whether leadership is transferred by giving the successor the highest priority. */
   static final String TRANSFER_BY_PRIORITY = "transfer_by_priority";
 
+  /**
+   * Larger snapshots are always downloaded, since a gRPC leader keeps each sent chunk on its heap.
+   */
+  private static final long MAX_GRPC_SNAPSHOT_BYTES = 64 << 20;
+
   private static final String GRPC_NAME_PREFIX = "grpc_";
   private static final String PREFIX = "raft.server.";
   private static final List<String> MOSTLY_TRUE = List.of("true", "true", "true", "false");
@@ -143,10 +148,12 @@ final class RatisSettings {
                     value));
     boolean grpc = settings.isLibraryEnabled(GRPC);
     properties.set("raft.rpc.type", grpc ? "GRPC" : RatisTransport.class.getName());
+    boolean downloading =
+        settings.isLibraryEnabled(DOWNLOAD_SNAPSHOTS)
+            || environment.getStateMachine().getSnapshotBytes() > MAX_GRPC_SNAPSHOT_BYTES;
+    properties.set("raft.grpc.server.install_snapshot.request.timeout", 2 * timeoutMillis + "ms");
     properties.setInt("raft.grpc.server.stub.pool.size", 1);
-    properties.setBoolean(
-        PREFIX + "log.appender.install.snapshot.enabled",
-        !(grpc && settings.isLibraryEnabled(DOWNLOAD_SNAPSHOTS)));
+    properties.setBoolean(PREFIX + "log.appender.install.snapshot.enabled", !(grpc && downloading));
     properties.set(PREFIX + "storage.dir", environment.getDataDirectory().toString());
     properties.set(PREFIX + "rpc.timeout.min", timeoutMillis + "ms");
     properties.set(PREFIX + "rpc.timeout.max", 2 * timeoutMillis + "ms");
