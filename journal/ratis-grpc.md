@@ -52,7 +52,8 @@ where the majority check looked at later steps. Commit 89b99873 had already fixe
 | Bug | Why it was missed | Change |
 |---|---|---|
 | RATIS-2172 | A slow first execution happened once for each node, so any restart cured the stall | It happens in each incarnation. One search then showed the bug in run 101 |
-| RATIS-2136 | Its window follows that of R3 without a gap, and a window after a deletion had no symptom in its signature | A window whose recovery throws starts where it starts to throw, and names the exception. One campaign showed it in run 7 |
+| RATIS-2136 | A window after a deletion had no symptom in its signature | It names the exception, if the recovery throws. One campaign showed it in run 7 |
 | RATIS-2906 | It has two signatures. The control fails on the one that it shares with other bugs, and passes on `unsynced-write` | None |
 
-The finer signatures have a price: RATIS-2136 now has three, one for each call that can open its window.
+Tried and removed (commit c2027678): starting a window where its recovery starts to throw. It told RATIS-2136 from R3, whose window directly
+precedes it in an install. But a damaged record is first a torn tail and then an exception, so one bug was blamed on a later, innocent write.

@@ -358,21 +358,15 @@ public final class Attributor {
     return violated;
   }
 
-  /**
-   * A window continues through the checkpoints at which another bug hides its symptom. One whose
-   * recovery throws does not continue into an adjacent one whose recovery finishes.
-   */
+  /** A window continues through the checkpoints at which another bug hides its symptom. */
   private int findKillWindowStart(int first, int last) {
-    boolean throwing = trials.isRecoveryThrowing(checkpoints.get(last));
+
     int start =
         findWindowStart(
             first,
             last,
             checkpoint ->
-                throwing
-                    ? trials.isRecoveryThrowing(checkpoint)
-                    : trials.isViolated(checkpoint, CrashTrials.KILL)
-                        || trials.isUndecided(checkpoint));
+                trials.isViolated(checkpoint, CrashTrials.KILL) || trials.isUndecided(checkpoint));
     while (start < last && trials.isUndecided(checkpoints.get(start))) {
       start++;
     }
