@@ -63,3 +63,44 @@ a simulated yield takes virtual time. That call is now removed. The race itself 
 
 Running the first run alone would also cover both, but it would stall every other thread for a whole run, and would miss a map
 that is first used later.
+
+## A second trial: Copycat
+
+A model that had read only the manual took the release archive of 3c9901e9 and Copycat 1.2.8, which has no bundled adapter. The
+server was built from its source jar, in a repository of its own. The adapter is at the first claim level. Times are single
+measurements on one core with JDK 25.
+
+| Step | First attempt | After the changes |
+|---|---|---|
+| Adapt | Compiled | |
+| `verify-target` | An escape, then a false alarm in every run | Passes, with `openPackages=java.nio` |
+| Find a bug | 17 findings in 100 runs, 108 s | |
+| Mute all 12 findings of 40 runs; a new seed | Status 1: three more signatures. With those and three patterns, the next seed gave 4 | Unchanged |
+| The seventh of 12 commits deletes the old snapshot before it locks the new one | Status 1 and the right suspect, but listed as `ongoing` | `new` |
+| Bisect | Blamed the first commit | The seventh, in 60 s |
+| Replay in another directory, with another home and JDK 17 | An escape, until `--add-opens` was passed | The same digest without options (repeated on JDK 25) |
+| Open the exported disk with plain Copycat | It deletes the partial snapshot, and has no other | |
+
+Copycat's own findings were not triaged. Some `incoherent-recovery` ones may be false: Copycat compacts single entries, and the
+read-back reports each as a hole.
+
+| Stumble | Change |
+|---|---|
+| Catalyst registers a serializer for `HashSet.class`. The simulated set is a subclass, so every start failed with `NotSerializableException`, which a real JVM does not throw | `getClass()` returns the JDK's class. Rewriting the class literal instead would break `field.getType() == HashSet.class` |
+| Reflection on `java.nio` was called "not simulated", with advice about threads. The `--add-opens` that it needs did not travel with the finding | The key `openPackages`, which the error names. Opening more packages for all targets could change the code paths of libraries that test for access |
+| `verify-target` said "no Applied event; pass each command to applyCommand" when the node had stopped | It prints the failure alone |
+| A message named `simulated.java.util.concurrent.CompletableFuture` | Messages have the JDK's names |
+| The new bug shared a symptom with muted ones, and took their status | Muted findings decide a group's status only if all are muted. So a rare signature of a muted bug is now `new`, which agrees with its exit status |
+| The 33rd variant on a good commit broke the same rule through one of Copycat's own bugs | See below |
+| Signatures named `FileBytes.writeInt` and its siblings, and so did all three frames of each call | The manual says to put such a jar in `dependencies/` |
+| A start that failed in a future showed only as a stall. The manual did not cover a lazily loaded snapshot | Two bullets under "Claim levels" |
+| The tutorial did not say that a new seed may need a pattern | It does |
+
+A bisection now compares the storage call of the signature, such as `delete of copycat-N-N.snapshot`, if the commit has a file with that
+role. Comparing whole signatures would fail after a method is renamed, and comparing the kind of cause after a write is split.
+`benchmarks/bisect/run --seed 3 --runs 300` was repeated for `torn-tail-treated-as-fatal` and `mutants/unseen/[a-d]*`: 8 of 9 histories,
+and one campaign without a finding. The miss, `complete-temporary-snapshot-promoted`, is a leak, whose signature names no call. Its
+finding kept over 35 steps, so only about 12 of 113 variants passed on a good commit. An earlier run of `[a-h]*` had found 14 of 14.
+
+Left as it is: Java serialization writes the simulated class names, and the method of a signature is still a wrapper's if that
+is in the library's own jar.
