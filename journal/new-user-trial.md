@@ -100,7 +100,7 @@ A bisection now compares the storage call of the signature, such as `delete of c
 role. Comparing whole signatures would fail after a method is renamed, and comparing the kind of cause after a write is split.
 `benchmarks/bisect/run --seed 3 --runs 300` was repeated for `torn-tail-treated-as-fatal` and `mutants/unseen/[a-d]*`: 8 of 9 histories,
 and one campaign without a finding. The miss, `complete-temporary-snapshot-promoted`, is a leak, whose signature names no call. Its
-finding kept over 35 steps, so only about 12 of 113 variants passed on a good commit. An earlier run of `[a-h]*` had found 14 of 14.
+finding kept 105 steps, so only about 12 of 113 variants passed on a good commit. An earlier run of `[a-h]*` had found 14 of 14.
 
 Left as it is: Java serialization writes the simulated class names, and the method of a signature is still a wrapper's if that
 is in the library's own jar.
