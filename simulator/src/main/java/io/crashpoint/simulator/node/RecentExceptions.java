@@ -93,7 +93,8 @@ final class RecentExceptions {
 
   /** Adds the library's last exception to a {@code failure} that the adapter created. */
   FailureCause explainFailure(FailureCause failure) {
-    return failure.stack().isEmpty() || isThrownBelowLibrary(failure)
+    return failure.stack().isEmpty()
+            || !context.target().isAdapterClass(failure.stack().get(0).getClassName())
         ? failure
         : streamCaught(
                 context.queue().getNowMicros() - context.getElectionTimeouts(STOP_WINDOW),
@@ -150,14 +151,6 @@ final class RecentExceptions {
   Optional<FailureCause> findUncaught() {
     return Optional.ofNullable(uncaught)
         .map(exception -> FailureClassifier.describeException(exception, context.target()));
-  }
-
-  /** Returns whether the library threw {@code failure}, or a dependency that it called. */
-  private boolean isThrownBelowLibrary(FailureCause failure) {
-    return failure.stack().stream()
-        .map(StackTraceElement::getClassName)
-        .takeWhile(name -> !context.target().isAdapterClass(name))
-        .anyMatch(context.target()::isLibraryClass);
   }
 
   /** The adapter's own exceptions, such as a timeout of its transport, name no cause. */
