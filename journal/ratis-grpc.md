@@ -41,11 +41,15 @@ Not built:
 |---|---|---|
 | A leader retried the open of a deleted snapshot, and logged two stack traces each time | Every storage call counted as progress, so no other thread ran. It would have ended as a false `node-hung`, as 17 of the first gRPC runs did | Opens, listings and stats do not end a busy loop |
 | A removed node was stopped and restarted over 15,000 times | The wait for a deleted file watched the disk of an ended incarnation. Each restart applied old commands again, which restarted the timeout | The wait ends at the first fault |
+| With 30 MB snapshots, a leak and its attribution took three minutes | The wait for the file to be closed made 300 writes, and so a snapshot every few | After eight snapshots of that node, it writes 16 times less often |
 | On 2.4.1, an endless failing transfer left a file at each attempt | The search hashed every unsynced file at every call | A run hashes at most 256 shapes at one site |
 
 Wrong guess: that the three inconclusive runs had two causes, one of them in the confirmation of probes. On the current build their seeds gave other traces,
 so I rebuilt the campaign's commit and compared each run with its parent, event by event. All three first differed in a `settle_successor`,
 where the majority check looked at later steps. Commit 89b99873 had already fixed that.
+
+A later search had one more unconfirmed probe. In the cluster, a slow start let Ratis's election thread store a new vote before the adapter read the lost one back.
+A probe has no preemptions, so its repeated confirmation now masks them in the recovering incarnation. That run is then confirmed.
 
 ## The three missed bugs
 

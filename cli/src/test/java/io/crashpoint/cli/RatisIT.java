@@ -16,11 +16,13 @@ import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.node.ThreadSwitch;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.Event;
 import io.crashpoint.triage.attribution.Attributor;
@@ -155,6 +157,20 @@ class RatisIT {
             });
     assertThat(outcome.verdict()).as("%s", outcome).isEqualTo(Verdict.PASS);
     assertThat(restoringNodes).contains(2);
+  }
+
+  @Test
+  void maskEndsThePreemptionsOfOneIncarnation() {
+    Scenario scenario =
+        BUILD
+            .createScenario(
+                ConfigReader.parse(
+                    "random.yaml", "{threads: {preemption: random}, steps: [{write: 3}]}"))
+            .withMasks(List.of(Mask.createSkippedPreemptions(1, 1)));
+    RunOutcome outcome = Simulation.runScenario(BUILD.target(), scenario, RunListener.NONE);
+    assertThat(outcome.statistics().getThreadSwitches())
+        .extracting(ThreadSwitch::node)
+        .containsOnly(0, 2);
   }
 
   private static List<String> listCauseSummaries(Scenario scenario) {

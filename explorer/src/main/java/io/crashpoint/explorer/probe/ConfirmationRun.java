@@ -9,6 +9,7 @@ import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.RunOutcome;
@@ -60,11 +61,11 @@ public final class ConfirmationRun implements RunListener {
   }
 
   /**
-   * Runs {@code schedule}, which {@link UnconfirmedViolation#createSchedule} returned. A fault that
-   * an earlier step armed can interrupt the recovery that the probe ran undisturbed, so a run
-   * without a violation is repeated with no armed fault after the first crash. A probe is also
-   * judged by entries that were saved after its crash point, so further runs keep the node down
-   * longer, at last under the steps of the original run.
+   * Runs {@code schedule}, which {@link UnconfirmedViolation#createSchedule} returned. A
+   * preemption, or a fault that an earlier step armed, can disturb the recovery that the probe ran
+   * undisturbed. So a run without a violation is repeated with neither. A probe is also judged by
+   * entries that were saved after its crash point, so further runs keep the node down longer, at
+   * last under the steps of the original run.
    */
   public static Result confirmViolation(
       LoadedTarget target,
@@ -88,8 +89,14 @@ public final class ConfirmationRun implements RunListener {
         identity.keptSteps().stream()
             .filter(step -> !scenario.steps().get(step.index()).isArmedFault())
             .toList();
+    CallAddress crash = violation.crashPoint().address();
+    List<Mask> masks = new ArrayList<>(schedule.masks());
+    for (int recoveryNumber = 1; recoveryNumber <= 2; recoveryNumber++) {
+      masks.add(Mask.createSkippedPreemptions(crash.node(), crash.incarnation() + recoveryNumber));
+    }
     Schedule disarmed =
         schedule
+            .withMasks(masks)
             .withFaults(earlierArmedFaults)
             .withAddedFaults(schedule.faults())
             .withReduction(identity.withKeptSteps(steps));

@@ -29,7 +29,9 @@ public record Mask(Kind kind, long key) implements Comparable<Mask> {
     UNMASK_NODE,
 
     /** No fault is injected at one kind of call on the files with one role. */
-    SKIP_FILE_FAULTS
+    SKIP_FILE_FAULTS,
+    /** No thread of one incarnation is preempted. */
+    SKIP_PREEMPTIONS
   }
 
   public static Mask createSkippedFileFaults(CallAddress address) {
@@ -69,6 +71,10 @@ public record Mask(Kind kind, long key) implements Comparable<Mask> {
 
   public static Mask createSkippedErrors(int node, Phase phase) {
     return createHashed(Kind.SKIP_ERRORS, LongStream.of(node, phase.ordinal()));
+  }
+
+  public static Mask createSkippedPreemptions(int node, int incarnation) {
+    return createHashed(Kind.SKIP_PREEMPTIONS, LongStream.of(node, incarnation));
   }
 
   public static Mask createSkippedRestarts(int node, int incarnation) {
