@@ -42,7 +42,9 @@ record SnapshotContent(StateDigest digest, Map<String, byte[]> values) {
         .putLong(digest.digest())
         .put((byte) (digest.intact() ? 1 : 0));
     buffer.putInt(values.size());
-    fields.forEach(field -> Fields.putBytes(buffer, field));
+    for (byte[] field : fields) {
+      Fields.putBytes(buffer, field);
+    }
     return buffer.putInt(computeChecksum(buffer.array())).array();
   }
 

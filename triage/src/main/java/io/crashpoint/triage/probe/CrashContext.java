@@ -21,6 +21,8 @@ import java.util.List;
  */
 public final class CrashContext {
 
+  private static final int PHASE_COUNT = Phase.values().length;
+
   private CrashContext() {}
 
   public static long hashPosition(int node, int stepIndex) {
@@ -34,14 +36,13 @@ public final class CrashContext {
   public static long hashCall(CallAddress address) {
     Phase phase = address.phase() == Phase.LEADER ? Phase.FOLLOWER : address.phase();
     return Digests.combine(
-        address.role().hashCode(),
-        ~(address.call().ordinal() * Phase.values().length + phase.ordinal()));
+        address.role().hashCode(), ~(address.call().ordinal() * PHASE_COUNT + phase.ordinal()));
   }
 
   /** Returns a hash of the protocol phase, the call and the call before it. */
   public static long hashSite(CrashPoint point) {
     return Digests.combine(
-        point.callHash() * Phase.values().length + point.address().phase().ordinal(),
+        point.callHash() * PHASE_COUNT + point.address().phase().ordinal(),
         point.previousCallHash());
   }
 
