@@ -16,6 +16,8 @@ shows at a restart, as J3 does.
 A directed scenario for each fails on the release and passes with the one fix. The first attempt at the second passed, because the run
 ended while the snapshot's thread still slept.
 
+Frequent bugs still end most runs: 1,225 of 1,500 on 1.1.6 had a violation. J20, J30, J31 and J33 need no fault that a mask could cancel.
+
 "The leader has the newest log of all votes" was rejected as the rule: a late vote may be newer, and with three voters the second
 newest log is safe. Half of an even number of voters is also enough, since it meets every majority.
 
