@@ -14,11 +14,21 @@ import io.crashpoint.explorer.RunResult;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.target.ForwardingTarget;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.OperationCallback;
+import io.crashpoint.target.TargetNode;
 import io.crashpoint.triage.finding.Finding;
 import io.crashpoint.triage.finding.FindingGroup;
 import io.crashpoint.triage.finding.FindingId;
 import io.crashpoint.triage.shrink.Shrinker;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ShrinkerTest {
@@ -67,6 +77,64 @@ class ShrinkerTest {
         .withEqualsForType(CallAddress::isSameCall, CallAddress.class)
         .isEqualTo(finding.scenario());
     assertThat(shrinkGroup(executor, group).seed()).isEqualTo(finding.seed());
+  }
+
+  @Test
+  void keepsWhatAStallNeedsUnderTheFullTimeouts() {
+    String config =
+        """
+     strategy: random
+     steps: [{elect: A}, {write: 3}, {crash: B}, {wait: 25s}, {write: 3}, {crash: B}, {wait: 1s}]
+     """;
+    RunExecutor executor = createExecutor(createSlowerWithEachStart(), config);
+    FindingGroup group = findGroup(executor);
+
+    Finding finding = shrinkGroup(executor, group);
+
+    assertThat(finding.violation().cause()).isEqualTo("stalled");
+    assertThat(finding.faultCount()).isEqualTo(2);
+    assertThat(finding.scenario().steps()).hasSizeLessThanOrEqualTo(5);
+    assertThat(FindingId.compute(replaySeed(executor, finding.seed())))
+        .isEqualTo(group.example().symptomId());
+  }
+
+  /** A node's second start exceeds only the short timeouts, and its third the full ones too. */
+  private static LoadedTarget createSlowerWithEachStart() {
+    return CORRECT.withTarget(
+        new ForwardingTarget(CORRECT.getTarget()) {
+          @Override
+          public TargetNode startNode(NodeEnvironment environment) throws IOException {
+            Path counter = environment.getDataDirectory().resolve("starts");
+            Files.write(counter, new byte[1], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+            syncPath(counter);
+            syncPath(environment.getDataDirectory());
+            List<TargetNode> started = new ArrayList<>();
+            environment
+                .getProtocolExecutor()
+                .schedule(
+                    () -> {
+                      try {
+                        started.add(super.startNode(environment));
+                      } catch (IOException exception) {
+                        throw new UncheckedIOException(exception); } }, 40_000 * (Files.size(counter) - 1));
+            return new TargetNode() {
+              @Override
+              public void receiveMessage(int sender, Object payload) {
+                started.forEach(node -> node.receiveMessage(sender, payload));
+              }
+
+              @Override
+              public void proposeCommand(byte[] command, OperationCallback callback) {
+                started.forEach(node -> node.proposeCommand(command, callback));
+              }
+
+              @Override
+              public void requestRead(OperationCallback callback) {
+                started.forEach(node -> node.requestRead(callback));
+              }
+            };
+          }
+        });
   }
 
   @Test

@@ -46,7 +46,9 @@ public final class KillTrial implements RunListener {
       LoadedTarget target, ScenarioFactory factory, Shrinker.Result shrunk) {
     Finding finding = shrunk.finding();
     Schedule schedule = factory.getSchedule(SeedToken.parse(finding.seed()));
-    List<Fault> faults = schedule.faults();
+    // A seed holds only the hashes of file roles, and the finding's file should name them.
+List<Fault> allFaults = finding.scenario().faults();
+List<Fault> faults = allFaults.subList(allFaults.size() - schedule.faults().size(), allFaults.size());
     if (!finding.cause().signature().startsWith(Cause.CRASH_WINDOW)
         || faults.isEmpty()
         || faults.get(faults.size() - 1).effect().kind() != FaultKind.POWER_LOSS) {

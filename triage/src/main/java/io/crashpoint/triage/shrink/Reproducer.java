@@ -1,5 +1,7 @@
 package io.crashpoint.triage.shrink;
 
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import io.crashpoint.disk.FileSummary;
 import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.LoadedTarget;
@@ -67,6 +69,8 @@ final class Reproducer {
   /** Whether a crash has shown the finding although its probe did not, so that it needs peers. */
   private boolean hiddenFromProbes;
 
+private boolean prefersOwnPosition;
+
   Reproducer(LoadedTarget target, ScenarioFactory factory, boolean keepsNode, RunFinding example) {
     this.target = target;
     this.factory = factory;
@@ -130,54 +134,44 @@ final class Reproducer {
     if (trial != null || crash == null) {
       return trial;
     }
-    Schedule crashed = placeCrash(schedule, scenario, run, crash.effect());
-    trial = crashed == null ? null : runSchedule(crashed, 2 * maxEventCount);
-    hiddenFromProbes = trial != null && !shownByProbe;
-    return trial;
-  }
+    List<Schedule> crashedSchedules = placeCrash(schedule, scenario, run, crash.effect());
+for (int index = 0; index < crashedSchedules.size() && trial == null; index++) { trial = runSchedule(crashedSchedules.get(index), 2 * maxEventCount); }
+hiddenFromProbes = trial != null && !shownByProbe;
+return trial;
+}
 
-  private @Nullable Schedule placeCrash(
-      Schedule schedule, Scenario scenario, StepRelativeRun run, FaultEffect crash) {
-    CapturedCrashPoint point = choosePoint(scenario, run, crash);
-    run.releasePoints();
-    return point == null
-        ? null
-        : schedule
-            .withFaults(run.getFaultPolicy().getFaults().subList(0, point.chosenFaultCount()))
-            .withFault(new Fault(point.address(), crash), null);
-  }
+/** From now on, a crash moves only if it no longer shows the symptom at its own position. */
+void preferOwnPosition() { prefersOwnPosition = true; }
 
-  private @Nullable CapturedCrashPoint choosePoint(
-      Scenario scenario, StepRelativeRun run, FaultEffect crash) {
-    Prober prober = new Prober(scenario, /* reuseRecoveries= */ true, /* capturePoints= */ false);
-    List<CapturedCrashPoint> points = run.getPoints();
-    if (points.isEmpty()) {
-      return null;
-    }
-    long probeWork =
-        PROBE_WORK * getWorkFactor()
-            + points.get(points.size() - 1).disk().listFiles().stream()
-                    .mapToLong(FileSummary::size)
-                    .sum()
-                / BYTES_PER_WORK;
-    long stride = points.size() * probeWork / MAX_PROBE_WORK + 1;
-    for (int index = 0; index < points.size(); index++) {
-      if ((points.size() - 1 - index) % stride == 0 || index == run.getDuePointIndex()) {
-        work += probeWork;
-        if ((!keepsNode || points.get(index).address().node() == example.violation().node())
-            && prober
-                .probeCrash(points.get(index), crash)
-                .findingId()
-                .equals(example.symptomId())) {
-          shownByProbe = true;
-          return points.get(index);
-        }
-      }
-    }
-    return shownByProbe || run.getDuePointIndex() < 0 ? null : points.get(run.getDuePointIndex());
-  }
+private List<Schedule> placeCrash(Schedule schedule, Scenario scenario, StepRelativeRun run, FaultEffect crash) {
+ List<Schedule> schedules = choosePoints(scenario, run, crash).stream().map(point -> schedule.withFaults(run.getFaultPolicy().getFaults().subList(0, point.chosenFaultCount())).withFault(new Fault(point.address(), crash), null)).toList();
+ run.releasePoints();
+ return schedules;
+}
 
-  /** Returns null unless {@code trial} has the finding's cause under the full timeouts. */
+/** Returns the earliest point whose probe shows the symptom, and the crash's own one if it does. */
+private List<CapturedCrashPoint> choosePoints(Scenario scenario, StepRelativeRun run, FaultEffect crash) {
+ List<CapturedCrashPoint> points = run.getPoints();
+ if (points.isEmpty()) { return List.of(); }
+ Prober prober = new Prober(scenario, /* reuseRecoveries= */ true, /* capturePoints= */ false);
+ long diskBytes = points.get(points.size() - 1).disk().listFiles().stream().mapToLong(FileSummary::size).sum();
+ long probeWork = PROBE_WORK * getWorkFactor() + diskBytes / BYTES_PER_WORK;
+ IntPredicate showsSymptom = index -> {
+   CapturedCrashPoint point = points.get(index);
+   work += probeWork;
+   return (!keepsNode || point.address().node() == example.violation().node()) && prober.probeCrash(point, crash).findingId().equals(example.symptomId());
+ };
+ int dueIndex = run.getDuePointIndex();
+ boolean shownAtDuePoint = dueIndex >= 0 && showsSymptom.test(dueIndex);
+ long stride = points.size() * probeWork / MAX_PROBE_WORK + 1;
+ List<CapturedCrashPoint> chosen = new ArrayList<>();
+ IntStream.range(0, shownAtDuePoint ? dueIndex : points.size()).filter(index -> index != dueIndex && (points.size() - 1 - index) % stride == 0).filter(showsSymptom).findFirst().ifPresent(index -> chosen.add(points.get(index)));
+ shownByProbe |= shownAtDuePoint || !chosen.isEmpty();
+ if (shownAtDuePoint || (dueIndex >= 0 && (!shownByProbe || prefersOwnPosition))) { chosen.add(prefersOwnPosition ? 0 : chosen.size(), points.get(dueIndex)); }
+ return chosen;
+}
+
+/** Returns null unless {@code trial} has the finding's cause under the full timeouts. */
   @Nullable Verification verifyTrial(Trial trial) {
     RunOutcome outcome =
         shortTimeouts

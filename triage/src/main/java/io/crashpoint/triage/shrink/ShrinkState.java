@@ -66,7 +66,9 @@ final class ShrinkState {
       }
     }
     boolean valid = invalidIndex == history.size();
-    verifiesEveryTrial |= !valid;
+    if (!valid) { verifiesEveryTrial = true;
+// An earlier crash with the same symptom may be what has the other cause.
+reproducer.preferOwnPosition(); }
     verifiedWork = reproducer.getWork();
     Trial best = history.get(validIndex);
     history.clear();
