@@ -116,7 +116,10 @@ class ShrinkerTest {
                       try {
                         started.add(super.startNode(environment));
                       } catch (IOException exception) {
-                        throw new UncheckedIOException(exception); } }, 40_000 * (Files.size(counter) - 1));
+                        throw new UncheckedIOException(exception);
+                      }
+                    },
+                    40_000 * (Files.size(counter) - 1));
             return new TargetNode() {
               @Override
               public void receiveMessage(int sender, Object payload) {

@@ -23,6 +23,8 @@ final class RunSpectrum implements RunListener {
   /** The age class of an outcome that was not executed. */
   static final int NEVER = 20;
 
+  private static final int EXECUTIONS_PER_EVENT = 1_000;
+
   /**
    * The age class of each outcome at one event: the bit length of the event count since its last
    * execution. Outcomes beyond an array's end were not executed.
@@ -65,6 +67,7 @@ final class RunSpectrum implements RunListener {
   private final Clock[] nodeClocks = new Clock[Long.SIZE];
   private final Sandbox sandbox = Sandbox.getCurrent();
   private @Nullable CallAddress lastCall;
+  private long executionCount;
 
   RunSpectrum(OutcomeIndex outcomes, Sampler sampler) {
     this.outcomes = outcomes;
@@ -86,7 +89,15 @@ final class RunSpectrum implements RunListener {
     return clusterClock.computeAges();
   }
 
+  /**
+   * Returns the cost of the executed probes, in events. A loop over a large value records no event.
+   */
+  long getProbeCost() {
+    return executionCount / EXECUTIONS_PER_EVENT;
+  }
+
   private void addExecution(int siteIndex, int outcome) {
+    executionCount++;
     NodeEnvironment environment = sandbox.getEnvironment();
     int outcomeIndex = outcomes.findIndex(siteIndex, outcome);
     if (environment != null && outcomeIndex >= 0) {

@@ -97,6 +97,7 @@ final class Spectra {
   private final AgeDistribution neighbourRunEnds = new AgeDistribution();
   private final OutcomeIndex outcomes = new OutcomeIndex();
   private int failingRunCount;
+  private long failingProbeCost;
 
   Spectra(LoadedTarget target, String findingId, Set<String> symptomIds) {
     this.target = target;
@@ -109,7 +110,9 @@ final class Spectra {
   void addRuns(Source source, Stream<Scenario> scenarios) {
     int maxFailingRunCount = failingRunCount + source.maxFailingRunCount;
     boolean needsPassingRuns = source == Source.REDUCED || source == Source.ORDINARY;
-    long remainingEventCount = source.eventBudget / eventCost;
+    // An edit of the shrunk scenario costs about as much as that did.
+    long remainingEventCount =
+        source.eventBudget / eventCost - (source == Source.ORDINARY ? 0 : failingProbeCost);
     Iterator<Scenario> iterator = scenarios.iterator();
     while (remainingEventCount > 0
         && (needsPassingRuns || failingRunCount < maxFailingRunCount)
@@ -131,7 +134,8 @@ final class Spectra {
     long eventCount = outcome.statistics().getEventCount();
     long cost =
         Math.max(eventCount, outcome.statistics().getWork() / MAX_WORK_PER_EVENT)
-            + outcome.statistics().getLoopCost();
+            + outcome.statistics().getLoopCost()
+            + (source == Source.ORDINARY ? 0 : failingProbeCost);
     if (!acceptsFailure || !symptomIds.contains(FindingId.compute(outcome))) {
       return cost;
     }
@@ -221,6 +225,7 @@ final class Spectra {
     } catch (EventLimitException exception) {
       outcomes.closeIndex();
     }
+    failingProbeCost = spectrum.getProbeCost();
   }
 
   OutcomeIndex getOutcomes() {

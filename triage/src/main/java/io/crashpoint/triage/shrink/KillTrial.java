@@ -47,8 +47,9 @@ public final class KillTrial implements RunListener {
     Finding finding = shrunk.finding();
     Schedule schedule = factory.getSchedule(SeedToken.parse(finding.seed()));
     // A seed holds only the hashes of file roles, and the finding's file should name them.
-List<Fault> allFaults = finding.scenario().faults();
-List<Fault> faults = allFaults.subList(allFaults.size() - schedule.faults().size(), allFaults.size());
+    List<Fault> allFaults = finding.scenario().faults();
+    List<Fault> faults =
+        allFaults.subList(allFaults.size() - schedule.faults().size(), allFaults.size());
     if (!finding.cause().signature().startsWith(Cause.CRASH_WINDOW)
         || faults.isEmpty()
         || faults.get(faults.size() - 1).effect().kind() != FaultKind.POWER_LOSS) {

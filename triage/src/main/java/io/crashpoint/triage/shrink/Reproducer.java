@@ -1,7 +1,5 @@
 package io.crashpoint.triage.shrink;
 
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import io.crashpoint.disk.FileSummary;
 import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.LoadedTarget;
@@ -27,6 +25,8 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +49,7 @@ final class Reproducer {
   private static final long EXTRA_EVENT_COUNT = 1_000;
 
   /** Bounds the probes of one trial. */
-  private static final long MAX_PROBE_WORK = 24_000;
+  private static final long MAX_PROBE_WORK = 40_000;
 
   /**
    * The {@code outcome} of a trial under the full timeouts, and the finding's {@code cause} in it.
@@ -69,7 +69,7 @@ final class Reproducer {
   /** Whether a crash has shown the finding although its probe did not, so that it needs peers. */
   private boolean hiddenFromProbes;
 
-private boolean prefersOwnPosition;
+  private boolean prefersOwnPosition;
 
   Reproducer(LoadedTarget target, ScenarioFactory factory, boolean keepsNode, RunFinding example) {
     this.target = target;
@@ -135,43 +135,72 @@ private boolean prefersOwnPosition;
       return trial;
     }
     List<Schedule> crashedSchedules = placeCrash(schedule, scenario, run, crash.effect());
-for (int index = 0; index < crashedSchedules.size() && trial == null; index++) { trial = runSchedule(crashedSchedules.get(index), 2 * maxEventCount); }
-hiddenFromProbes = trial != null && !shownByProbe;
-return trial;
-}
+    for (int index = 0; index < crashedSchedules.size() && trial == null; index++) {
+      trial = runSchedule(crashedSchedules.get(index), 2 * maxEventCount);
+    }
+    hiddenFromProbes = trial != null && !shownByProbe;
+    return trial;
+  }
 
-/** From now on, a crash moves only if it no longer shows the symptom at its own position. */
-void preferOwnPosition() { prefersOwnPosition = true; }
+  /** From now on, a crash moves only if it no longer shows the symptom at its own position. */
+  void preferOwnPosition() {
+    prefersOwnPosition = true;
+  }
 
-private List<Schedule> placeCrash(Schedule schedule, Scenario scenario, StepRelativeRun run, FaultEffect crash) {
- List<Schedule> schedules = choosePoints(scenario, run, crash).stream().map(point -> schedule.withFaults(run.getFaultPolicy().getFaults().subList(0, point.chosenFaultCount())).withFault(new Fault(point.address(), crash), null)).toList();
- run.releasePoints();
- return schedules;
-}
+  private List<Schedule> placeCrash(
+      Schedule schedule, Scenario scenario, StepRelativeRun run, FaultEffect crash) {
+    List<Schedule> schedules =
+        choosePoints(scenario, run, crash).stream()
+            .map(
+                point ->
+                    schedule
+                        .withFaults(
+                            run.getFaultPolicy().getFaults().subList(0, point.chosenFaultCount()))
+                        .withFault(new Fault(point.address(), crash), null))
+            .toList();
+    run.releasePoints();
+    return schedules;
+  }
 
-/** Returns the earliest point whose probe shows the symptom, and the crash's own one if it does. */
-private List<CapturedCrashPoint> choosePoints(Scenario scenario, StepRelativeRun run, FaultEffect crash) {
- List<CapturedCrashPoint> points = run.getPoints();
- if (points.isEmpty()) { return List.of(); }
- Prober prober = new Prober(scenario, /* reuseRecoveries= */ true, /* capturePoints= */ false);
- long diskBytes = points.get(points.size() - 1).disk().listFiles().stream().mapToLong(FileSummary::size).sum();
- long probeWork = PROBE_WORK * getWorkFactor() + diskBytes / BYTES_PER_WORK;
- IntPredicate showsSymptom = index -> {
-   CapturedCrashPoint point = points.get(index);
-   work += probeWork;
-   return (!keepsNode || point.address().node() == example.violation().node()) && prober.probeCrash(point, crash).findingId().equals(example.symptomId());
- };
- int dueIndex = run.getDuePointIndex();
- boolean shownAtDuePoint = dueIndex >= 0 && showsSymptom.test(dueIndex);
- long stride = points.size() * probeWork / MAX_PROBE_WORK + 1;
- List<CapturedCrashPoint> chosen = new ArrayList<>();
- IntStream.range(0, shownAtDuePoint ? dueIndex : points.size()).filter(index -> index != dueIndex && (points.size() - 1 - index) % stride == 0).filter(showsSymptom).findFirst().ifPresent(index -> chosen.add(points.get(index)));
- shownByProbe |= shownAtDuePoint || !chosen.isEmpty();
- if (shownAtDuePoint || (dueIndex >= 0 && (!shownByProbe || prefersOwnPosition))) { chosen.add(prefersOwnPosition ? 0 : chosen.size(), points.get(dueIndex)); }
- return chosen;
-}
+  /**
+   * Returns the earliest point whose probe shows the symptom, and the crash's own one if it does.
+   */
+  private List<CapturedCrashPoint> choosePoints(
+      Scenario scenario, StepRelativeRun run, FaultEffect crash) {
+    List<CapturedCrashPoint> points = run.getPoints();
+    if (points.isEmpty()) {
+      return List.of();
+    }
+    Prober prober = new Prober(scenario, /* reuseRecoveries= */ true, /* capturePoints= */ false);
+    long diskBytes =
+        points.get(points.size() - 1).disk().listFiles().stream()
+            .mapToLong(FileSummary::size)
+            .sum();
+    long probeWork = PROBE_WORK * getWorkFactor() + diskBytes / BYTES_PER_WORK;
+    IntPredicate showsSymptom =
+        index -> {
+          CapturedCrashPoint point = points.get(index);
+          work += probeWork;
+          return (!keepsNode || point.address().node() == example.violation().node())
+              && prober.probeCrash(point, crash).findingId().equals(example.symptomId());
+        };
+    int dueIndex = run.getDuePointIndex();
+    boolean shownAtDuePoint = dueIndex >= 0 && showsSymptom.test(dueIndex);
+    long stride = points.size() * probeWork / MAX_PROBE_WORK + 1;
+    List<CapturedCrashPoint> chosen = new ArrayList<>();
+    IntStream.range(0, shownAtDuePoint ? dueIndex : points.size())
+        .filter(index -> index != dueIndex && (points.size() - 1 - index) % stride == 0)
+        .filter(showsSymptom)
+        .findFirst()
+        .ifPresent(index -> chosen.add(points.get(index)));
+    shownByProbe |= shownAtDuePoint || !chosen.isEmpty();
+    if (shownAtDuePoint || (dueIndex >= 0 && (!shownByProbe || prefersOwnPosition))) {
+      chosen.add(prefersOwnPosition ? 0 : chosen.size(), points.get(dueIndex));
+    }
+    return chosen;
+  }
 
-/** Returns null unless {@code trial} has the finding's cause under the full timeouts. */
+  /** Returns null unless {@code trial} has the finding's cause under the full timeouts. */
   @Nullable Verification verifyTrial(Trial trial) {
     RunOutcome outcome =
         shortTimeouts
@@ -264,8 +293,11 @@ private List<CapturedCrashPoint> choosePoints(Scenario scenario, StepRelativeRun
         + WORK_PER_EVENT * outcome.statistics().getLoopCost();
   }
 
-  /** A library with its own threads takes about twice as long for the same work. */
+  /**
+   * A library with its own threads takes about five times the CPU for the same work, with
+   * compilation.
+   */
   private long getWorkFactor() {
-    return target.getThreadMode() == ThreadMode.SIMULATED ? 2 : 1;
+    return target.getThreadMode() == ThreadMode.SIMULATED ? 5 : 1;
   }
 }

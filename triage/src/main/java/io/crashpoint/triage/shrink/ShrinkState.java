@@ -66,9 +66,11 @@ final class ShrinkState {
       }
     }
     boolean valid = invalidIndex == history.size();
-    if (!valid) { verifiesEveryTrial = true;
-// An earlier crash with the same symptom may be what has the other cause.
-reproducer.preferOwnPosition(); }
+    if (!valid) {
+      verifiesEveryTrial = true;
+      // An earlier crash with the same symptom may be what has the other cause.
+      reproducer.preferOwnPosition();
+    }
     verifiedWork = reproducer.getWork();
     Trial best = history.get(validIndex);
     history.clear();

@@ -38,7 +38,10 @@ public final class Shrinker {
   private static final long MAX_FAULT_SIMPLIFICATION_WORK = 3_000_000;
 
   /** No trial is made that is expected to gain less than this fraction of a step. */
-  private static final double MIN_EXPECTED_GAIN = 0.06;
+  private static final double MIN_EXPECTED_GAIN = 0.02;
+
+  /** A trial with this much work must be expected to gain one step more. */
+  private static final double WORK_PER_GAIN = 2_000_000;
 
   /**
    * A shrunk finding, and the {@code statistics} of its run.
@@ -126,7 +129,7 @@ public final class Shrinker {
         successWork = reproducer.getWork();
       }
       EditPlanner.Plan plan = planner.planTrial(generator.apply(state.getBest()));
-      if (plan.expectedGain() < MIN_EXPECTED_GAIN) {
+      if (plan.expectedGain() < MIN_EXPECTED_GAIN + state.getBest().work() / WORK_PER_GAIN) {
         return;
       }
       Candidate candidate = new Candidate(state.getBest());
