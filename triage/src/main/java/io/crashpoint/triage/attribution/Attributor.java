@@ -161,7 +161,9 @@ public final class Attributor {
       }
       NodeAction ioError = history.getIoError();
       if (ioError != null) {
-        return List.of(createBuilder().createRecoveryError(errorTrials.findRecoveryError(ioError)));
+        NodeAction causalError = errorTrials.findRecoveryError(ioError);
+        masks.add(Mask.createSkippedFileFaults(causalError.getAddress()));
+        return List.of(createBuilder().createRecoveryError(causalError));
       }
     }
     return List.of(createBuilder().createProtocolCause());

@@ -262,8 +262,7 @@ final class Reproducer {
     boolean movable =
         crash != null
             && (crash.fault() == null
-                ? 1 > 0
-                : !faults.isEmpty() && faults.get(faults.size() - 1).equals(crash.fault()));
+                || (!faults.isEmpty() && faults.get(faults.size() - 1).equals(crash.fault())));
     return new Trial(
         schedule.withAddedFaults(chosenFaults),
         scenario.withSeedAndFaults(
@@ -293,11 +292,8 @@ final class Reproducer {
         + WORK_PER_EVENT * outcome.statistics().getLoopCost();
   }
 
-  /**
-   * A library with its own threads takes about five times the CPU for the same work, with
-   * compilation.
-   */
+  /** A library with its own threads takes about three times as long for the same work. */
   private long getWorkFactor() {
-    return target.getThreadMode() == ThreadMode.SIMULATED ? 5 : 1;
+    return target.getThreadMode() == ThreadMode.SIMULATED ? 3 : 1;
   }
 }
