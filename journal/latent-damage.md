@@ -32,6 +32,10 @@ Four legal variants do the same work late. Built together, they passed 10,000 de
 Of the 14 earlier legal variants, 13 passed 2,000 runs each. `single-voter-change-without-joint` really lost an entry, now that runs pass through small groups: it went from A,B to A without
 B's acknowledgement, and B later formed a quorum with an old copy of A. The variant now stays joint for a change to one voter.
 
+That was not enough. Races that add a voter lost an entry again, once in 6,141 runs: A,D became A,C,D without A, D rolled back, and A and D elected A.
+A quorum with unconfirmed voters shares two voters with each majority of its own set, but only one with a majority of an adjacent set. So the checker
+was right. The variant now needs one voter more in such a quorum, and stays joint below three voters.
+
 ## Housekeeping whose counter restarts
 
 A fault cycle requested a snapshot after each repetition, which hid an automatic snapshot that never comes. Without the request, nothing
