@@ -61,8 +61,16 @@ final class CauseBuilder {
     String call = origin == null ? kind + " of " + role : origin.formatKey();
     boolean isFileSync = callKind == CallKind.WRITE || callKind == CallKind.TRUNCATE;
     String sync = isFileSync ? "a sync of the file" : "a directory sync";
+    // A recovery that cannot read reordered writes is another bug than a promise before its sync.
+    boolean reordered =
+        callKind == CallKind.WRITE
+            && reliance != null
+            && reliance.isCall(CallKind.WRITE)
+            && reliance.getRole().equals(role);
+    String use =
+        afterRestart ? ", used after a restart" : reordered ? ", before a later write" : "";
     return createCause(
-        Cause.MISSING_SYNC_PREFIX + call + (afterRestart ? ", used after a restart" : ""),
+        Cause.MISSING_SYNC_PREFIX + call + use,
         (afterRestart
                 ? "Recovery does not sync an earlier "
                 : isFileSync ? "Missing fsync after the " : "Missing directory fsync after the ")
