@@ -25,6 +25,7 @@ silence doubles, since a fixed one would reset a slow link for ever.
 | 2.4.1 closes its proxies with a parallel stream, which was an escape | With threads, it runs on its caller |
 | Netty's allocator reads a property that each node sets, in an initializer that all runs share | The adapter hides that class too |
 | A snapshot of 2.3 GB exhausted 1,200 MiB: the timeout task of each chunk references it | Above 64 MiB, a follower downloads the snapshot. That run then passed in the same heap |
+| 2.4.1 sends a whole snapshot at one instant, and repeats it after each error. One such stall took 5 CPU minutes, even with a window of 32 frames | A send beyond the window takes 1 ms. That replay then took 66 s |
 | A false stall: a client call blocked the thread that delivers messages | Client calls have their own thread. The blocking transport had this defect too |
 
 About 25 findings of gRPC, download and priority runs were traced in their logs. One was that false stall, and five were new defects (R36 to R40).
@@ -57,7 +58,10 @@ A probe has no preemptions, so its repeated confirmation now masks them in the r
 |---|---|---|
 | RATIS-2172 | A slow first execution happened once for each node, so any restart cured the stall | It happens in each incarnation. One search then showed the bug in run 101 |
 | RATIS-2136 | A window after a deletion had no symptom in its signature | It names the exception, if the recovery throws. One campaign showed it in run 7 |
-| RATIS-2906 | It has two signatures. The control fails on the one that it shares with other bugs, and passes on `unsynced-write` | None |
+| RATIS-2906 | It shared one signature with R8, a torn tail, and one with R19. Which bug the shrunk run showed was chance | A missing sync before a later write to the same file has its own signature |
+
+Still slow, though bounded: before 3.2, Ratis writes its configuration byte by byte for every chunk. A run of 3.1.0 with over 1.9 million events, and its
+attribution, outlasted a campaign's time limit.
 
 Tried and removed (commit c2027678): starting a window where its recovery starts to throw. It told RATIS-2136 from R3, whose window directly
 precedes it in an install. But a damaged record is first a torn tail and then an exception, so one bug was blamed on a later, innocent write.

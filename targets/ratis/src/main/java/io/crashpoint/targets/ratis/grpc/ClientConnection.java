@@ -1,11 +1,12 @@
 package io.crashpoint.targets.ratis.grpc;
 
 import io.crashpoint.trace.Message;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import org.apache.ratis.thirdparty.io.grpc.InternalMetadata;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
 import org.apache.ratis.thirdparty.io.grpc.Status;
@@ -14,11 +15,16 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
 final class ClientConnection extends Connection {
   private static final int CONNECT_TIMEOUT_TICKS = 2;
 
+  /** Flow control: each reply to a ping permits this many further frames. */
+  private static final int WINDOW_FRAME_COUNT = 32;
+
+  private record PendingFrame(Frame frame, Message meaning) {}
+
   final Map<Integer, SimulatedClientCall<?, ?>> callsById = new HashMap<>();
   private final SimulatedChannel channel;
 
-  /** The sends that wait for the server to accept the connection. */
-  private final List<Runnable> pendingSends = new ArrayList<>();
+  private final Queue<PendingFrame> pendingFrames = new ArrayDeque<>();
+  private int permittedFrameCount;
 
   private int silentTickCount;
 
@@ -33,11 +39,26 @@ final class ClientConnection extends Connection {
     return getReceivedCount() > 0;
   }
 
-  void sendWhenAccepted(Frame frame, Message meaning) {
-    if (isAccepted()) {
-      sendFrame(frame, meaning);
-    } else if (!isClosed()) {
-      pendingSends.add(() -> sendFrame(frame, meaning));
+  boolean isWindowFull() {
+    return isAccepted() && permittedFrameCount == 0;
+  }
+
+  void enqueueFrame(Frame frame, Message meaning) {
+    pendingFrames.add(new PendingFrame(frame, meaning));
+    sendPendingFrames();
+  }
+
+  private void sendPendingFrames() {
+    while (permittedFrameCount > 0 && !pendingFrames.isEmpty()) {
+      PendingFrame next = pendingFrames.remove();
+      if (next.frame() instanceof Frame.Request request
+          && !callsById.containsKey(request.callId())) {
+        continue;
+      }
+      sendFrame(next.frame(), next.meaning());
+      if (--permittedFrameCount == 0) {
+        sendFrame(Frame.Control.PING, NO_MEANING);
+      }
     }
   }
 
@@ -60,9 +81,10 @@ final class ClientConnection extends Connection {
   @Override
   void handleFrame(Frame frame) {
     silentTickCount = 0;
-    pendingSends.forEach(Runnable::run);
-    pendingSends.clear();
-    if (frame instanceof Frame.Reply reply) {
+    if (frame == Frame.Control.PING_REPLY) {
+      permittedFrameCount = WINDOW_FRAME_COUNT;
+      sendPendingFrames();
+    } else if (frame instanceof Frame.Reply reply) {
       findCall(reply.callId()).ifPresent(call -> call.receiveMessage(reply.message()));
     } else if (frame instanceof Frame.ReplyEnd end) {
       Status status = end.code().toStatus().withDescription(end.description());
@@ -77,7 +99,7 @@ final class ClientConnection extends Connection {
 
   @Override
   void failCalls() {
-    pendingSends.clear();
+    pendingFrames.clear();
     List.copyOf(callsById.values())
         .forEach(call -> call.closeCall(Status.UNAVAILABLE, new Metadata()));
   }

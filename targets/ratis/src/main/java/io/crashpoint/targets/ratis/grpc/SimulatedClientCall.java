@@ -3,6 +3,7 @@ package io.crashpoint.targets.ratis.grpc;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.ClientCall;
@@ -59,8 +60,12 @@ final class SimulatedClientCall<Q, R> extends ClientCall<Q, R> {
   @Override
   public void sendMessage(Q message) {
     requireOpenRequests();
+    if (!isOpen() || connection.isWindowFull()) {
+      // Otherwise a sender that ignores flow control repeats whole transfers in no virtual time.
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+    }
     if (isOpen()) {
-      connection.sendWhenAccepted(
+      connection.enqueueFrame(
           new Frame.Request(callId, methodName, message),
           connection.endpoint.observer.decodeRequest(message));
     }
@@ -116,7 +121,7 @@ final class SimulatedClientCall<Q, R> extends ClientCall<Q, R> {
 
   private void sendRequestEnd(boolean cancelled) {
     if (isOpen()) {
-      connection.sendWhenAccepted(new Frame.RequestEnd(callId, cancelled), Connection.NO_MEANING);
+      connection.enqueueFrame(new Frame.RequestEnd(callId, cancelled), Connection.NO_MEANING);
     }
   }
 
