@@ -21,6 +21,13 @@ Frequent bugs still end most runs: 1,225 of 1,500 on 1.1.6 had a violation. J20,
 "The leader has the newest log of all votes" was rejected as the rule: a late vote may be newer, and with three voters the second
 newest log is safe. Half of an even number of voters is also enough, since it meets every majority.
 
+## A miss on SOFAJRaft 1.4.1
+
+Upstream's #1283 showed in 3 of 5,000 runs before, and now in none of three campaigns with 8,066 runs together. It needs a new voter that is already
+up to date, a preemption, and no further write. Adding two fresh voters showed it in 0 of 389 preempted runs. Adding and removing one
+voter three times, with no write between, showed it in 18 of 1,761. The generator rarely undoes a change in an idle group.
+The snapshot timer appears to hide it too, so its share fell from a third of the runs to a sixth; that was not measured alone.
+
 ## The patched jgroups-raft
 
 Five violations on an earlier patched build were never explained, and their seeds are lost. Partial fixes leave each violation open
@@ -31,8 +38,9 @@ the log, and elections that repeat. It ran the default configuration, with I/O e
 |---|---|---|---|
 | A campaign, with 19,614 probes | 1,000 | 0 | 2 |
 | Fresh schedules | 753 | 0 | 3 |
+| A second campaign, with 27,647 probes | 1,464 | 0 | 3 |
 
-All five stalls had one mechanism, and one of each sample was traced: the coordinator's `MERGE3` tasks were not running (J32).
+One stall of each signature in each sample was traced, four in all. In each, the coordinator's `MERGE3` tasks were not running (J32).
 That fits the earlier stall in which views never merged. The earlier lost write cannot be traced, and did not recur.
 Trace logging in JGroups changed the schedule, so the build printed its state only after the stall had begun.
 
