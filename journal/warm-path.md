@@ -42,4 +42,4 @@ Each JVM option was measured once. Lower thresholds pay from about 600 runs on, 
 Not built: letting a pooled thread continue the event loop, which would remove most hand-offs (about 4% of a default campaign, and none on JDK 25). A suspended task
 would then hold the stack on which a step waits.
 
-The goal is missed. No representation in the simulator is costly enough to reach it; only fewer events and storage calls for each schedule would.
+We concluded that only fewer events and storage calls could reach the goal. That was wrong: see [many small removals](small-removals.md).
