@@ -66,3 +66,11 @@ and 0.92 with the first three.
 - With `guided_percent: 0`, as in the frozen workloads, no run uses the proposed I/O errors. Skipping them would save about 2% of the
   benchmark and nothing in a default campaign.
 - On JDK 17, thread hand-offs take about 7% of a default campaign. The frozen workloads have none.
+
+## Result
+
+[The final comparison](../benchmarks/RESULTS.md#speed) misses 0.67 and leaves the ratio of 2 undecided. An earlier one, before the last three
+options, ran three campaigns of 5,000 small runs at once, alternately three times. It gave 0.78, 0.64 and 0.66, and 0.69 in total. On one
+shared core of a loaded machine, the build with all options but the last gave 0.72.
+
+The simulation thread took 0.59 of the release's time in that trial. The rest of the process, mostly the compilers, grew from 8.4 to 9.6 s.
