@@ -34,7 +34,7 @@ B's acknowledgement, and B later formed a quorum with an old copy of A. The vari
 
 That was not enough. Races that add a voter lost an entry again, once in 6,141 runs: A,D became A,C,D without A, D rolled back, and A and D elected A.
 A quorum with unconfirmed voters shares two voters with each majority of its own set, but only one with a majority of an adjacent set. So the checker
-was right. The variant now needs one voter more in such a quorum, and stays joint below three voters.
+was right. The variant now needs one voter more in such a quorum, and stays joint below three voters. It passed 25,000 runs, half of them with a rollback template.
 
 ## Housekeeping whose counter restarts
 
