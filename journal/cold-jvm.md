@@ -39,7 +39,7 @@ mutants were used for tuning. The baseline of a row includes some of the rows ab
 Not measured alone: the expansion of `equals` in a library's records, and that the first JVM of `--fail-fast` writes its resume log only
 when it exits. The log's codec took 0.4 s in the profile of a search of 15 s.
 
-The module `desugar` was the doubtful one, because it adds a build step. We found no library on Maven Central that desugars
+The module `desugar` was the doubtful one, because it adds a build step. We know of no library on Maven Central that desugars
 Java 17 classes. Writing `equals` by hand would take more lines and leave the lambdas. Only the installed jars are desugared, not the
 Maven artifacts, and both must give the same traces. So a lambda of the checker has the identity hash code 0 in either form.
 
@@ -70,3 +70,8 @@ classes of Java 8 cannot have the nestmates that it needs. The launcher's subpro
 ## What remains
 
 C1 takes about 40% of an easy finding. JDK 17 cannot keep compiled code between processes, so only a resident checker would remove that.
+The goal was 3 s for the easiest mutants. With the new shrinker they took 2.5 to 3 s on the machine of these experiments, but 4.1 s
+in the [benchmark](../benchmarks/RESULTS.md#time-to-a-confirmed-finding), which runs 24 trials at once on another machine.
+
+A restart during triage discards the first JVM's shrinking. One trial of `record-size-limited-at-recovery` took 75 s, of which the
+search and the final triage explain 45.
