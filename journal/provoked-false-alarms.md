@@ -31,3 +31,11 @@ the unlink of `DELETE_ON_CLOSE`, and a read of the free space.
 | Excuse a late exception that names the failed file | "The disk is nearly full" names none |
 | Excuse every late `IOException` | Hides a bug that reports corruption long after any handled error |
 | **The disk records that an error was discarded, and that incarnation never outlives it** | Chosen. The cost is that an unrelated exception in that incarnation is excused, and counted |
+
+## A legal variant that was not
+
+`single-voter-change-without-joint` violated `saved-entry-lost` in 2 of 10,230 runs; the other 33 variants passed. The alarm was right.
+The voters went from A,B to A,B,C in one entry, which A and C saved. A's disk rolled back, and A and B elected B under the old pair.
+
+Every change of one voter to or from an even count has such a pair of quorums, so no condition in the patch repairs it. Joint consensus
+needs a quorum of the old voters too, which is why the library uses it. The variant is correct as plain Raft, and is now checked without lost disks.
