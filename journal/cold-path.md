@@ -78,6 +78,6 @@ suggested 0.48; it left out the mutants with the slowest search and triage.
 - The easiest mutants take 5.2 to 6 s: about 0.7 to start, 1.4 to search, 1.4 for triage, 1 to confirm, and the rest to compile and report.
 - In about a fifth of the trials, triage takes over 5 s, and it runs without C2. Three mutants need 15 to 40 s of search and gain nothing.
 - Scenarios have 6.1 steps against the release's 4.6. On equal examples the new shrinker was no worse than the old (4.8 against 5.1),
-  so we suspect the new search's runs, which combine more features. That is not verified.
+  so we suspect the new search's runs, which combine more features. That was wrong: see [shrinking.md](shrinking.md).
 
 [cold-jvm.md](cold-jvm.md) continues with the fixed cost.
