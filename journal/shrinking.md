@@ -91,6 +91,9 @@ the HTML. That is about 90 KB a finding, which a fleet keeps as an artifact, sin
 
 ## What remains
 
+On the catalogue with the untuned seeds 911 to 913, `check --fail-fast --time-limit 20s` gave 99 findings in 105 trials. They had 4.9, 4.7 and
+6.2 steps, and 59 were located. One finding of 49 steps raises the mean from 4.8 to 5.3.
+
 - A rare run with many faults keeps dozens of steps. Another example would help more than further trials.
 - Counts are never moved from one step to another.
 - A cold Ratis spends nearly as long in the instrumented copy as in the shrinker, and about as long again in compilers and the confirming JVM.

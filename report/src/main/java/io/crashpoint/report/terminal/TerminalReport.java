@@ -110,6 +110,28 @@ public final class TerminalReport {
             + Formats.formatDecimal(report.usage().cpuSeconds())
             + " CPU seconds");
     lines.add("report        " + reportFile);
+    lines.addAll(formatGroupLines(report));
+    report
+        .listMuteMatches()
+        .forEach(
+            match ->
+                lines.add(
+                    formatLine("mute", "'" + match.mute().value() + "' " + match.describeMatch())));
+    if (report.hasMutedFinding()) {
+      lines.add(formatLine("note", CampaignReport.MUTE_WARNING));
+    }
+    for (Check check : report.checks()) {
+      // A finding matters more than the runs that --fail-fast left out.
+      if (check.verdict() != Verdict.INCONCLUSIVE || report.getVerdict() != Verdict.VIOLATION) {
+        lines.add(formatLine(check.getLabel(), check.name() + ": " + check.detail()));
+      }
+    }
+    lines.add(ValueType.formatName(report.getVerdict()) + ": " + report.formatHeadline());
+    return String.join("\n", lines) + "\n";
+  }
+
+  private static List<String> formatGroupLines(CampaignReport report) {
+    List<String> lines = new ArrayList<>();
     for (ReportedGroup group : report.listGroups()) {
       lines.add(
           formatLine(
@@ -130,23 +152,7 @@ public final class TerminalReport {
                 "", earlier.id() + " is " + earlier.status().getLabel() + ": " + earlier.detail()));
       }
     }
-    report
-        .listMuteMatches()
-        .forEach(
-            match ->
-                lines.add(
-                    formatLine("mute", "'" + match.mute().value() + "' " + match.describeMatch())));
-    if (report.hasMutedFinding()) {
-      lines.add(formatLine("note", CampaignReport.MUTE_WARNING));
-    }
-    for (Check check : report.checks()) {
-      // A finding matters more than the runs that --fail-fast left out.
-      if (check.verdict() != Verdict.INCONCLUSIVE || report.getVerdict() != Verdict.VIOLATION) {
-        lines.add(formatLine(check.getLabel(), check.name() + ": " + check.detail()));
-      }
-    }
-    lines.add(ValueType.formatName(report.getVerdict()) + ": " + report.formatHeadline());
-    return String.join("\n", lines) + "\n";
+    return lines;
   }
 
   private static String formatLine(String label, String text) {
