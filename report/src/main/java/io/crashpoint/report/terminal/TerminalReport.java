@@ -49,7 +49,7 @@ public final class TerminalReport {
     return Formats.replaceControlCharacters(String.join("\n", paragraphs));
   }
 
-  private static String formatSummary(CampaignReport report, Path reportFile) {
+  private static List<String> formatCountLines(CampaignReport report) {
     CampaignTotals totals = report.totals();
     List<String> lines = new ArrayList<>();
     lines.add("build         " + report.campaign().target() + " " + report.campaign().buildId());
@@ -88,6 +88,11 @@ public final class TerminalReport {
                   + Formats.formatNumber(totals.getCrashPoints().reusedRecoveries())
                   + " skipped because their disk repeats"));
     }
+    return lines;
+  }
+
+  private static String formatSummary(CampaignReport report, Path reportFile) {
+    List<String> lines = new ArrayList<>(formatCountLines(report));
     if (!report.describeExcuses().isEmpty()) {
       lines.add(formatLine("excuses", String.join(", ", report.describeExcuses())));
     }
