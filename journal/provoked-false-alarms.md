@@ -37,5 +37,6 @@ the unlink of `DELETE_ON_CLOSE`, and a read of the free space.
 `single-voter-change-without-joint` violated `saved-entry-lost` in 2 of 10,230 runs; the other 33 variants passed. The alarm was right.
 The voters went from A,B to A,B,C in one entry, which A and C saved. A's disk rolled back, and A and B elected B under the old pair.
 
-Every change of one voter to or from an even count has such a pair of quorums, so no condition in the patch repairs it. Joint consensus
-needs a quorum of the old voters too, which is why the library uses it. The variant is correct as plain Raft, and is now checked without lost disks.
+Every change of one voter has such a pair of quorums. Joint consensus needs a quorum of the old voters too, so the library is safe.
+The first answer was to check the variant without lost disks, on the wrong guess that no patch could repair it. A quorum with
+unconfirmed voters can simply be one larger. The variant now does that, and passed 25,000 runs with all faults.
