@@ -1,31 +1,69 @@
 package io.crashpoint.explorer.execution;
 
+import io.crashpoint.explorer.probe.ProbedCrash;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.step.Fault;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The seed of a run in progress, with the faults chosen so far. It replays a run that never returns
- * a result. Any thread may read it.
+ * The seed of a run in progress, with the faults chosen so far and the crash being probed. It
+ * replays a run that never returns a result. Any thread may read it.
  */
 public final class RunSeed {
   private final Function<Schedule, String> formatter;
   private final Consumer<String> listener;
-  private volatile String seed = "";
+  private Schedule planned;
+  private List<Fault> chosenFaults = List.of();
+  private @Nullable ProbedCrash probedCrash;
+  private String publishedSeed = "";
 
-  /** {@code listener} receives the seed of {@code schedule}, and every later one. */
+  /** {@code listener} receives the seed of {@code schedule}, and every later published one. */
   RunSeed(Schedule schedule, Function<Schedule, String> formatter, Consumer<String> listener) {
     this.formatter = formatter;
     this.listener = listener;
-    setSchedule(schedule);
+    planned = schedule;
+    publishSeed();
   }
 
-  void setSchedule(Schedule schedule) {
-    seed = formatter.apply(schedule);
-    listener.accept(seed);
+  synchronized void setSchedule(Schedule schedule) {
+    planned = schedule;
+    setChosenFaults(List.of());
   }
 
-  String getSeed() {
-    return seed;
+  synchronized void setChosenFaults(List<Fault> faults) {
+    chosenFaults = List.copyOf(faults);
+    publishSeed();
+  }
+
+  /**
+   * Publishes nothing, because a run has many short probes. The thread that watches the run calls
+   * {@link #publishSeed} periodically.
+   */
+  synchronized void startProbe(ProbedCrash crash) {
+    probedCrash = crash;
+  }
+
+  synchronized void finishProbes() {
+    probedCrash = null;
+    publishSeed();
+  }
+
+  /** Passes the seed to the listener if it has changed. */
+  synchronized void publishSeed() {
+    String seed = getSeed();
+    if (!seed.equals(publishedSeed)) {
+      listener.accept(seed);
+      publishedSeed = seed;
+    }
+  }
+
+  synchronized String getSeed() {
+    return formatter.apply(
+        probedCrash == null
+            ? planned.withAddedFaults(chosenFaults)
+            : probedCrash.createSchedule(planned, chosenFaults));
   }
 }

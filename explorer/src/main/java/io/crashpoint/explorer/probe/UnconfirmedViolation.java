@@ -5,17 +5,14 @@ import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.LostEffect;
 import io.crashpoint.explorer.Feature;
 import io.crashpoint.model.Rule;
-import io.crashpoint.scenario.seed.Branch;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
-import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
 import io.crashpoint.triage.probe.CrashContext;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -79,20 +76,8 @@ public record UnconfirmedViolation(
     return new Fault(crashPoint.address(), effect);
   }
 
-  /**
-   * Returns {@code planned} with the {@code chosenFaults} that precede the crash, the crash, and
-   * steps in which the node recovers before the run ends or replaces its disk. The probe had no
-   * masks, so they end at the crash.
-   */
+  /** Returns the {@linkplain ProbedCrash#createSchedule schedule} of the first crash. */
   public Schedule createSchedule(Schedule planned, List<Fault> chosenFaults) {
-    List<Mask> masks = new ArrayList<>(planned.masks());
-    if (!masks.isEmpty()) {
-      masks.add(Mask.createUnmasking(crashPoint.address()));
-    }
-    return planned
-        .withMasks(masks)
-        .withAddedFaults(chosenFaults.subList(0, crashPoint.chosenFaultCount()))
-        .withFault(
-            getFault(), new Branch(crashPoint.stepIndex() + 1, crashPoint.address().node(), 0));
+    return new ProbedCrash(crashPoint, effect).createSchedule(planned, chosenFaults);
   }
 }

@@ -9,13 +9,19 @@ import io.crashpoint.explorer.TestTargets;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.ConfigReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -121,6 +127,64 @@ class SearchTaskRunnerTest {
             });
 
     assertThat(resultSeeds).hasSize(16).isEqualTo(lastSeeds).isNotEqualTo(firstSeeds);
+  }
+
+  @Test
+  void aProbeThatHangsReportsASeedWithItsCrash() {
+    String config = "{runs: 1, steps: [{elect: A}, {write: 2}, {snapshot: B}, {write: 2}]}";
+    AtomicInteger hangCount = new AtomicInteger();
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    RunExecutor executor =
+        createPartialSnapshotExecutor(
+            config,
+            () -> {
+              hangCount.incrementAndGet();
+              release.join();
+            });
+    AtomicInteger hangSampleCount = new AtomicInteger();
+    AtomicReference<String> lastSeed = new AtomicReference<>("");
+    List<RunResult> results = new ArrayList<>();
+
+    new SearchTaskRunner(ConfigReader.parse("test", config), executor)
+        .runSearch(
+            new SearchTaskRunner.Host() {
+              @Override
+              public boolean isOverdue() {
+                return hangCount.get() > 0 && hangSampleCount.incrementAndGet() > 1;
+              }
+
+              @Override
+              public void onSeedChanged(long runId, String seed) {
+                lastSeed.set(seed);
+              }
+
+              @Override
+              public void onRunListed(RunResult result) {
+                results.add(result);
+              }
+            });
+    release.complete(true);
+
+    assertThat(results).extracting(RunResult::verdict).containsExactly(Verdict.ERROR);
+    String seed = results.get(0).seed();
+    assertThat(lastSeed).hasValue(seed);
+    AtomicBoolean reached = new AtomicBoolean();
+    TestTargets.replaySeed(createPartialSnapshotExecutor(config, () -> reached.set(true)), seed);
+    assertThat(reached).isTrue();
+  }
+
+  /** Returns an executor whose nodes run {@code action} when they start with a partial snapshot. */
+  private static RunExecutor createPartialSnapshotExecutor(String config, Runnable action) {
+    return TestTargets.createExecutor(
+        TestTargets.addStartHook(
+            directory -> {
+              try (Stream<Path> paths = Files.walk(directory)) {
+                if (paths.anyMatch(path -> path.toString().endsWith(".snapshot.tmp"))) {
+                  action.run();
+                }
+              }
+            }),
+        config);
   }
 
   @Test

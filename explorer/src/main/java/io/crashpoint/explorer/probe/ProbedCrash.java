@@ -1,0 +1,31 @@
+package io.crashpoint.explorer.probe;
+
+import io.crashpoint.scenario.seed.Branch;
+import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.Mask;
+import io.crashpoint.triage.probe.CapturedCrashPoint;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A crash with {@code effect} at {@code crashPoint}, whose recovery a probe executes. */
+public record ProbedCrash(CapturedCrashPoint crashPoint, FaultEffect effect) {
+  /**
+   * Returns {@code planned} with the {@code chosenFaults} that precede the crash, the crash, and
+   * steps in which the node recovers before the run ends or replaces its disk. The probe had no
+   * masks, so they end at the crash.
+   */
+  public Schedule createSchedule(Schedule planned, List<Fault> chosenFaults) {
+    List<Mask> masks = new ArrayList<>(planned.masks());
+    if (!masks.isEmpty()) {
+      masks.add(Mask.createUnmasking(crashPoint.address()));
+    }
+    return planned
+        .withMasks(masks)
+        .withAddedFaults(chosenFaults.subList(0, crashPoint.chosenFaultCount()))
+        .withFault(
+            new Fault(crashPoint.address(), effect),
+            new Branch(crashPoint.stepIndex() + 1, crashPoint.address().node(), 0));
+  }
+}
