@@ -222,6 +222,14 @@ class ClaimLevelTest {
         .containsExactly("WRONG_SNAPSHOT_DATA index-disagrees-with-content");
   }
 
+  @Test
+  void acceptsAReportedSnapshotInATraceWithoutCaptures() {
+    Script script =
+        createScript(ClaimLevel.STATE_MACHINE)
+            .emitEvent(A, new Event.SnapshotSaved(new SnapshotMetadata(1, 1, ABC)));
+    assertThat(listCauses(script)).isEmpty();
+  }
+
   private static Script saveEmptySnapshot(long index) {
     return createScript(ClaimLevel.STATE_MACHINE)
         .emitEvent(B, new Event.SnapshotCaptured(StateDigest.EMPTY))

@@ -125,9 +125,12 @@ final class ApplyRules {
     model.revealedIndex = Math.max(model.revealedIndex, write.index());
   }
 
+  /**
+   * As at claim level LOG, the data of a snapshot is unknown if the node has recorded no capture.
+   */
   void checkSaved(NodeState node, long snapshotIndex) {
     StateDigest expected = history.getState(snapshotIndex);
-    if (!node.apply.captures.contains(expected)) {
+    if (!node.apply.captures.isEmpty() && !node.apply.captures.contains(expected)) {
       model.rejectEvent(
           node,
           new Defect(
