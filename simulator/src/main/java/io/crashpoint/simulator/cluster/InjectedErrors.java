@@ -59,7 +59,8 @@ final class InjectedErrors {
 
   void recordFailedCall(String path) {
     recordFailedCall();
-    failedFileNames.add(path.substring(path.lastIndexOf('/') + 1));
+    // A storage call names the root ".", which most messages contain. The library sees it as "/".
+    failedFileNames.add(path.equals(".") ? "/" : path.substring(path.lastIndexOf('/') + 1));
   }
 
   void recordShortWrite(String path) {

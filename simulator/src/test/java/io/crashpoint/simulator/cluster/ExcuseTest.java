@@ -69,6 +69,17 @@ class ExcuseTest {
   }
 
   @Test
+  void failedListingOfTheRootExcusesNoUnrelatedException() {
+    String script =
+        "steps: [{limit_descriptors: {nodes: A, free_count: 0, duration: 1s}}, {wait: 30s}, {write: 1}, {wait: 31s}]";
+    BooleanSupplier call = () -> FileCalls.list(new File("/")) != null;
+
+    assertThat(runLateFailure(script, call, new IllegalStateException("A bug.")).verdict())
+        .isEqualTo(Verdict.VIOLATION);
+    assertExcused(runLateFailure(script, call, new IllegalStateException("cannot list /")));
+  }
+
+  @Test
   void limitedFreeSpaceExcusesOnlyALateExceptionAboutStorage() {
     String script =
         "steps: [{limit_disk: {nodes: A, free_bytes: 1MB, duration: 1s}}, {wait: 30s}, {write: 1}, {wait: 31s}]";
