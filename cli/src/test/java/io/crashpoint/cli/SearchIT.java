@@ -292,8 +292,9 @@ steps:
   }
 
   @ParameterizedTest
-  @CsvSource({"ack-before-log-sync,POWER_LOSS", "unseen/failed-log-sync-retried,EIO"})
-  void keepsAnIoErrorOnlyIfTheFindingNeedsIt(String mutantName, FaultKind expectedKind)
+  @CsvSource({"ack-before-log-sync,POWER_LOSS,1", "unseen/failed-log-sync-retried,EIO,2"})
+  void keepsAnIoErrorOnlyIfTheFindingNeedsIt(
+      String mutantName, FaultKind expectedKind, int expectedFaultCount)
       throws IOException, InterruptedException {
     String config =
 """
@@ -310,11 +311,12 @@ steps:
 """;
     try (LoadedTarget mutant = loadTarget(Launcher.buildMutant(mutantName))) {
       FindingGroup group = runCampaign(mutant, config).getFindingGroups().get(0);
-      assertThat(shrinkGroup(createExecutor(mutant, config), group).scenario().faults())
+      Finding finding = shrinkGroup(createExecutor(mutant, config), group);
+      assertThat(finding.faultCount()).isEqualTo(expectedFaultCount);
+      assertThat(finding.scenario().faults())
           .extracting(fault -> fault.effect().kind())
           // The shrinker may move the last step's kill to a storage call.
-          .filteredOn(kind -> kind != FaultKind.PROCESS_KILL)
-          .containsExactly(expectedKind);
+          .isIn(List.of(expectedKind), List.of(expectedKind, FaultKind.PROCESS_KILL));
     }
   }
 
