@@ -92,7 +92,7 @@ public final class TaskTable {
             transaction.queryFirst(
                 """
         SELECT content, input, summary, attachment, digest, stopped, state = 'FAILED'
-                FROM finished_task JOIN specification USING (campaign_id) WHERE campaign_id = ? AND id = ?
+        FROM finished_task JOIN specification USING (campaign_id) WHERE campaign_id = ? AND id = ?
         """,
                 row ->
                     new StoredTask(

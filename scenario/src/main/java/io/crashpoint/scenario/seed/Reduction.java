@@ -8,12 +8,9 @@ import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.scenario.step.SwitchFilter;
-import java.util.Collection;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * The edits that shrank a scenario.
@@ -63,10 +60,6 @@ public record Reduction(
     this(simplifiedSettings, simplifiedLibrary, keptSteps, Set.of());
   }
 
-  public Reduction withKeptSwitches(Collection<Integer> ids) {
-    return new Reduction(simplifiedSettings, simplifiedLibrary, keptSteps, Set.copyOf(ids));
-  }
-
   /** Returns the reduction that changes nothing in {@code scenario}. */
   public static Reduction createIdentity(Scenario scenario) {
     return new Reduction(
@@ -75,19 +68,6 @@ public record Reduction(
         IntStream.range(0, scenario.steps().size() - 1)
             .mapToObj(index -> new KeptStep(index, 0))
             .toList());
-  }
-
-  /** Returns this reduction with {@code settings} and {@code library} simplified too. */
-  public Reduction withSimplified(Collection<Setting<?>> settings, Collection<Integer> library) {
-    return new Reduction(
-        createUnion(simplifiedSettings, settings),
-        createUnion(simplifiedLibrary, library),
-        keptSteps,
-        keptSwitches);
-  }
-
-  private static <T> Set<T> createUnion(Collection<T> first, Collection<T> second) {
-    return Stream.concat(first.stream(), second.stream()).collect(Collectors.toUnmodifiableSet());
   }
 
   public Reduction withKeptSteps(List<KeptStep> otherSteps) {

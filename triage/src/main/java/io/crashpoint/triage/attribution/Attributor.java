@@ -362,7 +362,6 @@ public final class Attributor {
 
   /** A window continues through the checkpoints at which another bug hides its symptom. */
   private int findKillWindowStart(int first, int last) {
-
     int start =
         findWindowStart(
             first,

@@ -124,7 +124,6 @@ public final class Shrinker {
     long successWork = reproducer.getWork();
     while (hasBudget(unchargedWork, MAX_WORK) && hasBudget(successWork, computeMaxFailedWork())) {
       if (state.isVerificationDue() && !state.verifyBest()) {
-
         planner = new EditPlanner();
         successWork = reproducer.getWork();
       }
