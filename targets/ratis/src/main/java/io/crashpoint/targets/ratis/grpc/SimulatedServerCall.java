@@ -1,7 +1,9 @@
 package io.crashpoint.targets.ratis.grpc;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
 import org.apache.ratis.thirdparty.io.grpc.InternalMetadata;
@@ -18,8 +20,11 @@ final class SimulatedServerCall<Q, R> extends ServerCall<Q, R> {
   private final int callId;
   private final ServerMethodDefinition<Q, R> method;
   private final Executor callbackExecutor;
+  private final Queue<Q> bufferedRequests = new ArrayDeque<>();
   private ServerCall.Listener<Q> listener = new ServerCall.Listener<>() {};
   private @Nullable Object lastRequest;
+  private long permittedMessageCount;
+  private boolean halfCloseBuffered;
   private boolean cancelled;
 
   SimulatedServerCall(
@@ -37,15 +42,32 @@ final class SimulatedServerCall<Q, R> extends ServerCall<Q, R> {
 
   @SuppressWarnings("unchecked") // The client called the method of this call.
   void receiveMessage(Object message) {
-    submitCallback(
-        () -> {
-          lastRequest = message;
-          listener.onMessage((Q) message);
-        });
+    bufferedRequests.add((Q) message);
+    deliverRequests();
   }
 
   void endRequests() {
-    submitCallback(() -> listener.onHalfClose());
+    halfCloseBuffered = true;
+    deliverRequests();
+  }
+
+  /** As in gRPC, a message waits for {@link #request}, and is discarded if the call ends first. */
+  private void deliverRequests() {
+    if (!connection.callsById.containsKey(callId)) {
+      return;
+    }
+    for (; permittedMessageCount > 0 && !bufferedRequests.isEmpty(); permittedMessageCount--) {
+      Q message = bufferedRequests.remove();
+      submitCallback(
+          () -> {
+            lastRequest = message;
+            listener.onMessage(message);
+          });
+    }
+    if (halfCloseBuffered && bufferedRequests.isEmpty()) {
+      halfCloseBuffered = false;
+      submitCallback(() -> listener.onHalfClose());
+    }
   }
 
   void cancelCall() {
@@ -90,7 +112,10 @@ final class SimulatedServerCall<Q, R> extends ServerCall<Q, R> {
   }
 
   @Override
-  public void request(int messageCount) {}
+  public void request(int messageCount) {
+    permittedMessageCount += messageCount;
+    deliverRequests();
+  }
 
   @Override
   public void sendHeaders(Metadata headers) {}
