@@ -95,6 +95,30 @@ class IoFaultTest {
   }
 
   @Test
+  void truncationStoresOnlyTheDiscardedBytesOfItsLastBlock() throws IOException {
+    TestDisk disk = TestDisk.createDurable("append f a*5000").runScript("write f 4000 b*200");
+    failScript(disk, CallKind.DATA_SYNC, IoFault.ENOSPC, "fdatasync f");
+
+    disk.runScript("truncate f 4150");
+
+    assertThat(disk.collectListedOutcomes(DiskModel.PROCESS))
+        .containsOnly("f=a*4000+b*150", "f=a*4096+b*54");
+    assertThat(disk.collectAllOutcomes(DiskModel.LINUX)).contains("f=a*5000", "f=a*4150");
+    assertThat(disk.runScript("fdatasync f").collectAllOutcomes(DiskModel.LINUX))
+        .containsOnly("f=a*4096+b*54");
+  }
+
+  @Test
+  void truncationAtABlockBoundaryStoresNoDiscardedBytes() throws IOException {
+    TestDisk disk = TestDisk.createDurable("append f a*5000").runScript("write f 4000 b*200");
+    failScript(disk, CallKind.DATA_SYNC, IoFault.ENOSPC, "fdatasync f");
+
+    disk.runScript("truncate f 4096; fdatasync f");
+
+    assertThat(disk.collectAllOutcomes(DiskModel.LINUX)).containsOnly("f=a*4096");
+  }
+
+  @Test
   void processKillAfterAFailedSyncKeepsOrEvictsTheDiscardedBytes() throws IOException {
     TestDisk disk = TestDisk.createDurable("append f ab").runScript("write f 1 XY");
     failScript(disk, CallKind.SYNC, IoFault.EIO, "fsync f");

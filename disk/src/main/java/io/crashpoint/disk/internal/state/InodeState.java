@@ -83,9 +83,16 @@ public record InodeState(
       return undoDamage(damage).addTruncation(size, transaction);
     }
     Content result = current.setSize(size);
-    return addChange(
-        new Change(lastChange, Change.Kind.TRUNCATE, size, size, result, transaction),
-        visible == current ? result : visible.setSize(size));
+    InodeState truncated =
+        addChange(
+            new Change(lastChange, Change.Kind.TRUNCATE, size, size, result, transaction),
+            visible == current ? result : visible.setSize(size));
+    // A truncation zeroes the rest of its last block, which makes that block dirty as a write does.
+    long blockStart = Range.alignDown(size, Range.BLOCK_SIZE);
+    return hasDiscardedBytes()
+            && visible.hashRange(blockStart, size) != current.hashRange(blockStart, size)
+        ? truncated.addWrite(truncated.visible, blockStart, size, transaction)
+        : truncated;
   }
 
   /** Returns this fully synced state with {@code bytes} in {@code range}. */
