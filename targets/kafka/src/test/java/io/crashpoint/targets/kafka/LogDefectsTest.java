@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.KafkaStorageException;
@@ -302,5 +303,23 @@ class LogDefectsTest {
       // The slice ends before offset 3.
       assertThat(offsets).containsExactly(0L, 1L, 2L, 3L);
     }
+  }
+
+  @Test
+  void k24SnapshotOfTwoGibibytesCannotBeOpened() throws IOException {
+    Path snapshot = disk.saveSnapshot(new OffsetAndEpoch(10, 1), VOTERS);
+    // Only the file size is checked, so a sparse file replaces 2 GiB of records.
+    assertThat(snapshot.toFile().setWritable(true)).isTrue();
+    try (FileChannel channel = FileChannel.open(snapshot, StandardOpenOption.WRITE)) {
+      channel.write(ByteBuffer.allocate(1), Integer.MAX_VALUE);
+    }
+
+    assertThatThrownBy(disk.log::maybeClean)
+        .isInstanceOf(KafkaException.class)
+        .hasMessageContaining("larger than the maximum allowed segment size");
+    disk.reopenLog();
+    assertThatThrownBy(disk.log::latestSnapshot)
+        .isInstanceOf(KafkaException.class)
+        .hasMessageContaining("larger than the maximum allowed segment size");
   }
 }
