@@ -55,6 +55,22 @@ class KafkaIT {
         .contains("after the failed list");
   }
 
+  @Test
+  void attributesATornWriteToItsCrashWindow() {
+    // The file's header records the wrong cause, a missing sync.
+    Path file = Launcher.ROOT.resolve("cli/src/test/resources/kafka-torn-write.yaml");
+    Evidence evidence =
+        build.collectEvidence(
+            build.createScenario(ConfigReader.read(file)),
+            (node, incarnation, sequence, event) -> {});
+
+    assertThat(build.findCauses(evidence))
+        .map(Cause::summary)
+        .singleElement()
+        .asString()
+        .startsWith("A power loss right after the write of __cluster_metadata-N/N.log");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
