@@ -42,5 +42,4 @@ Running every distinct second disk in the cluster would need no comparison at al
 ## Seeds
 
 With each of the seeds 1 to 30, the three runs without a crash pass on Ratis, SOFAJRaft, Kafka and MicroRaft. On jgroups-raft, 10 seeds leave a profile
-unswept. With three of them, its run stalls without any crash. With seven, `elect: A` fails. The library's coordinator appoints the first
-member of its view among equal logs, which message loss probably cannot change; I did not trace those runs.
+unswept. With three of them, its run stalls without any crash. With seven, `elect: A` fails. [sweep-timings.md](sweep-timings.md) has the causes and the fix.

@@ -201,7 +201,7 @@ public final class CampaignTotals {
     return List.copyOf(groups.values());
   }
 
-  /** Returns the table of a sweep by profile, each in the order of its storage calls. */
+  /** Returns the rows of a sweep, in the order of their first runs. */
   public List<SweepRow> getSweepRows() {
     return sweep.listRows();
   }

@@ -43,7 +43,7 @@ final class SweepTotals {
     rows.merge(row.profile() + " " + row.address(), row, SweepRow::mergeRow);
   }
 
-  /** Returns the rows in the order of their first runs: by profile, and then by storage call. */
+  /** Returns the rows in the order of their first runs: by timing, profile and storage call. */
   List<SweepRow> listRows() {
     return List.copyOf(rows.values());
   }

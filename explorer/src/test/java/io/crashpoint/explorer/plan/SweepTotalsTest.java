@@ -18,19 +18,19 @@ class SweepTotalsTest {
   private static final int NODE_B = 1;
 
   /** Runs a sweep whose first profile has one crash point, on follower B. */
-  private static CampaignTotals runSweep(String config, Verdict firstVerdict) {
+  private static CampaignTotals runSweep(String config, Verdict crashFreeVerdict) {
 
     List<CorpusCandidate> candidates =
         List.of(CorpusCandidate.createRequired(createCrash(NODE_B, Phase.FOLLOWER), 0));
     return TestResults.runSearch(
         config,
         task ->
-            task.runId() == 0
+            task.schedule().profileIndex() == 0 && task.schedule().faults().isEmpty()
                 ? createResult(
                     task,
-                    firstVerdict,
+                    crashFreeVerdict,
                     List.of(),
-                    firstVerdict == Verdict.ERROR ? List.of() : candidates)
+                    crashFreeVerdict == Verdict.ERROR ? List.of() : candidates)
                 : createResult(task, Verdict.PASS));
   }
 

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 public final class SweepTable {
   private SweepTable() {}
 
-  /** Returns the rows of each profile, in the order of the configuration. */
+  /** Returns the rows of each profile, in the order of their first runs. */
   public static Map<String, List<SweepRow>> groupRows(List<SweepRow> rows) {
     return rows.stream()
         .collect(Collectors.groupingBy(SweepRow::profile, LinkedHashMap::new, Collectors.toList()));

@@ -48,6 +48,12 @@ public record Schedule(
     return seed & ((1L << VARIANT_SHIFT) - 1);
   }
 
+  /** Returns the {@code number} of {@link #createTimingVariant}, or 0 for a fresh seed. */
+  @JsonIgnore
+  public long getTimingVariant() {
+    return seed >>> VARIANT_SHIFT;
+  }
+
   /**
    * Returns a fresh schedule with the same generated settings and steps, whose delays and values
    * depend on {@code number}.
