@@ -54,8 +54,10 @@ public final class SteadyStateCheck {
     }
     cluster.setSettling(true);
 
+    // Overlapping removals leave some libraries without any voter; the first node is then named.
+    long voters = cluster.getSavedVoters();
     requireCondition(
-        cluster.getNode(Long.numberOfTrailingZeros(cluster.getSavedVoters())),
+        cluster.getNode(voters == 0 ? 0 : Long.numberOfTrailingZeros(voters)),
         quietPeriod::isComplete,
         quietPeriod::restartIfActive,
         "elections or installs in the idle cluster did not end");
