@@ -1,5 +1,6 @@
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.plan.CampaignTotals;
+import io.crashpoint.explorer.plan.CampaignTotals.UndecidedRun;
 import io.crashpoint.explorer.execution.SearchTaskRunner;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.RunResult;
@@ -70,7 +71,10 @@ public final class MutantRunner {
   private static void printResult(CampaignTotals totals) {
     String detail =
         totals.getFindingGroups().isEmpty()
-            ? totals.getUndecidedExamples().stream().map(RunResult::message).findFirst().orElse("")
+            ? totals.getUndecidedExamples().stream()
+                .map(UndecidedRun::message)
+                .findFirst()
+                .orElse("")
             : totals.getFindingGroups().get(0).id();
     System.out.println(
         String.join(
