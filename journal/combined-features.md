@@ -91,3 +91,9 @@ compiler, three new seeds gave 6.6 s against 12.7, or 0.52. On the recovery set,
 
 The gain does not reach the two rarest races of an install. `install-not-rechecked-after-last-chunk` and `snapshot-published-during-install`
 were found in 4 of 6 trials of 200 s, and by 0.2.0 in 3 of 4.
+
+## The other hard mutants
+
+With the seed 9301 and `--cap 200`, the default finds 31 of 34 hard mutants of the other sets. Two further seeds each find
+`install-not-rechecked-after-last-chunk` and `snapshot-published-during-install`, in 80 to 136 s. The third,
+`snapshot-remainder-overflows-int`, needs a snapshot of over 2 GiB. With their current share, each of the seeds 15001 to 15012 finds it, in 38 to 182 s.

@@ -65,3 +65,15 @@ slices. A simulated thread could run the queue itself. But an action that waits 
 may need, and library frames would appear below the checker's. Only timers are known in advance not to wait.
 
 Static initializers take 17% of a jgroups-raft campaign, mostly the library's own parsing of its class registry at each start.
+
+## A whole campaign
+
+A whole campaign costs more on JDK 17, because each switch between simulated threads is a switch of the operating system.
+`check --target ratis --runs 16 --seed 1575347470 --threads 3` ran once on each JDK under `perf stat`, on three cores of a busy machine:
+
+| | CPU seconds | In the kernel | Context switches | Moves to another core |
+|---|---|---|---|---|
+| JDK 25 | 296 | 7 | 134,000 | 1,400 |
+| JDK 17 | 463 | 80 | 10,170,000 | 78,000 |
+
+Both have the same `campaign_digest`.

@@ -34,3 +34,13 @@ The prototype had reported 0.85.
 
 The mutants were `ack-before-log-sync`, `self-vote-not-durable`, `torn-tail-treated-as-fatal`, `snapshot-published-unsynced`,
 `install-ignores-snapshot-voters` and `segment-rename-without-dir-sync`.
+
+## With the later start-up changes
+
+One build ran alternately with `CRASHPOINT_CLASS_CACHE=` and with a filled cache, three times each, on one core of a busy machine with JDK 17.
+The figures are CPU seconds of the whole process.
+
+| Command | Without | With |
+|---|---|---|
+| `check --library MUTANT --seed 8801 --fail-fast --runs 200 --threads 1`; geometric mean of six mutants | 4.3, 4.4, 4.3 | 3.6, 3.7, 3.7 |
+| `replay examples/findings/ratis-r1-installed-snapshot-not-synced.yaml` | 6.3, 6.0, 6.9 | 3.9, 4.1, 4.1 |

@@ -90,3 +90,12 @@ first has no control. Neither was built as the test. The trial keeps one method'
 
 The other methods are the control: a bug that needs only a shifted schedule would recur under them too. A race that needs switches
 in two methods, or recurs in fewer than two schedules, is attributed to preemption without a single method.
+
+## The cost for other targets
+
+A target with `threads=none` loses no measurable time to the scheduler. The commit that added it, `fbf4927`, and its parent ran
+alternately three times, with equal digests: `check --runs 1500` with three seeds took 430 CPU seconds in all on each, and
+`check --target microraft --runs 300` with two seeds 327 against the parent's 340.
+
+`threads=executors` costs `raft` 3%, 4% and 16% more CPU time than `threads=none` in 3,000 small runs on JDK 17 (three seeds, side
+by side on one core). Preemption changes the runs: the last campaign has 14% more events, and the first 6% fewer.
