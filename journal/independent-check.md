@@ -6,6 +6,39 @@ The project's tests were written together with its code, and share its assumptio
 started from the documents, and drove the built command with throwaway scripts that share no code with
 the model, on one loaded 32-core machine, over loopback. Explanations of causes are model-labelled.
 
+## Seventh check: release 0.3.0 after its last fixes
+
+A model that wrote none of the checked code, except the fix below, ran each check on 9aeed3be's change applied to d1bc3433, and again
+with new seeds on a137cf89. Both passes overloaded six cores. The counts are their sums. No answer or verdict was wrong.
+
+| Promise | Method | Result |
+|---|---|---|
+| Saved writes survive, reads are linearizable, and a refused write has no effect | The sixth check's clients, with a proxy on every link. 82 faults: kills, pauses, 36 partitions (8 in one direction), 42 voter changes, 22 unannounced old disks and 3 empty ones; some faults combine several. In 12, the node with that disk and a stale minority formed an isolated majority | 121,373 requests and 6,552 acknowledged writes: no violation or stall |
+| Failures change no result of a campaign with `--runs` | `postgres-ha` with three workers: 4,000 runs of the good library and 1,600 of a mutant. 89 kills, pauses and SIGTERMs of workers, executors, coordinators, the client and the primary, and old disks, also with all members killed | In all four campaigns, the digest, `runs.ndjson` and the finding files equal one process's |
+| Under a time limit, nothing is lost or counted twice | 54 such faults and an empty disk among them, in 4,150 runs of the good library and 1,107 of the mutant | In all eight campaigns, the workers' logs, the ledger's rows, `runs.ndjson` and the summary agree, and `fleet audit` is clean. No row was missing after 13 store faults |
+| A run that hangs or exhausts its heap is an error whose seed replays it | Two libraries that do so in a recovery, locally (first pass) and on a fleet with SQLite | Exit 3. After the fix, every seed that was replayed failed in the same way. `fleet runs` reached the failure in 4 of 4 failed tasks |
+| Findings replay exactly | Four mutants: JDK 17 with one thread against 25 with three and no class cache. Replays by file and seed, with a cold and a warm cache, while one jar path with one mtime held each library in turn | 8 of 8 campaigns and 80 of 80 replays are equal |
+| A mute gives exit 4, and hides no second bug | 100 runs of one mutant, all findings muted, then 100 with a second bug; four of those with a baseline | 7 of 7 exit with 4, and 7 of 7 pairs with 1. An expired mute, or a baseline alone, gives 1. The second pass's fourth pair did not finish in time |
+| A local campaign resumes | Three kills, other thread counts and JDKs, and a truncated resume log | The same digest and finding files, twice |
+
+The checks can fail. With `--trust-disk` on the isolated stale majority, the history had 797 violations. An injected stale read, fork and
+visible refused write were each reported, and so were a removed ledger row and a repeated result. On the good library, 8 of 8 findings passed with another digest.
+
+### Defects
+
+- Fixed in 9aeed3be: a run that failed inside a probe had a seed without the probed crash, which passed in a replay. Sending a seed for
+  each probe would add dozens of messages to a run, so the watching thread sends it every 100 ms. The new test fails without the fix.
+- Open: that seed still lacks a probe's second crash. On a fleet, a probe that exhausts the heap within 100 ms may report an earlier seed.
+- Open: `fleet runs` exits with 0 when it prints a run with the verdict `error`.
+- Not explained: with seed 9301, 100 small runs of `ack-before-log-sync` took 105 s instead of 26, with only the first compiler. One task
+  had used 64 CPU seconds, and was reading snapshot padding.
+
+A mistake of the check: Patroni detaches PostgreSQL, so the first script's kills missed it and replaced the disk of a running server. Those
+faults are not counted. In the second pass, two store faults came before the first stored result.
+
+Not checked: several machines, partitions of the fleet, power loss on real disks, clock jumps, full disks, full-size campaigns,
+`validate`, rolling upgrades, and targets other than `raft`.
+
 ## Sixth check: release 0.3.0
 
 A model that wrote none of the checked code compared the documented promises with what clients saw, using its own scripts on four
