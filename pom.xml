@@ -44,6 +44,7 @@
   </modules>
 
   <properties>
+    <command.test.fork.count>4</command.test.fork.count>
     <!-- Test JVMs are short-lived: these options save a third of their CPU time. -->
     <test.jvm.options>-XX:+UseSerialGC -XX:FreqInlineSize=80 -XX:InlineSmallCode=500 -XX:MaxInlineLevel=6</test.jvm.options>
     <maven.compiler.release>17</maven.compiler.release>

@@ -107,7 +107,7 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <!-- A test class uses about one core, and up to 2 GiB with its processes. -->
-          <forkCount>4</forkCount>
+          <forkCount>${command.test.fork.count}</forkCount>
         </configuration>
         <executions>
           <execution>
