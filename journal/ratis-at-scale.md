@@ -93,3 +93,12 @@ That is why `score` has its control. The builds hold model-written fixes of one 
 In `check --target ratis --runs 20000 --seed 2031` at commit fe1a3ca, run 10,169 is inconclusive: a probe's violation did not recur with the same two crashes in the
 whole cluster. The result does not keep the probe's violation, which is the first thing to add. Three such campaigns beside the whole test suite then exhausted
 the machine's memory while two of them were shrinking on 20 threads each, so none has a report.
+
+## A run of 3.1.0 that did not replay
+
+One of 1,062 runs on Ratis 3.1.0 was an error, because its replay had another digest. Four threads that repeated it gave three digests.
+I suspected the new page arena. But in that release `SegmentedRaftLogWorker.close` frees its direct buffer and then flushes it, so the log
+gets whatever the allocator has put there. Release 3.3.1 has the opposite order.
+
+Not built: overwriting a freed buffer and leaving it to the collector would make this a finding that replays. It would also delay the
+release of all direct memory, which needs a measurement on workers of 4 GiB.
