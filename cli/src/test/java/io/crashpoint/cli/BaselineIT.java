@@ -77,19 +77,20 @@ class BaselineIT {
             "--library",
             threeBugs)
         .assertStatus(1);
-    launcher
-        .runCommand(
-            "check",
-            config,
-            "--seed",
-            3,
-            "--output",
-            "night-3",
-            "--baseline",
-            "night-2",
-            "--library",
-            oneBug)
-        .assertStatus(1);
+    Launcher.Result thirdNight =
+        launcher
+            .runCommand(
+                "check",
+                config,
+                "--seed",
+                3,
+                "--output",
+                "night-3",
+                "--baseline",
+                "night-2",
+                "--library",
+                oneBug)
+            .assertStatus(1);
 
     Map<String, String> second = readStatuses(launcher, "night-2", "findings");
     assertThat(second.values()).containsOnly("new");
@@ -97,14 +98,20 @@ class BaselineIT {
         .anyMatch(id -> id.startsWith("wrong-voters"))
         .filteredOn(id -> !id.startsWith("wrong-voters"))
         .hasSizeGreaterThanOrEqualTo(2);
-    Map<String, String> third = readStatuses(launcher, "night-3", "earlier_findings");
-    assertThat(third)
-        .hasSameSizeAs(second)
-        .allSatisfy(
-            (id, status) ->
-                assertThat(status)
-                    .as(id)
-                    .isEqualTo(id.startsWith("wrong-voters") ? "ongoing" : "fixed"));
+    assertThat(thirdNight.output()).contains("1 ongoing, 2 fixed");
+    assertThat(readStatuses(launcher, "night-3", "earlier_findings"))
+        .containsOnlyKeys(second.keySet());
+    for (JsonNode finding : launcher.readSummary("night-3").get("earlier_findings")) {
+      String id = finding.get("id").asText();
+      // A fix may shift the timing, so that a scenario misses its fault and proves nothing.
+      Launcher.Result replay =
+          launcher.runCommand("replay", "night-2/findings/" + id + ".yaml", "--library", oneBug);
+      String statusWithoutBug =
+          replay.output().contains("was not injected") ? "not-reproduced" : "fixed";
+      assertThat(finding.get("status").asText())
+          .as(id)
+          .isEqualTo(id.startsWith("wrong-voters") ? "ongoing" : statusWithoutBug);
+    }
     // Another seed may show the remaining bug under a further id, which is then new.
     assertThat(readStatuses(launcher, "night-3", "findings"))
         .containsValue("ongoing")
