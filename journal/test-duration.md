@@ -19,4 +19,6 @@ C1 alone was rejected, because the same options run the large bounded searches, 
 
 Not measured alone: Maven's own JVM has C1 alone, and the executor of the test with 80 MB snapshots has C2.
 
-The fork count is fixed. A count for each core would need 2 GiB a core, which many laptops lack.
+With all of them, an idle machine took 8.7 minutes. The same four cores of a busy machine took 17.3.
+
+The default fork count is fixed. A count for each core would need 2 GiB a core, which many laptops lack.
