@@ -19,7 +19,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "crashpoint",
     description = "Finds storage and recovery bugs in consensus libraries.",
-    version = "crashpoint 0.3.0",
+    version = "crashpoint 0.4.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     exitCodeOnExecutionException = ExitStatus.UNDECIDED,
