@@ -3,7 +3,10 @@ package io.crashpoint.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.sandbox.rewriting.InterceptionPolicy;
+import io.crashpoint.target.Target;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -108,5 +111,32 @@ class TargetBundleTest {
     assertThatThrownBy(() -> LoadedTarget.load(withoutService))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("META-INF/services/io.crashpoint.target.Target");
+  }
+
+  @Test
+  void neverResolvesAPathToABundledTarget() {
+    for (String path : List.of("./fixture", "fixture/", "../targets/fixture", "./FIXTURE")) {
+      assertThatThrownBy(() -> TargetBundle.locate(home, path, List.of()))
+          .hasMessageContaining("unknown target '" + path + "'");
+    }
+  }
+
+  @Test
+  void prefersTheDeclarationsOfTheAdapterToThoseOfTheLibrary() throws IOException {
+    Path declarations =
+        FixtureBundle.writeJar(
+            home.resolve("declarations.jar"),
+            Map.of(
+                "META-INF/services/" + Target.class.getName(),
+                "other.Adapter".getBytes(StandardCharsets.UTF_8),
+                InterceptionPolicy.RESOURCE_NAME,
+                "threads = invalid".getBytes(StandardCharsets.UTF_8)),
+            0);
+
+    try (LoadedTarget target =
+        LoadedTarget.load(
+            bundle.withLibraryJars(List.of(declarations, bundle.libraryJars().get(0))))) {
+      assertThat(target.getTarget().getClass().getSimpleName()).isEqualTo("FixtureTarget");
+    }
   }
 }
