@@ -132,12 +132,7 @@ final class ProfileReader {
             Collections.min(profile.getChoices(Setting.VOTERS))
                 + Collections.min(profile.getChoices(Setting.SPARES)));
     List<Step> script =
-        steps == null
-            ? null
-            : steps.getElements().stream()
-                .flatMap(element -> element.getElements().stream())
-                .map(reader::readStep)
-                .toList();
+        steps == null ? null : steps.flattenElements().stream().map(reader::readStep).toList();
     return new Profile(
         name,
         weight,

@@ -28,17 +28,23 @@ import org.yaml.snakeyaml.resolver.Resolver;
 /** A YAML node under {@code key}, whose errors name the file and the line of the key. */
 record YamlValue(String fileName, int line, String key, Node node) {
   private static final int MAX_NESTING = 12;
+  private static final long MAX_EXPANDED_NODE_COUNT = 2_000_000;
   private static final String MERGE_KEY = "<<";
 
   static YamlValue parseDocument(String fileName, String text) {
     LoaderOptions options = new LoaderOptions();
     options.setNestingDepthLimit(MAX_NESTING);
+    options.setMaxAliasesForCollections(Integer.MAX_VALUE);
     try {
       Node root =
           new Composer(new ParserImpl(new StreamReader(text), options), new Resolver(), options)
               .getSingleNode();
       if (root == null) {
         throw new ConfigException(fileName + ": the file is empty");
+      }
+      if (countNodes(root, new IdentityHashMap<>()) > MAX_EXPANDED_NODE_COUNT) {
+        throw new ConfigException(
+            fileName + ": its aliases expand to more than " + MAX_EXPANDED_NODE_COUNT + " values");
       }
       return new YamlValue(fileName, 1, "", root);
     } catch (MarkedYAMLException exception) {
@@ -55,6 +61,29 @@ record YamlValue(String fileName, int line, String key, Node node) {
     } catch (YAMLException exception) {
       throw new ConfigException(fileName + ": invalid YAML: " + exception.getMessage());
     }
+  }
+
+  /** Returns the size of {@code node} with its aliases expanded, saturated just above the limit. */
+  private static long countNodes(Node node, IdentityHashMap<Node, Long> countsByNode) {
+    Long knownCount = countsByNode.putIfAbsent(node, 1L);
+    if (knownCount != null) {
+      return knownCount;
+    }
+    long count = 1;
+    if (node instanceof SequenceNode sequence) {
+      for (Node element : sequence.getValue()) {
+        count += countNodes(element, countsByNode);
+      }
+    } else if (node instanceof MappingNode mapping) {
+      for (NodeTuple tuple : mapping.getValue()) {
+        count +=
+            countNodes(tuple.getKeyNode(), countsByNode)
+                + countNodes(tuple.getValueNode(), countsByNode);
+      }
+    }
+    count = Math.min(count, MAX_EXPANDED_NODE_COUNT + 1);
+    countsByNode.put(node, count);
+    return count;
   }
 
   ConfigException createError(String problem) {
@@ -119,6 +148,20 @@ record YamlValue(String fileName, int line, String key, Node node) {
     return sequence.getValue().stream()
         .map(element -> new YamlValue(fileName, element.getStartMark().getLine() + 1, key, element))
         .toList();
+  }
+
+  /** Like {@link #getElements}, but replaces each nested list with its elements. */
+  List<YamlValue> flattenElements() {
+    return flattenElements(0).toList();
+  }
+
+  private Stream<YamlValue> flattenElements(int depth) {
+    if (depth > MAX_NESTING) {
+      throw createError("lists are nested more than " + MAX_NESTING + " levels deep");
+    }
+    return node instanceof SequenceNode
+        ? getElements().stream().flatMap(element -> element.flattenElements(depth + 1))
+        : Stream.of(this);
   }
 
   String getText() {
