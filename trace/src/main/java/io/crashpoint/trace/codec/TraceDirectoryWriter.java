@@ -38,7 +38,7 @@ public final class TraceDirectoryWriter implements EventSink, Closeable {
 
   /**
    * Starts the trace of a run whose events all arrive here, in real-time order. It replaces an
-   * earlier such trace, which its seed reproduces, and refuses to replace a recorded one.
+   * earlier such trace, which its seed reproduces, and refuses to replace any other data.
    */
   public static TraceDirectoryWriter createOrdered(
       Path directory, TraceManifest manifest, TraceEncoding encoding) throws IOException {
@@ -46,9 +46,11 @@ public final class TraceDirectoryWriter implements EventSink, Closeable {
     List<Path> earlierFiles = TraceDirectoryReader.listTraceFiles(directory);
     for (Path file : earlierFiles) {
       TraceRecord first = TraceDirectoryReader.readFirstRecord(file);
-      if (first != null && first.step() == TraceRecord.NO_STEP) {
+      if (first == null ? Files.size(file) > 0 : first.step() == TraceRecord.NO_STEP) {
         throw new FileAlreadyExistsException(
-            file.toString(), null, "holds a recorded trace; choose another directory");
+            file.toString(),
+            null,
+            "holds a recorded trace or other data; choose another directory");
       }
     }
     if (Files.exists(directory.resolve(TraceManifest.FILE_NAME))) {
