@@ -76,6 +76,8 @@ final class CoordinatorCommand implements Callable<Integer> {
     try (Ledger ledger = openLedger(chooseDatabaseUrl());
         Coordinator coordinator =
             new Coordinator(settings, ledger, CheckerId.computeId(), retentionPeriod)) {
+      // An exit inside a SQLite transaction would leave a file that is invalid without its journal.
+      Runtime.getRuntime().addShutdownHook(new Thread(ledger::close));
       System.out.println(
           "listening on " + coordinator.getUrl() + "; the tokens are in " + directory);
       Thread.currentThread().join();

@@ -35,6 +35,11 @@ public record Ledger(
     return "jdbc:sqlite:" + directory.resolve("ledger.db").toUri();
   }
 
+  /** Creates or migrates the tables of a database that was replaced since it was opened. */
+  public void migrateSchema() {
+    Schema.migrateDatabase(database);
+  }
+
   @Override
   public void close() {
     database.close();

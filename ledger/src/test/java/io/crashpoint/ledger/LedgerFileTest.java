@@ -2,31 +2,28 @@ package io.crashpoint.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The files of a SQLite ledger. */
 final class LedgerFileTest {
-  private static final List<String> FILE_NAMES =
-      List.of("ledger.db", "ledger.db-wal", "ledger.db-shm");
-
   @TempDir private Path directory;
 
   @Test
   void restrictsExistingFiles() throws IOException {
     try (Ledger first = Ledger.openUrl(Ledger.createSqliteUrl(directory))) {
       first.campaigns().markReported("none");
-      for (String name : FILE_NAMES) {
-        Files.setPosixFilePermissions(
-            directory.resolve(name), PosixFilePermissions.fromString("rw-r--r--"));
-      }
+      Files.setPosixFilePermissions(
+          directory.resolve("ledger.db"), PosixFilePermissions.fromString("rw-r--r--"));
       Ledger.openUrl(Ledger.createSqliteUrl(directory)).close();
-      assertFilesArePrivate();
+      assertFilesArePrivate(first);
     }
   }
 
@@ -34,16 +31,47 @@ final class LedgerFileTest {
   void createsFilesThatOnlyOwnerCanRead() throws IOException {
     try (Ledger ledger = Ledger.openUrl(Ledger.createSqliteUrl(directory))) {
       ledger.campaigns().markReported("none");
-      assertFilesArePrivate();
+      assertFilesArePrivate(ledger);
     }
   }
 
-  private void assertFilesArePrivate() throws IOException {
-    for (String name : FILE_NAMES) {
-      assertThat(
-              PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(name))))
-          .as(name)
-          .isEqualTo("rw-------");
+  @Test
+  void keepsEveryCommitInOneFile(@TempDir Path copyDirectory) throws IOException {
+    String hash;
+    try (Ledger ledger = Ledger.openUrl(Ledger.createSqliteUrl(directory))) {
+      hash = ledger.artifacts().saveArtifact(new byte[] {1});
+      Files.copy(directory.resolve("ledger.db"), copyDirectory.resolve("ledger.db"));
     }
+    try (Ledger copy = Ledger.openUrl(Ledger.createSqliteUrl(copyDirectory))) {
+      assertThat(copy.artifacts().findArtifact(hash)).isPresent();
+    }
+  }
+
+  /** A migration is one transaction that copies every result. */
+  @Test
+  void storesLargeTransactionOnlyOnce() {
+    int byteCount = 8 << 20;
+    try (Ledger ledger = Ledger.openUrl(Ledger.createSqliteUrl(directory))) {
+      ledger.artifacts().saveArtifact(new byte[byteCount]);
+      assertThat(Arrays.stream(directory.toFile().listFiles()).mapToLong(File::length).sum())
+          .isLessThan(byteCount * 11L / 10);
+    }
+  }
+
+  /** The journal exists only during a transaction that writes. */
+  private void assertFilesArePrivate(Ledger ledger) {
+    ledger
+        .database()
+        .runTransaction(
+            transaction -> {
+              transaction.executeUpdate("CREATE TABLE probe (id INTEGER)");
+              return assertThat(List.of("ledger.db", "ledger.db-journal"))
+                  .allSatisfy(
+                      name ->
+                          assertThat(
+                                  PosixFilePermissions.toString(
+                                      Files.getPosixFilePermissions(directory.resolve(name))))
+                              .isEqualTo("rw-------"));
+            });
   }
 }

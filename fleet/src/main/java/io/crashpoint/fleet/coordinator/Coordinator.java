@@ -75,6 +75,7 @@ public final class Coordinator implements AutoCloseable {
         List.of(
             new BackgroundLoop(
                 "stalled-transactions", 1_000, ledger.database()::abortStalledTransactions),
+            new BackgroundLoop("schema", 5_000, this::migrateReplacedLedger),
             new BackgroundLoop(
                 "retention", 60_000, () -> ledger.campaigns().pruneCampaigns(retention)));
     work = new WorkRoutes(ledger, dispatcher, metrics, maxPendingKib);
@@ -173,11 +174,31 @@ public final class Coordinator implements AutoCloseable {
 
   /** Needs no token, so it names no detail of the database. */
   private void checkHealth(Context context) {
+    if (isLedgerAvailable()) {
+      context.result("ok\n");
+    } else {
+      context.status(503).result("the ledger is unavailable\n");
+    }
+  }
+
+  private boolean isLedgerAvailable() {
+    if (!dispatcher.isCommitting()) {
+      return false;
+    }
     try {
       ledger.campaigns().countWorkers();
-      context.result("ok\n");
+      return true;
     } catch (LedgerException | NotDurableException exception) {
-      context.status(503).result("the ledger is unavailable\n");
+      return false;
+    }
+  }
+
+  /**
+   * Cycles fail on a store whose disk was replaced by an empty one, or by one of an older schema.
+   */
+  private void migrateReplacedLedger() {
+    if (!dispatcher.isCommitting()) {
+      ledger.migrateSchema();
     }
   }
 

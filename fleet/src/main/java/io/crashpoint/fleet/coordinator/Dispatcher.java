@@ -18,6 +18,7 @@ final class Dispatcher implements AutoCloseable {
   private static final int MAX_CYCLE_REQUEST_COUNT = 2_000;
   private static final int MAX_CYCLE_COMPLETION_COUNT = 500;
   private static final long MAX_WAIT_MILLIS = 3_000;
+  private static final long COMMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /**
    * The delays after which a cycle serves heartbeats, and finds what another coordinator has
@@ -39,6 +40,7 @@ final class Dispatcher implements AutoCloseable {
   private final BackgroundLoop loop;
   private volatile int campaignCount;
   private volatile int workerCount;
+  private volatile long lastCommitNanos = System.nanoTime();
 
   Dispatcher(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -63,6 +65,11 @@ final class Dispatcher implements AutoCloseable {
 
   void requestCycle() {
     cycleRequests.release();
+  }
+
+  /** Every cycle writes, so this is false for a ledger that answers reads but cannot commit. */
+  boolean isCommitting() {
+    return System.nanoTime() - lastCommitNanos < COMMIT_TIMEOUT_NANOS;
   }
 
   int getCampaignCount() {
@@ -92,6 +99,7 @@ final class Dispatcher implements AutoCloseable {
       served.forEach(pending -> pending.response().completeExceptionally(exception));
       throw exception;
     }
+    lastCommitNanos = System.nanoTime();
     campaignCount = cycle.campaignCount();
     workerCount = cycle.workerCount();
     for (int index = 0; index < served.size(); index++) {

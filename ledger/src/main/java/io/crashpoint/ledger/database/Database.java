@@ -43,7 +43,7 @@ public interface Database extends AutoCloseable {
         });
   }
 
-  /** Aborts the transactions of other processes that hold locks and have stopped sending. */
+  /** Aborts the transactions of other processes that block one and have stopped sending. */
   default void abortStalledTransactions() {}
 
   @Override

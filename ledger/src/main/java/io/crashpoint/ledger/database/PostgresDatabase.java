@@ -13,7 +13,8 @@ import org.postgresql.util.HostSpec;
  *
  * <p>PostgreSQL commits locally and then waits for the standby. If that wait is cancelled, the
  * commit succeeds with only a warning and can vanish in a failover. So statements are never
- * cancelled, timeouts are on the socket, and a commit with a warning counts as failed.
+ * cancelled, timeouts are on the socket, and a commit with a warning counts as failed. So does one
+ * that follows a reload of the server's configuration, which can end that wait without a warning.
  */
 final class PostgresDatabase implements Database {
   private static final Dialect DIALECT =
@@ -39,8 +40,13 @@ final class PostgresDatabase implements Database {
           OR (name = 'synchronous_commit' AND setting NOT IN ('on', 'remote_apply'))
           OR (name = 'synchronous_standby_names' AND setting = '' AND %s);
         IF problem IS NOT NULL THEN RAISE '%s: %%', problem; END IF;
+        SET client_min_messages = warning;
+        PERFORM set_config('crashpoint.checked_load_time', extract(epoch FROM pg_conf_load_time())::text, false);
       END $$
       """;
+
+  private static final String RELOAD_QUERY =
+      "SELECT 1 WHERE current_setting('crashpoint.checked_load_time') <> extract(epoch FROM pg_conf_load_time())::text";
 
   private final String location;
   private final PrimaryDataSource dataSource;
@@ -83,6 +89,12 @@ final class PostgresDatabase implements Database {
       if (warning != null) {
         throw warning;
       }
+      connection.setAutoCommit(true);
+      if (transaction.queryFirst(RELOAD_QUERY, row -> true).isPresent()) {
+        pool.getHikariPoolMXBean().softEvictConnections();
+        throw new SQLException(
+            "the server has reloaded its configuration; reconnecting to check it");
+      }
       return value;
     } catch (SQLException exception) {
       if (host != null
@@ -101,7 +113,8 @@ final class PostgresDatabase implements Database {
 
   /**
    * idle_in_transaction_session_timeout misses a client that stops in the middle of a batch. A
-   * session that waits for its standby is in SyncRep, and is never aborted.
+   * session that waits for its standby is in SyncRep, and is never aborted. A slow transfer looks
+   * like a stall, so only a session that blocks another is aborted.
    */
   @Override
   public void abortStalledTransactions() {
@@ -110,9 +123,10 @@ final class PostgresDatabase implements Database {
             transaction.executeUpdate(
                 """
         SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-        WHERE application_name = 'crashpoint' AND datname = current_database() AND usename = current_user
+        WHERE datname = current_database() AND usename = current_user
           AND wait_event IN ('ClientRead', 'ClientWrite') AND xact_start IS NOT NULL
           AND abs(extract(epoch FROM clock_timestamp() - state_change)) > 3
+          AND pid IN (SELECT unnest(pg_blocking_pids(pid)) FROM pg_stat_activity WHERE wait_event_type = 'Lock')
         """));
   }
 

@@ -29,6 +29,7 @@ final class PrimaryDataSource extends PGSimpleDataSource {
     defaults.setProperty("connectTimeout", "2");
     defaults.setProperty("sslResponseTimeout", "2000");
     defaults.setProperty("socketTimeout", "8");
+    defaults.setProperty("socketFactory", WriteTimeoutSocketFactory.class.getName());
   }
 
   @Override

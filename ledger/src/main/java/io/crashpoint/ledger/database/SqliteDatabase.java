@@ -2,16 +2,17 @@ package io.crashpoint.ledger.database;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 import org.slf4j.LoggerFactory;
 import org.sqlite.SQLiteConfig;
 
-/** One connection to a SQLite file in write-ahead mode, synced at every commit. */
+/**
+ * One connection to a SQLite file. It uses a rollback journal, so that between two transactions
+ * that file alone holds every commit. A write-ahead log would keep commits in a second file.
+ */
 final class SqliteDatabase implements Database {
   static final String URL_PREFIX = "jdbc:sqlite:";
   private static final Dialect DIALECT =
@@ -33,35 +34,34 @@ final class SqliteDatabase implements Database {
           .queryFirst("PRAGMA database_list", row -> row.getString("file"))
           .filter(file -> !file.isEmpty())
           .ifPresent(SqliteDatabase::restrictAccess);
-      statements.executeUpdate("PRAGMA synchronous = FULL");
+      // EXTRA also syncs the deletion of the journal, which is the commit.
+      statements.executeUpdate("PRAGMA synchronous = EXTRA");
       String mode =
-          statements.queryFirst("PRAGMA journal_mode = WAL", row -> row.getString(1)).orElseThrow();
-      if (!mode.equals("wal")) {
+          statements
+              .queryFirst("PRAGMA journal_mode = DELETE", row -> row.getString(1))
+              .orElseThrow();
+      if (!mode.equals("delete")) {
         connection.close();
         throw new NotDurableException(
             "commits to "
                 + location
                 + " are not durable: journal_mode is "
                 + mode
-                + ", expected wal; name a file");
+                + ", expected delete; name a file");
       }
     } catch (SQLException exception) {
       throw new LedgerException(location, exception);
     }
   }
 
-  /** Side files that SQLite creates later inherit the permissions of {@code databaseFile}. */
+  /** The journal inherits the permissions of {@code databaseFile}. */
   private static void restrictAccess(String databaseFile) {
-    for (String suffix : List.of("", "-wal", "-shm")) {
-      try {
-        Files.setPosixFilePermissions(
-            Path.of(databaseFile + suffix), PosixFilePermissions.fromString("rw-------"));
-      } catch (NoSuchFileException absent) {
-        // A side file exists only while the database is open, or after a crash.
-      } catch (IOException exception) {
-        LoggerFactory.getLogger(SqliteDatabase.class)
-            .warn("cannot restrict the ledger to its owner: {}", exception.toString());
-      }
+    try {
+      Files.setPosixFilePermissions(
+          Path.of(databaseFile), PosixFilePermissions.fromString("rw-------"));
+    } catch (IOException exception) {
+      LoggerFactory.getLogger(SqliteDatabase.class)
+          .warn("cannot restrict the ledger to its owner: {}", exception.toString());
     }
   }
 
