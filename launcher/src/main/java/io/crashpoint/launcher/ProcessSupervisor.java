@@ -32,6 +32,9 @@ public final class ProcessSupervisor implements AutoCloseable {
   private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
+  /** An etcd member may exit while its cluster forms. A child that exits more often is broken. */
+  private static final int MAX_EARLY_RESTART_COUNT = 3;
+
   /** The start script's compiler and page options, which shorten a worker's warm-up too. */
   private static final Pattern TUNING_OPTION =
       Pattern.compile(
@@ -45,6 +48,7 @@ public final class ProcessSupervisor implements AutoCloseable {
     final String name;
     final ProcessBuilder builder;
     Process process;
+    int restartCount;
 
     Child(String role, String name, ProcessBuilder builder) throws IOException {
       this.role = role;
@@ -126,16 +130,16 @@ public final class ProcessSupervisor implements AutoCloseable {
   }
 
   /**
-   * Polls {@code condition}, which {@code description} names.
+   * Polls {@code condition}, which {@code description} names, and restarts each child that ends.
    *
-   * @throws IllegalStateException if a child ends or {@code timeout} passes first
+   * @throws IllegalStateException if a child keeps ending, or {@code timeout} passes first
    */
   public void waitUntil(String description, Duration timeout, BooleanSupplier condition)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     while (!condition.getAsBoolean()) {
       for (Child child : children) {
-        if (!child.process.isAlive()) {
+        if (!child.process.isAlive() && child.restartCount >= MAX_EARLY_RESTART_COUNT) {
           throw new IllegalStateException(describeExit(child));
         }
       }
@@ -148,7 +152,7 @@ public final class ProcessSupervisor implements AutoCloseable {
                 + "; see "
                 + directory.resolve("logs"));
       }
-      Thread.sleep(POLL_INTERVAL_MILLIS);
+      restartEndedChildren(line -> {});
     }
   }
 
@@ -160,21 +164,34 @@ public final class ProcessSupervisor implements AutoCloseable {
   public void superviseProcesses(List<String> urls, Path tokenFile, Consumer<String> log)
       throws IOException, InterruptedException {
     writeProcessFile(urls, tokenFile);
-    while (true) {
-      List<Child> endedChildren =
-          children.stream().filter(child -> !child.process.isAlive()).toList();
-      Thread.sleep(endedChildren.isEmpty() ? POLL_INTERVAL_MILLIS : RESTART_DELAY.toMillis());
-      synchronized (this) {
-        if (closed) {
-          return;
-        }
-        for (Child child : endedChildren) {
-          log.accept(describeExit(child) + "; restarting it");
-          child.process = child.builder.start();
-          writeProcessFile(urls, tokenFile);
-        }
+    while (!isClosed()) {
+      if (restartEndedChildren(log)) {
+        writeProcessFile(urls, tokenFile);
       }
     }
+  }
+
+  private synchronized boolean isClosed() {
+    return closed;
+  }
+
+  /** Sleeps for one poll interval or restart delay, and returns whether it restarted a child. */
+  private boolean restartEndedChildren(Consumer<String> log)
+      throws IOException, InterruptedException {
+    List<Child> endedChildren =
+        children.stream().filter(child -> !child.process.isAlive()).toList();
+    Thread.sleep(endedChildren.isEmpty() ? POLL_INTERVAL_MILLIS : RESTART_DELAY.toMillis());
+    synchronized (this) {
+      if (closed) {
+        return false;
+      }
+      for (Child child : endedChildren) {
+        log.accept(describeExit(child) + "; restarting it");
+        child.process = child.builder.start();
+        child.restartCount++;
+      }
+    }
+    return !endedChildren.isEmpty();
   }
 
   /** Stops the children, the last started first, and removes {@code processes.json}. */

@@ -47,6 +47,20 @@ class ProcessSupervisorTest {
   }
 
   @Test
+  void restartsChildThatExitsOnceBeforeItIsReady() throws Exception {
+    File readyFile = directory.resolve("ready").toFile();
+    try (var supervisor = new ProcessSupervisor(directory)) {
+      supervisor.startProcess(
+          "etcd",
+          "etcd-1",
+          new ProcessBuilder("sh", "-c", "mkdir started && exit 1; touch ready; exec sleep 600")
+              .directory(directory.toFile()));
+      supervisor.waitUntil("it is ready", TIMEOUT, readyFile::exists);
+    }
+    assertThat(readyFile).exists();
+  }
+
+  @Test
   void childJvmOpensThePackagesThatThisOneOpens() {
     assertThat(ProcessSupervisor.createJavaCommand(List.of(), "Main", List.of()))
         .contains("--add-opens=java.base/java.util=ALL-UNNAMED");
