@@ -31,7 +31,7 @@ final class RunningCampaign {
   private static final long MERGE_INTERVAL_MILLIS = 1_000;
   private static final int MAX_MERGED_OUTCOME_COUNT = 5_000;
   private static final String EXHAUSTED =
-      "worker_id = '' AND (failure_count >= %d OR attempt_count >= %d)"
+      "worker_id = '' AND (failure_count >= %s OR attempt_count >= %s)"
           .formatted(OpenTask.MAX_FAILURE_COUNT, OpenTask.MAX_ATTEMPT_COUNT);
 
   final String id;

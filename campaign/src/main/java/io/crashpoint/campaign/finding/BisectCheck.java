@@ -110,7 +110,7 @@ public final class BisectCheck {
     // Another seed may elect another leader, so that many variants cannot complete their steps.
     return new Result(
         4 * passedCount >= variantCount ? Answer.GOOD : Answer.SKIP,
-        "%d of %d variants of its scenario pass, and none breaks %s"
+        "%s of %s variants of its scenario pass, and none breaks %s"
             .formatted(passedCount, variantCount, symptom));
   }
 

@@ -23,7 +23,7 @@ public record UncoveredSites(Group storageCalls, Group handlers, Group recoveryB
   public record Entry(CoverageSite site, boolean executed) {
     /** Returns the site as a stack trace names it, with the call or the caught exception. */
     public String formatSite() {
-      return "%s.%s:%d %s"
+      return "%s.%s:%s %s"
           .formatted(site.className(), site.methodName(), site.line(), site.detail())
           .strip();
     }

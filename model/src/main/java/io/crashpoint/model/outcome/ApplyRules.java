@@ -92,7 +92,7 @@ final class ApplyRules {
           new Defect(
               Rule.WRONG_VOTERS,
               "applied-configuration-differs",
-              "applied the voters %s at index %d, where %s were applied before"
+              "applied the voters %s at index %s, where %s were applied before"
                   .formatted(actual, event.index(), saved)),
           Comparison.UNKNOWN,
           Comparison.createIncorrect(saved, actual));

@@ -82,7 +82,7 @@ final class ReadBackRules {
       if (entry.index() != expectedIndex) {
         return createDefect(
             expectedIndex == snapshotIndex + 1 ? "gap-after-snapshot" : "hole-in-log",
-            "a log that holds index %d where index %d belongs"
+            "a log that holds index %s where index %s belongs"
                 .formatted(entry.index(), expectedIndex));
       }
       expectedIndex++;
@@ -117,7 +117,7 @@ final class ReadBackRules {
       return new Defect(
           Rule.DURABLE_ENTRY_LOST,
           "acknowledged-entries-missing",
-          "recovered a history through index %d, but it had acknowledged index %d"
+          "recovered a history through index %s, but it had acknowledged index %s"
               .formatted(lastIndex, owedIndex));
     }
     long savedIndex = PromiseRules.getSavedPart(history, obligation.acknowledgement);
@@ -137,7 +137,7 @@ final class ReadBackRules {
       } else if (unsaved && entry.index() <= state.commitIndex()) {
         return createDefect(
             "commit-not-saved",
-            "commit index %d and an unsaved entry at index %d"
+            "commit index %s and an unsaved entry at index %s"
                 .formatted(state.commitIndex(), entry.index()));
       }
     }
@@ -176,7 +176,7 @@ final class ReadBackRules {
     return new Defect(
         Rule.WRONG_RECOVERED_VOTERS,
         older ? "voters-older-than-history" : "voters-not-in-history",
-        "recovered the voters %s, but its history through index %d gives %s"
+        "recovered the voters %s, but its history through index %s gives %s"
             .formatted(voters.actual(), lastIndex, voters.expected()));
   }
 

@@ -60,7 +60,7 @@ public final class AppointmentRules {
           leader,
           Rule.VOTE_FOR_STALE_LOG,
           "appointed-log-behind",
-          "was appointed leader of term %d with a log that ends at %s, although %s voted with a newer log"
+          "was appointed leader of term %s with a log that ends at %s, although %s voted with a newer log"
               .formatted(
                   term.number,
                   Entry.formatPosition(leaderVote.index(), leaderVote.logTerm()),

@@ -110,7 +110,7 @@ public final class ElectionRules {
           node,
           Rule.LEADER_WITHOUT_QUORUM,
           "too-few-votes",
-          "became leader of term %d, in which no coordinator holds a majority of its voters %s"
+          "became leader of term %s, in which no coordinator holds a majority of its voters %s"
               .formatted(term.number, configuration));
     }
   }

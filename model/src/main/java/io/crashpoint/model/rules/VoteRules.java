@@ -139,7 +139,7 @@ public final class VoteRules {
   }
 
   public static String formatVotes(int earlierCandidate, Vote vote) {
-    return "voted for %s and for %s in term %d"
+    return "voted for %s and for %s in term %s"
         .formatted(
             NodeSet.formatNode(earlierCandidate),
             NodeSet.formatNode(vote.candidate()),

@@ -59,7 +59,7 @@ public final class Escapes {
   }
 
   private static String formatFrame(StackWalker.StackFrame frame) {
-    return "%s.%s(%s:%d)"
+    return "%s.%s(%s:%s)"
         .formatted(
             frame.getClassName(),
             frame.getMethodName(),

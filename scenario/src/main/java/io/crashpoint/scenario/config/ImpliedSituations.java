@@ -57,7 +57,7 @@ public final class ImpliedSituations {
       }
       if (requestCount >= MIN_REQUEST_COUNT) {
         messages.add(
-            "no run reached %s, although about %d asked for it; if that is expected, set %s to 0"
+            "no run reached %s, although about %s asked for it; if that is expected, set %s to 0"
                 .formatted(
                     request.situations().stream()
                         .map(ValueType::formatName)

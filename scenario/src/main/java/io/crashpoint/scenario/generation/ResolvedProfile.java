@@ -73,7 +73,7 @@ record ResolvedProfile(
     long number = Collections.max(profile.getChoices(Setting.UPGRADE_FROM));
     if (number > earlierTargets.size()) {
       throw new ConfigException(
-          "profile '%s': cluster.upgrade_from is %d, but --upgrade-from names %d earlier builds"
+          "profile '%s': cluster.upgrade_from is %s, but --upgrade-from names %s earlier builds"
               .formatted(profile.name(), number, earlierTargets.size()));
     }
     return Stream.concat(

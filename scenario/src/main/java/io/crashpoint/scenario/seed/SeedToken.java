@@ -118,7 +118,7 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
   public static SeedToken parse(String text) {
     if (!text.startsWith(PREFIX) && text.matches("s[1-9][A-Za-z0-9_-]{8,}")) {
       throw new ConfigException(
-          "seed '%s' comes from version %c of the scenario generator, and this release has version %d, which would run another scenario; replay the finding file, or make one with 'replay SEED --print-scenario' of the release that printed the seed"
+          "seed '%s' comes from version %c of the scenario generator, and this release has version %s, which would run another scenario; replay the finding file, or make one with 'replay SEED --print-scenario' of the release that printed the seed"
               .formatted(text, text.charAt(1), VERSION));
     }
     if (!text.startsWith(PREFIX) || text.length() > MAX_LENGTH) {

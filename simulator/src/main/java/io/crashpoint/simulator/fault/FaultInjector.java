@@ -77,7 +77,7 @@ public final class FaultInjector {
     }
     Fault fault = pendingFaults.get(0);
     CallAddress address = fault.address();
-    return "the addressed fault (%s on %s, incarnation %d, %s) was not injected: %s"
+    return "the addressed fault (%s on %s, incarnation %s, %s) was not injected: %s"
         .formatted(
             ValueType.formatName(fault.effect().kind()),
             NodeSet.formatNode(address.node()),

@@ -89,7 +89,7 @@ public final class ResourceHistory {
     }
     return Optional.of(
         new FailureCause(
-            "the node had %d %s after 1 repetition of a fault cycle, %d after %d and %d after %d"
+            "the node had %s %s after 1 repetition of a fault cycle, %s after %s and %s after %s"
                 .formatted(
                     amounts[0],
                     resource,

@@ -82,11 +82,11 @@ public final class ReplayCheck implements IncarnationHost {
     if (replayFailure != null) {
       return "the replay of the committed commands failed: " + replayFailure.reason();
     } else if (observation.appliedIndex() != index) {
-      return "the applied index is %d, expected %d".formatted(observation.appliedIndex(), index);
+      return "the applied index is %s, expected %s".formatted(observation.appliedIndex(), index);
     } else if (expectedDigest == null) {
       return "the applied index is " + index + ", at which no command was applied";
     } else if (expectedDigest != observation.digest()) {
-      return "the state at applied index %d has digest %016x, but a replay of the committed commands has %016x"
+      return "the state at applied index %s has digest %016x, but a replay of the committed commands has %016x"
           .formatted(index, observation.digest(), expectedDigest);
     }
     return null;
