@@ -36,9 +36,9 @@ final class RunsCommand implements Callable<Integer> {
     try (FleetHost host = new FleetHost(coordinators.createClient(), CONTACT_TIMEOUT, log)) {
       StoredTask task = host.readTask(campaignId, taskId);
       try (FleetTaskRunner runner = new FleetTaskRunner(task.specification(), host)) {
-        runner.repeatTask(task, specification.commandLine().getOut()::println);
+        return ExitStatus.convertVerdict(
+            runner.repeatTask(task, specification.commandLine().getOut()::println));
       }
     }
-    return ExitStatus.PASS;
   }
 }

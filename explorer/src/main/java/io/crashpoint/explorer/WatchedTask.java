@@ -2,6 +2,7 @@ package io.crashpoint.explorer;
 
 import io.crashpoint.sandbox.runtime.SandboxThread;
 import io.crashpoint.sandbox.threads.SimulationThreads;
+import io.crashpoint.simulator.RunStarts;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.time.Duration;
@@ -51,7 +52,7 @@ public final class WatchedTask<T> extends FutureTask<T> {
 
   /** {@code description} is the subject of an error message, such as "the run of seed S". */
   public WatchedTask(Supplier<String> description, Supplier<T> task) {
-    super(task::get);
+    super(RunStarts.bindListener(task)::get);
     this.description = description;
   }
 

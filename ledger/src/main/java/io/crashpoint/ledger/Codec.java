@@ -27,6 +27,8 @@ public final class Codec {
       SmileMapper.builder()
           .enable(SmileGenerator.Feature.CHECK_SHARED_STRING_VALUES)
           .disable(SmileGenerator.Feature.ENCODE_BINARY_AS_7BIT)
+          // A message may hold an unpaired surrogate.
+          .enable(SmileGenerator.Feature.LENIENT_UTF_ENCODING)
           .visibility(PropertyAccessor.GETTER, Visibility.NONE)
           .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
           .visibility(PropertyAccessor.FIELD, Visibility.ANY)

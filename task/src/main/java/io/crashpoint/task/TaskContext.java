@@ -1,5 +1,8 @@
 package io.crashpoint.task;
 
+import java.io.IOException;
+import java.util.List;
+
 /** What a running task learns from its host, and tells it. Any thread may call it. */
 public interface TaskContext {
   /** The context of a task that has no host. */
@@ -20,6 +23,21 @@ public interface TaskContext {
    */
   boolean isStopRequested();
 
-  /** Names the step that starts now, such as a run by its seed. Timeouts apply to one step. */
+  /**
+   * Names the step that starts now, such as a run by its seed. Timeouts apply to one step. An empty
+   * {@code description} says that the task cannot skip the step.
+   */
   void startStep(String description);
+
+  /** Returns the steps that the task should record as errors instead of executing them. */
+  default List<FailedStep> listFailedSteps() {
+    return List.of();
+  }
+
+  /**
+   * Called before a task returns a result with errors, which the machine may have caused.
+   *
+   * @throws IOException if the machine has a fault, so that another one should repeat the task
+   */
+  default void checkMachine() throws IOException {}
 }

@@ -16,6 +16,7 @@ import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.explorer.plan.SearchSummary;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.CampaignReport;
+import io.crashpoint.report.FindingStatus;
 import io.crashpoint.report.Usage;
 import io.crashpoint.report.terminal.TerminalReport;
 import io.crashpoint.scenario.step.ValueType;
@@ -45,6 +46,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
@@ -94,6 +96,9 @@ public final class FleetTaskRunner implements TaskRunner {
     // The worker ends a run that outlasts the time limit, together with its JVM.
     CampaignTaskExecutor.Execution execution =
         executor.executeTask(decodeTask(codec, task), context, () -> false);
+    if (hasErrors(execution.output())) {
+      context.checkMachine();
+    }
     byte[] output = codec.encodeValue(execution.output());
     if (!(execution.output() instanceof TaskOutput.Searched searched)) {
       return new TaskResult(output, new byte[0], 0, false);
@@ -105,14 +110,28 @@ public final class FleetTaskRunner implements TaskRunner {
         searched.summary().end() == SearchSummary.End.STOPPED);
   }
 
+  private static boolean hasErrors(TaskOutput output) {
+    if (output instanceof TaskOutput.Searched searched) {
+      return searched.summary().totals().getRunCount(Verdict.ERROR) > 0;
+    } else if (output instanceof TaskOutput.Reran reran) {
+      return reran.result().earlier().status() == FindingStatus.NOT_REPRODUCED;
+    } else if (output instanceof TaskOutput.Repeated repeated) {
+      return !repeated.differences().isEmpty();
+    } else if (output instanceof TaskOutput.Checked checked) {
+      return checked.check().verdict() != Verdict.PASS;
+    }
+    return output instanceof TaskOutput.Failed;
+  }
+
   /**
    * Executes the runs of {@code stored} again, and passes their lines of runs.ndjson to {@code
-   * lineListener}. A failed task is repeated until it fails again, or ends.
+   * lineListener}. A run that ended its JVM on a worker may end this one too.
    *
+   * @return the worst verdict of the runs
    * @throws IllegalArgumentException if it is no task of the campaign's own search
    * @throws IllegalStateException if its digest differs from the stored one
    */
-  public void repeatTask(StoredTask stored, Consumer<String> lineListener) throws IOException {
+  public Verdict repeatTask(StoredTask stored, Consumer<String> lineListener) throws IOException {
     if (!(decodeTask(codec, stored.task()) instanceof CampaignTask.Search search)
         || !search.isMainSearch()) {
       throw new IllegalArgumentException(
@@ -125,19 +144,40 @@ public final class FleetTaskRunner implements TaskRunner {
             : ((TaskOutput.Searched) codec.decodeValue(result.summary(), TaskOutput.class))
                 .summary()
                 .totals();
-    int runCount = totals == null ? search.task().runCount() : (int) totals.getCompletedCount();
-    SearchSummary repeated =
-        executor.runSearch(
-            new CampaignTask.Search(0, search.task().listFirstRuns(runCount)),
-            TaskContext.NONE,
-            () -> false,
-            lineListener);
-    if (totals != null && repeated.totals().getCampaignDigest() != totals.getCampaignDigest()) {
+    long runCount = totals == null ? search.task().runCount() : totals.getCompletedCount();
+    AtomicLong listedCount = new AtomicLong();
+    // A task's run count determines its runs, so a stopped task is stopped again, not shortened.
+    TaskContext context =
+        new TaskContext() {
+          @Override
+          public boolean isStopRequested() {
+            return listedCount.get() >= runCount;
+          }
+
+          @Override
+          public void startStep(String description) {}
+        };
+    CampaignTotals repeated =
+        executor
+            .runSearch(
+                new CampaignTask.Search(0, search.task().listAllRuns()),
+                context,
+                () -> false,
+                lineListener.andThen(line -> listedCount.incrementAndGet()))
+            .totals();
+    if (totals != null && repeated.getCampaignDigest() != totals.getCampaignDigest()) {
       throw new IllegalStateException(
           "task "
               + stored.task().id()
-              + " gave another digest than the stored one; the target is not deterministic");
+              + " gave another digest than the stored one; "
+              + (totals.getRunCount(Verdict.ERROR) + repeated.getRunCount(Verdict.ERROR) > 0
+                  ? "its errors depend on the machine"
+                  : "the target is not deterministic"));
     }
+    return Stream.of(Verdict.VIOLATION, Verdict.ERROR, Verdict.INCONCLUSIVE)
+        .filter(verdict -> repeated.getRunCount(verdict) > 0)
+        .findFirst()
+        .orElse(Verdict.PASS);
   }
 
   @Override

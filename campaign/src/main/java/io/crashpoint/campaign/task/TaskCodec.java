@@ -88,6 +88,8 @@ public final class TaskCodec {
     module.registerSubtypes(TaskOutput.class.getPermittedSubclasses());
     return SmileMapper.builder()
         .disable(SmileGenerator.Feature.ENCODE_BINARY_AS_7BIT)
+        // A library's log lines and messages may hold unpaired surrogates.
+        .enable(SmileGenerator.Feature.LENIENT_UTF_ENCODING)
         .visibility(PropertyAccessor.GETTER, JsonAutoDetect.Visibility.NONE)
         .visibility(PropertyAccessor.IS_GETTER, JsonAutoDetect.Visibility.NONE)
         .visibility(PropertyAccessor.FIELD, JsonAutoDetect.Visibility.ANY)

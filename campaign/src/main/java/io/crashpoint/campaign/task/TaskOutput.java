@@ -32,9 +32,9 @@ public sealed interface TaskOutput {
   /** Any task without a result; {@code step} is "RUN_ID SEED" of the run in progress, or empty. */
   record Failed(String message, String step) implements TaskOutput {
     SearchSummary createSummary(SearchTask task) {
-      int spaceIndex = step.indexOf(' ');
-      long runId = spaceIndex < 0 ? task.firstRunId() : Long.parseLong(step, 0, spaceIndex, 10);
-      return SearchSummary.createError(task, runId, step.substring(spaceIndex + 1), message);
+      RunStep run =
+          step.isEmpty() ? new RunStep(task.firstRunId(), "") : RunStep.parseDescription(step);
+      return SearchSummary.createError(task, run.runId(), run.seed(), message);
     }
   }
 }

@@ -42,9 +42,9 @@ public record SearchTask(
     return withRuns(number * MAX_RUN_COUNT, runCount, listing);
   }
 
-  /** Returns a task that repeats and lists the first {@code count} runs of this one. */
-  public SearchTask listFirstRuns(int count) {
-    return withRuns(firstRunId, count, Listing.ALL);
+  /** Returns a task that makes the same runs, and lists all of them. */
+  public SearchTask listAllRuns() {
+    return withRuns(firstRunId, runCount, Listing.ALL);
   }
 
   private SearchTask withRuns(long otherFirstRunId, int otherRunCount, Listing otherListing) {

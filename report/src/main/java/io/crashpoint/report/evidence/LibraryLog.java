@@ -1,5 +1,6 @@
 package io.crashpoint.report.evidence;
 
+import io.crashpoint.simulator.node.ExceptionText;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -23,7 +24,8 @@ public final class LibraryLog {
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);
       if (character == '\n') {
-        lines.add(new Line(timeMicros, node, partialLine.toString()));
+        // MAX_LINE_LENGTH may split a surrogate pair.
+        lines.add(new Line(timeMicros, node, ExceptionText.sanitizeText(partialLine.toString())));
         partialLine.setLength(0);
         if (lines.size() > MAX_LINE_COUNT) {
           lines.remove();
