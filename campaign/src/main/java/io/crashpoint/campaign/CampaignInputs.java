@@ -10,6 +10,8 @@ import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.triage.finding.RunFinding;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param includes further campaigns, by the name that the configuration gives them
  * @param baseline null without a baseline directory and saved findings
  * @param exemptSituations those that the target's claim level rules out
+ * @param timeLimitNanos bounds the campaign's own search, unless it is {@link #NO_TIME_LIMIT}
  * @param startTimeMillis decides which mutes have expired
  */
 public record CampaignInputs(
@@ -36,10 +39,13 @@ public record CampaignInputs(
     @Nullable Baseline baseline,
     List<Situation> exemptSituations,
     boolean failFast,
+    long timeLimitNanos,
     long startTimeMillis,
     ReplayCommands commands,
     Provenance provenance,
     Path findingsDirectory) {
+  public static final long NO_TIME_LIMIT = Long.MAX_VALUE;
+
   /** Returns the campaign's own configuration for index 0, and then each included one. */
   public CampaignConfig getSearchConfig(int searchIndex) {
     return searchIndex == 0 ? config : List.copyOf(includes.values()).get(searchIndex - 1);
@@ -50,8 +56,11 @@ public record CampaignInputs(
   }
 
   public boolean isMuted(RunFinding finding) {
-    LocalDate date = LocalDate.ofInstant(Instant.ofEpochMilli(startTimeMillis), ZoneOffset.UTC);
-    return config.policy().isMuted(finding.id(), finding.signature(), date);
+    return config.policy().isMuted(finding.id(), finding.signature(), getStartDate());
+  }
+
+  private LocalDate getStartDate() {
+    return LocalDate.ofInstant(Instant.ofEpochMilli(startTimeMillis), ZoneOffset.UTC);
   }
 
   /** Returns whether the campaign stops at {@code finding}. */
@@ -60,13 +69,22 @@ public record CampaignInputs(
   }
 
   public CampaignInputs withCanary(@Nullable Canary otherCanary) {
+    return replaceFields(config, otherCanary);
+  }
+
+  CampaignInputs withConfig(CampaignConfig otherConfig) {
+    return replaceFields(otherConfig, canary);
+  }
+
+  private CampaignInputs replaceFields(CampaignConfig otherConfig, @Nullable Canary otherCanary) {
     return new CampaignInputs(
-        config,
+        otherConfig,
         otherCanary,
         includes,
         baseline,
         exemptSituations,
         failFast,
+        timeLimitNanos,
         startTimeMillis,
         commands,
         provenance,
@@ -74,14 +92,17 @@ public record CampaignInputs(
   }
 
   /** Returns a hash of {@code buildId} and all else that the results depend on. */
-  public String computeKey(String buildId) {
+  public String computeKey(String buildId) throws IOException {
     HashStream64 hash = Hashing.komihash5_0().hashStream().putString(buildId).putBoolean(failFast);
+    hash.putLong(timeLimitNanos).putString(commands.systemProperties().toString());
+    hash.putByteArray(canary == null ? new byte[0] : Files.readAllBytes(canary.source()));
+    config.policy().mutes().forEach(mute -> hash.putBoolean(mute.isActive(getStartDate())));
     for (int index = 0; index <= includes.size(); index++) {
       CampaignConfig searched = getSearchConfig(index);
       hash.putString(searched.text()).putString(searched.formatOptions().toString());
       searched.corpus().forEach(hash::putString);
     }
-    listEarlierFindings().forEach(file -> hash.putString(file.text()));
+    listEarlierFindings().forEach(file -> hash.putString(file.text()).putBoolean(file.saved()));
     return RunResult.formatDigest(hash.getAsLong());
   }
 }

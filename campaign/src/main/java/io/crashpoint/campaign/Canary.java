@@ -17,18 +17,22 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * A library with a known bug. If a campaign's own profiles cannot catch it, a pass means nothing.
  *
- * @param source a jar, or a patch in the mutant catalogue of a source checkout
+ * @param source its jar
  */
 public record Canary(String name, Path source) {
   private static final long MAX_RUN_COUNT = 1_000;
 
   /** Finds {@code name}: a jar's path relative to the campaign's file, or a mutant's name. */
-  static Canary locateCanary(String name, CampaignRequest request) {
+  static Canary locateCanary(String name, CampaignRequest request) throws IOException {
     Path home = request.home();
     List<Path> candidates;
     if (name.endsWith(".jar")) {
@@ -44,22 +48,28 @@ public record Canary(String name, Path source) {
               home.resolve("mutants/" + name + ".jar"),
               home.resolveSibling("mutants/" + name + ".patch"));
     }
-    return new Canary(
-        name,
+    Path source =
         candidates.stream()
             .filter(Files::isRegularFile)
             .findFirst()
             .orElseThrow(
-                () -> new ConfigException("require.canary: none of " + candidates + " exists")));
+                () -> new ConfigException("require.canary: none of " + candidates + " exists"));
+    return new Canary(name, source.toString().endsWith(".jar") ? source : buildJar(source));
   }
 
-  /** Runs {@code campaignConfig} on the canary, on this thread, until its first violation. */
-  public Check checkCampaign(TargetBundle bundle, CampaignConfig campaignConfig)
-      throws InterruptedException {
+  /**
+   * Runs {@code campaignConfig} on the canary, on this thread, until its first violation that is
+   * not muted. It also replaces each earlier build, whose bugs would catch any canary.
+   */
+  public Check checkCampaign(TargetBundle bundle, CampaignConfig campaignConfig) {
+    LocalDate date = LocalDate.now(ZoneOffset.UTC);
+    Predicate<RunFinding> isMuted =
+        finding -> campaignConfig.policy().isMuted(finding.id(), finding.signature(), date);
     CampaignConfig config =
         campaignConfig.withCorpus(List.of()).withOption(Option.RUNS, MAX_RUN_COUNT);
-
-    try (Build build = Build.loadBuild(bundle.withLibraryJars(List.of(buildJar())))) {
+    List<Path> earlierJars = Collections.nCopies(bundle.listEarlierBundles().size(), source);
+    try (Build build =
+        Build.loadBuild(bundle.withEarlierJars(earlierJars).withLibraryJars(List.of(source)))) {
       CampaignTotals totals =
           new SearchTaskRunner(
                   config, new RunExecutor(build.createCampaign(config), build.target()))
@@ -67,16 +77,21 @@ public record Canary(String name, Path source) {
                   new SearchTaskRunner.Host() {
                     @Override
                     public boolean isFinal(RunFinding finding) {
-                      return true;
+                      return !isMuted.test(finding);
                     }
                   });
-      if (totals.getFindingGroups().isEmpty()) {
+      FindingGroup group =
+          totals.getFindingGroups().stream()
+              .filter(found -> !isMuted.test(found.example()))
+              .findFirst()
+              .orElse(null);
+      if (group == null) {
         return Check.createRequirement(
             "canary",
             false,
             name + " was not caught in " + Formats.formatCount(totals.getCompletedCount(), "run"));
       }
-      FindingGroup group = totals.getFindingGroups().get(0);
+
       return Check.createRequirement(
           "canary",
           true,
@@ -85,24 +100,21 @@ public record Canary(String name, Path source) {
               + group.violation().rule().getId()
               + " after "
               + Formats.formatCount(group.firstRunId() + 1, "run"));
-    } catch (IOException | IllegalArgumentException exception) {
+    } catch (IllegalArgumentException exception) {
       return new Check(
           "canary", Verdict.ERROR, name + " could not be run: " + exception.getMessage());
     }
   }
 
-  /** Returns the jar, which it first builds if {@code source} is a patch. */
-  public Path buildJar() throws IOException, InterruptedException {
-    if (source.toString().endsWith(".jar")) {
-      return source;
-    }
+  /** Builds {@code source}, a patch in the mutant catalogue of a source checkout. */
+  private static Path buildJar(Path source) throws IOException {
     Process process =
         new ProcessBuilder(source.resolveSibling("build").toString(), source.toString())
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     String jar =
         new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
-    if (process.waitFor() != 0) {
+    if (process.onExit().join().exitValue() != 0) {
       throw new IOException(source + " does not build");
     }
     return Path.of(jar);

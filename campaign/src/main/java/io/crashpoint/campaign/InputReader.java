@@ -7,33 +7,35 @@ import io.crashpoint.campaign.library.Build;
 import io.crashpoint.campaign.library.SavedBuilds;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.report.Provenance;
+import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Policy;
 import io.crashpoint.scenario.config.Situation;
-import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.triage.finding.FindingId;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link CampaignInputs} of a request. */
 public final class InputReader {
   private InputReader() {}
 
   /**
-   * Reads every file that {@code request} refers to, and writes none.
+   * Reads every file that {@code request} refers to. It makes no run; {@link #runTrials} follows.
    *
    * @throws IllegalArgumentException if one of them is missing or invalid
    */
   public static CampaignInputs readInputs(Build build, CampaignRequest request) throws IOException {
-    LibrarySettingTrial.checkValues(request.config(), build.target());
+
     Policy policy = request.config().policy();
     policy.mutes().forEach(FindingId::checkMute);
     Path baseline = request.baselineDirectory();
@@ -51,7 +53,7 @@ public final class InputReader {
                 + ": an included file cannot set require.canary, include, saved_findings or muted");
       }
       checkFile(build, request, name, included);
-      LibrarySettingTrial.checkValues(included, build.target());
+
       includes.put(name, included);
     }
 
@@ -64,10 +66,10 @@ public final class InputReader {
     }
 
     CampaignConfig config = request.config();
-    ScenarioFactory factory =
-        new RunExecutor(build.createCampaign(config), build.target()).getScenarioFactory();
+    var unused = new RunExecutor(build.createCampaign(config), build.target());
+    Duration timeLimit = request.timeLimit();
     return new CampaignInputs(
-        baseline == null ? config : CorpusFile.addCorpus(config, baseline, build.bundle(), factory),
+        config,
         policy.canary() == null ? null : Canary.locateCanary(policy.canary(), request),
         includes,
         baseline == null && policy.savedFindings().isEmpty()
@@ -77,6 +79,7 @@ public final class InputReader {
             ? List.of()
             : List.of(Situation.VOTERS_CHANGED),
         request.failFast(),
+        timeLimit == null ? CampaignInputs.NO_TIME_LIMIT : timeLimit.toNanos(),
         System.currentTimeMillis(),
         request.commands(),
         new Provenance(
@@ -84,8 +87,31 @@ public final class InputReader {
                 .map(jar -> String.valueOf(jar.getFileName()))
                 .toList(),
             baseline,
-            SavedBuilds.createReplayCommands(build.bundle(), request.home())),
+            new ReplayCommands(
+                "crashpoint",
+                null,
+                SavedBuilds.listTargetArguments(build, Path.of("")),
+                request.commands().systemProperties())),
         request.findingsDirectory());
+  }
+
+  /**
+   * Makes the runs that precede a campaign, and returns {@code inputs} with the corpus of {@code
+   * baselineDirectory}, unless that is null.
+   *
+   * @throws IllegalArgumentException if the library rejects one of its settings
+   */
+  public static CampaignInputs runTrials(
+      Build build, CampaignInputs inputs, @Nullable Path baselineDirectory) throws IOException {
+    for (int index = 0; index <= inputs.includes().size(); index++) {
+      LibrarySettingTrial.checkValues(inputs.getSearchConfig(index), build.target());
+    }
+    CampaignConfig config = inputs.config();
+    return baselineDirectory == null
+        ? inputs
+        : inputs.withConfig(
+            CorpusFile.addCorpus(
+                config, baselineDirectory, build.bundle(), build.createFactory(config)));
   }
 
   /** Refuses a file for another target, or with library settings that the target rejects. */

@@ -1,84 +1,80 @@
 package io.crashpoint.campaign;
 
-import io.crashpoint.campaign.corpus.ChangedCode;
-import io.crashpoint.campaign.corpus.CorpusFile;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.campaign.library.SavedBuilds;
+import io.crashpoint.campaign.output.DurableFiles;
+import io.crashpoint.campaign.output.FileManifest;
+import io.crashpoint.campaign.output.OutputLock;
 import io.crashpoint.report.CampaignReport;
-import io.crashpoint.scenario.config.ConfigException;
 import java.io.BufferedWriter;
+import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.UUID;
-import java.util.stream.Stream;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The directory of one campaign's reports. Opening it moves an earlier campaign's reports to
- * previous/, so that they cannot be mistaken for this one's; summary.json is written last.
+ * The directory of one campaign's reports. Its start moves an earlier campaign's reports to
+ * previous/, so that they cannot be mistaken for this one's. Its end syncs the manifest, then each
+ * report, and summary.json last.
  */
 public final class OutputDirectory implements Closeable {
   static final String SUMMARY = "summary.json";
-  private static final String RUNS = "runs.ndjson";
+  static final String RUNS = "runs.ndjson";
   public static final String HTML = "report.html";
   static final String JUNIT = "junit.xml";
-  static final String PREVIOUS = "previous";
   static final String FINDINGS = "findings";
 
-  /** Its presence shows that the reports are ours; its lock keeps a second campaign out. */
-  private static final String LOCK = "crashpoint.lock";
-
   private final Path path;
-  private final FileChannel lock;
-  private final BufferedWriter runWriter;
+  private final Path backupDirectory;
+  private @Nullable OutputLock lock;
+  private @Nullable BufferedWriter runWriter;
 
-  /** Opens {@code path}; {@code inputFile}, which may be an earlier finding, is never moved. */
-  public OutputDirectory(Path path, @Nullable Path inputFile) throws IOException {
+  /** Locks {@code path} if it exists, so that a baseline in it does not change while it is read. */
+  public OutputDirectory(Path path) throws IOException {
+    this(path, Files.exists(path) ? new OutputLock(path, /* reserved= */ false) : null);
+  }
+
+  private OutputDirectory(Path path, @Nullable OutputLock lock) {
     this.path = path;
-    boolean usedBefore = Files.exists(path.resolve(LOCK));
-    try {
-      lock =
-          FileChannel.open(
-              Files.createDirectories(path).resolve(LOCK),
-              StandardOpenOption.CREATE,
-              StandardOpenOption.WRITE);
-    } catch (IOException exception) {
-      throw new ConfigException("--output: " + path + " is not a writable directory: " + exception);
+    this.lock = lock;
+    backupDirectory =
+        path.resolve("replaced-" + Long.toUnsignedString(ThreadLocalRandom.current().nextLong()));
+  }
+
+  /** Locks {@code path}, on which the campaign's first JVM has called {@link #reserveFor}. */
+  public static OutputDirectory openReserved(Path path) throws IOException {
+    return new OutputDirectory(path, new OutputLock(path, /* reserved= */ true));
+  }
+
+  /** Creates the directory, or moves its reports away. Those among {@code inputFiles} also stay. */
+  public void startCampaign(Collection<Path> inputFiles) throws IOException {
+    if (lock == null) {
+      lock = new OutputLock(path, /* reserved= */ false);
     }
-    if (lock.tryLock() == null) {
-      lock.close();
-      throw new ConfigException("--output: another campaign is writing to " + path);
-    }
-    List<Path> reports = listEarlierReports(inputFile);
-    if (usedBefore && !Files.exists(path.resolve(SUMMARY))) {
-      // An interrupted campaign's runs must not replace those of the finished one in previous/.
-      reports.remove(path.resolve(RUNS));
-    }
-    if (!reports.isEmpty()) {
-      // Files of unknown origin get a directory of their own, which nothing overwrites later.
-      Path destination =
-          usedBefore ? path.resolve(PREVIOUS) : Files.createTempDirectory(path, "replaced-");
-      for (Path report : reports) {
-        Path moved = destination.resolve(path.relativize(report));
-        Files.createDirectories(moved.getParent());
-        Files.move(report, moved, StandardCopyOption.REPLACE_EXISTING);
-      }
-    }
+    ReportArchive.archiveReport(path, inputFiles, backupDirectory);
+    FileManifest manifest = new FileManifest(path);
+    manifest.addGrowingFile(RUNS);
+    manifest.writeTo(path);
     Files.createDirectories(path.resolve(FINDINGS));
     runWriter = Files.newBufferedWriter(path.resolve(RUNS));
+  }
+
+  /** Keeps other campaigns out after {@link #close}, for as long as {@code process} runs. */
+  public void reserveFor(ProcessHandle process) throws IOException {
+    Objects.requireNonNull(lock).reserveFor(process);
   }
 
   /** Returns the directory of finding files in the output directory {@code path}. */
@@ -91,7 +87,7 @@ public final class OutputDirectory implements Closeable {
    * {@code output} is its own baseline has already moved them.
    */
   public static Path locateBaseline(Path baseline, Path output) throws IOException {
-    Path previous = output.resolve(PREVIOUS);
+    Path previous = output.resolve(ReportArchive.PREVIOUS);
     boolean moved =
         Files.exists(baseline)
             && Files.exists(previous.resolve(SUMMARY))
@@ -100,29 +96,18 @@ public final class OutputDirectory implements Closeable {
     return moved ? previous : baseline;
   }
 
-  /**
-   * Returns {@code name} in {@code directory}; it comes from another machine, and must not leave
-   * it.
-   */
-  public static Path resolveInside(Path directory, String name) throws IOException {
-    Path root = directory.toAbsolutePath().normalize();
-    if (!root.resolve(name).normalize().startsWith(root)) {
-      throw new IOException("the file name '" + name + "' leaves the directory " + directory);
-    }
-    return directory.resolve(name);
-  }
-
   public Path getPath() {
     return path;
   }
 
   /** Appends {@code lines} to runs.ndjson. */
   public void appendRuns(Iterator<String> lines) {
+    BufferedWriter writer = Objects.requireNonNull(runWriter, "startCampaign was not called");
     try {
       while (lines.hasNext()) {
-        runWriter.write(lines.next() + "\n");
+        writer.write(lines.next() + "\n");
       }
-      runWriter.flush();
+      writer.flush();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
@@ -141,49 +126,39 @@ public final class OutputDirectory implements Closeable {
     writeFiles(files);
   }
 
-  /** Writes the files of a finished campaign, which {@code files} has by their relative paths. */
+  /** Durably writes the files of a finished campaign, which {@code files} has by relative path. */
   public void writeFiles(Map<String, byte[]> files) throws IOException {
-    SavedBuilds.deleteOtherBuilds(path, files.keySet(), path.resolve(PREVIOUS).resolve(SUMMARY));
-    for (Map.Entry<String, byte[]> file :
-        files.entrySet().stream()
-            .sorted(Comparator.comparing(entry -> entry.getKey().equals(SUMMARY)))
-            .toList()) {
-      writeFile(resolveInside(path, file.getKey()), file.getValue());
-    }
-  }
-
-  /** Replaces {@code file} atomically, even if another thread or process does the same. */
-  public static void writeFile(Path file, byte[] content) throws IOException {
-    Path partial =
-        Files.createDirectories(file.toAbsolutePath().getParent())
-            .resolve(UUID.randomUUID() + ".partial");
-    Files.move(Files.write(partial, content), file, StandardCopyOption.ATOMIC_MOVE);
-  }
-
-  private List<Path> listEarlierReports(@Nullable Path inputFile) throws IOException {
-    List<Path> reports =
-        new ArrayList<>(
-            Stream.of(SUMMARY, RUNS, CorpusFile.NAME, ChangedCode.FILE_NAME, HTML, JUNIT)
-                .map(path::resolve)
-                .filter(Files::exists)
-                .toList());
-    if (Files.isDirectory(path.resolve(FINDINGS))) {
-      try (Stream<Path> files = Files.list(path.resolve(FINDINGS))) {
-        for (Path file : files.toList()) {
-          if (file.getFileName().toString().matches("[a-z-]+-[0-9a-f]{6,12}\\.(yaml|log)")
-              && (inputFile == null || !Files.isSameFile(file, inputFile))) {
-            reports.add(file);
-          }
-        }
+    List<String> names =
+        files.keySet().stream().sorted(Comparator.comparing(SUMMARY::equals)).toList();
+    FileManifest manifest = new FileManifest(path);
+    for (String name : names) {
+      manifest.addFile(name, new ByteArrayInputStream(files.get(name)));
+      if (Files.exists(path.resolve(name), LinkOption.NOFOLLOW_LINKS)
+          && !manifest.isUnmodified(name)) {
+        DurableFiles.moveFile(path.resolve(name), backupDirectory.resolve(name));
       }
     }
-    return reports;
+    // The reports must not be lost because someone has deleted the list of runs.
+    if (Files.exists(path.resolve(RUNS))) {
+      DurableFiles.syncPath(path.resolve(RUNS));
+      manifest.addFile(RUNS, Files.newInputStream(path.resolve(RUNS)));
+    }
+    manifest.writeTo(path);
+    for (String name : names) {
+      DurableFiles.writeFile(
+          path.resolve(name),
+          new ByteArrayInputStream(files.get(name)),
+          FileManifest.TEMPORARY_NAME);
+    }
   }
 
   @Override
   public void close() throws IOException {
-    try (lock) {
-      runWriter.close();
+    OutputLock heldLock = lock;
+    try (heldLock) {
+      if (runWriter != null) {
+        runWriter.close();
+      }
     }
   }
 }

@@ -4,6 +4,8 @@ import io.crashpoint.campaign.corpus.ChangedCode;
 import io.crashpoint.campaign.corpus.CorpusFile;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.report.CampaignReport;
+import io.crashpoint.report.EarlierFinding;
+import io.crashpoint.report.FindingStatus;
 import io.crashpoint.report.ReportedFinding;
 import io.crashpoint.report.SummaryWriter;
 import io.crashpoint.report.html.HtmlReport;
@@ -24,6 +26,13 @@ public final class ReportFiles {
       finding
           .formatFiles()
           .forEach((name, text) -> files.put(OutputDirectory.FINDINGS + "/" + name, text));
+    }
+    // A finding leaves the baseline only as fixed.
+    for (EarlierFinding earlier : report.listAbsentFindings()) {
+      if (earlier.status() != FindingStatus.FIXED && earlier.baselineText() != null) {
+        files.putIfAbsent(
+            OutputDirectory.FINDINGS + "/" + earlier.id() + ".yaml", earlier.baselineText());
+      }
     }
     files.put(OutputDirectory.HTML, HtmlReport.renderReport(report));
     files.put(OutputDirectory.JUNIT, JUnitWriter.formatReport(report));

@@ -2,45 +2,192 @@ package io.crashpoint.campaign;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.campaign.output.DurableFiles;
+import io.crashpoint.disk.CallInterceptor;
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.disk.device.DiskState;
+import io.crashpoint.disk.device.SimulatedDisk;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class OutputDirectoryTest {
+  private static final String FINDING = "findings/double-vote-000001.yaml";
+  private static final String JAR = "builds/0123456789abcdef/library/library.jar";
+  private static final List<String> NAMES = List.of("summary.json", "junit.xml", FINDING, JAR);
+
   @TempDir Path directory;
 
   @Test
   void keepsTheFinishedCampaignThroughInterruptedOnes() throws IOException {
-    new OutputDirectory(directory, null).close();
-    Files.writeString(directory.resolve("runs.ndjson"), "finished runs");
-    Files.writeString(directory.resolve("summary.json"), "finished summary");
+    runCampaign(directory, "finished", NAMES);
     assertThat(OutputDirectory.locateBaseline(directory, directory)).isEqualTo(directory);
 
-    new OutputDirectory(directory, null).close();
-    new OutputDirectory(directory, null).close();
+    interruptCampaign();
+    interruptCampaign();
 
-    Path baseline = OutputDirectory.locateBaseline(directory, directory);
     assertThat(directory.resolve("summary.json")).doesNotExist();
-    assertThat(baseline.resolve("summary.json")).hasContent("finished summary");
-    assertThat(baseline.resolve("runs.ndjson")).hasContent("finished runs");
+    assertThat(readBaseline(directory)).isEqualTo("finished");
   }
 
   @Test
   void movesEarlierFindingsButNotTheInputOrOtherFiles() throws IOException {
-    new OutputDirectory(directory, null).close();
-    Path findings = OutputDirectory.locateFindings(directory);
-    Path input = Files.createFile(findings.resolve("double-vote-000001.yaml"));
-    Path earlier = Files.createFile(findings.resolve("double-vote-000002.yaml"));
-    Path other = Files.createFile(findings.resolve("notes.yaml"));
+    String earlier = "findings/double-vote-000002.yaml";
+    runCampaign(directory, "first", List.of("summary.json", FINDING, earlier));
+    Path other = Files.createFile(directory.resolve("findings/notes.yaml"));
 
-    new OutputDirectory(directory, input).close();
+    interruptCampaign(directory.resolve(FINDING));
 
-    assertThat(List.of(input, earlier, other))
+    assertThat(List.of(directory.resolve(FINDING), directory.resolve(earlier), other))
         .filteredOn(Files::exists)
-        .containsExactly(input, other);
-    assertThat(directory.resolve("previous/findings/double-vote-000002.yaml")).exists();
+        .containsExactly(directory.resolve(FINDING), other);
+    assertThat(directory.resolve("previous/" + earlier)).exists();
+    assertThat(directory.resolve("previous/" + FINDING)).exists();
+  }
+
+  @Test
+  void keepsAnEditedInputThatANewFindingReplaces() throws IOException {
+    runCampaign(directory, "first", NAMES);
+    Path input = Files.writeString(directory.resolve(FINDING), "edited");
+
+    for (String content : List.of("second", "third", "fourth")) {
+      runCampaign(directory, content, NAMES, input);
+    }
+
+    assertThat(readContents(directory)).contains("edited");
+  }
+
+  @Test
+  void previousHoldsOnlyTheFilesOfOneCampaign() throws IOException {
+    runCampaign(directory, "first", List.of("summary.json", "lines.txt", FINDING, JAR));
+    runCampaign(directory, "second", List.of("summary.json"));
+    runCampaign(directory, "third", List.of("summary.json"));
+
+    assertThat(directory.resolve("previous").toFile().list())
+        .containsExactlyInAnyOrder("summary.json", "runs.ndjson", "crashpoint.manifest");
+    assertThat(directory).isDirectoryNotContaining("glob:**/replaced-*");
+  }
+
+  @Test
+  void aReportWithoutAManifestStaysTheBaselineAndIsNeverDeleted() throws IOException {
+    String content = "{\"build\": \"0123456789abcdef\", \"findings\": []}";
+    for (String name : NAMES) {
+      writeForeignFile(directory.resolve(name), content);
+    }
+    writeForeignFile(directory.resolve("runs.ndjson"), content);
+
+    interruptCampaign();
+    assertThat(readBaseline(directory)).isEqualTo(content);
+
+    runCampaign(directory, "second", NAMES);
+    runCampaign(directory, "third", NAMES);
+    assertThat(readContents(directory)).filteredOn(content::equals).hasSize(NAMES.size() + 1);
+  }
+
+  @Test
+  void aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile() throws IOException {
+    List<DiskState> states = new ArrayList<>();
+    AtomicReference<SimulatedDisk> disk = new AtomicReference<>();
+    disk.set(
+        new SimulatedDisk(
+            DiskImage.EMPTY,
+            call -> {
+              if (call.kind().isMutation()) {
+                states.add(disk.get().captureState());
+              }
+              return null;
+            }));
+    Path output = disk.get().getRoot().resolve("out");
+    List<String> foreignNames =
+        List.of(
+            "builds/2027010812000001/service.tar",
+            "previous/report.html",
+            "report.html",
+            "previous/junit.xml");
+    runCampaign(output, "first", NAMES);
+    runCampaign(output, "second", NAMES);
+    for (String name : foreignNames) {
+      writeForeignFile(output.resolve(name), name);
+    }
+    states.clear();
+    runCampaign(output, "third", NAMES);
+    states.add(disk.get().captureState());
+
+    assertThat(states).hasSizeGreaterThan(50);
+    for (int index = 0; index < states.size(); index++) {
+      for (Loss loss : List.of(Loss.NONE, Loss.ALL, Loss.createRandom(index))) {
+        DiskImage image = states.get(index).createImage(DiskModel.PORTABLE, loss);
+        Path crashed = new SimulatedDisk(image, CallInterceptor.NONE).getRoot().resolve("out");
+        assertThat(readBaseline(crashed))
+            .isIn("third", index == states.size() - 1 ? "third" : "second");
+
+        runCampaign(crashed, "fourth", NAMES);
+
+        assertThat(readBaseline(crashed)).isEqualTo("fourth");
+        assertThat(readBaseline(crashed.resolve("previous"))).isIn("second", "third");
+        assertThat(readContents(crashed))
+            .as("call %d, loss %s", index, loss)
+            .containsAll(foreignNames);
+      }
+    }
+  }
+
+  private void interruptCampaign(Path... inputFiles) throws IOException {
+    try (OutputDirectory output = new OutputDirectory(directory)) {
+      output.startCampaign(List.of(inputFiles));
+      output.appendRuns(List.of("interrupted").iterator());
+    }
+  }
+
+  /** Writes {@code content} to runs.ndjson, and to each file of {@code names}. */
+  private static void runCampaign(Path path, String content, List<String> names, Path... inputFiles)
+      throws IOException {
+    try (OutputDirectory output = new OutputDirectory(path)) {
+      output.startCampaign(List.of(inputFiles));
+      output.appendRuns(List.of(content).iterator());
+      output.writeFiles(
+          names.stream()
+              .collect(
+                  Collectors.toMap(
+                      name -> name, name -> content.getBytes(StandardCharsets.UTF_8))));
+    }
+  }
+
+  /** Asserts that all files of the baseline are of one campaign, and returns their content. */
+  private static String readBaseline(Path path) throws IOException {
+    Path baseline = OutputDirectory.locateBaseline(path, path);
+    String content = Files.readString(baseline.resolve("runs.ndjson")).strip();
+    for (String name : NAMES) {
+      assertThat(Files.readString(baseline.resolve(name))).as(name).isEqualTo(content);
+    }
+    return content;
+  }
+
+  private static void writeForeignFile(Path file, String content) throws IOException {
+    DurableFiles.writeFile(
+        file,
+        new ByteArrayInputStream(content.getBytes(StandardCharsets.UTF_8)),
+        "foreign.partial");
+  }
+
+  private static List<String> readContents(Path path) throws IOException {
+    List<String> contents = new ArrayList<>();
+    try (Stream<Path> paths = Files.walk(path)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        contents.add(Files.readString(file));
+      }
+    }
+    return contents;
   }
 }

@@ -51,6 +51,7 @@ public final class Main {
     }
     int status = ExitStatus.UNDECIDED;
     try {
+      LauncherProcess.exitWithLauncher();
       status = createCommandLine(arguments).execute(arguments);
     } catch (Error error) {
       System.getLogger(Main.class.getName())
@@ -58,7 +59,7 @@ public final class Main {
     } finally {
       // The JVM's own status for an uncaught error is 1, which would read as a violation. Without
       // memory, the logger throws too.
-      System.exit(status);
+      System.exit(LauncherProcess.encodeStatus(status));
     }
   }
 

@@ -1,9 +1,11 @@
 package io.crashpoint.cli;
 
 import io.crashpoint.campaign.library.Build;
+import io.crashpoint.campaign.library.LibraryProperties;
 import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,13 +48,27 @@ final class TargetOptions {
         .withEarlierJars(earlierLibraries);
   }
 
+  /**
+   * Refuses a target's name that is neither bundled nor a directory. Unlike a missing jar, that is
+   * no property of the commit that git bisect has checked out.
+   */
+  void checkTargetExists(CampaignConfig config) {
+    String name = getTargetName(config);
+    if (!Files.isDirectory(Path.of(name))) {
+      var unused = TargetBundle.locate(Main.getHome(), name, List.of());
+    }
+  }
+
   Build loadBuild(CampaignConfig config) {
     return Build.loadBuild(locateBundle(config));
   }
 
   ReplayCommands createReplayCommands(@Nullable Path configFile) {
     return new ReplayCommands(
-        System.getProperty("crashpoint.program", "crashpoint"), configFile, toArguments());
+        System.getProperty("crashpoint.program", "crashpoint"),
+        configFile,
+        toArguments(),
+        LibraryProperties.readProperties());
   }
 
   /** Returns these options as command-line arguments. */

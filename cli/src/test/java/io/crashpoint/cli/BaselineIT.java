@@ -7,6 +7,7 @@ import io.crashpoint.campaign.OutputDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -41,7 +42,9 @@ class BaselineIT {
         .assertStatus(1);
     String firstRuns = Files.readString(directory.resolve("out/runs.ndjson"));
     // Leaves what a killed campaign leaves: moved reports, and no summary.
-    new OutputDirectory(directory.resolve("out"), null).close();
+    try (OutputDirectory output = new OutputDirectory(directory.resolve("out"))) {
+      output.startCampaign(List.of());
+    }
 
     launcher
         .runCommand(

@@ -69,7 +69,8 @@ class CampaignTasksIT {
   private FleetCampaign.Result runCampaign(
       ShuffledHost host, CampaignConfig config, Path... libraries) throws Exception {
     try (Build build = loadBuild(libraries);
-        OutputDirectory output = new OutputDirectory(directory.resolve("fleet"), null)) {
+        OutputDirectory output = new OutputDirectory(directory.resolve("fleet"))) {
+      output.startCampaign(List.of());
       String id = FleetCampaign.submitCampaign(host, build, readInputs(build, config), null, null);
       return FleetCampaign.downloadCampaign(host, id, output, progress -> {});
     }

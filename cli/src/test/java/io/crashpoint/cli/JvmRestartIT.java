@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -38,13 +39,42 @@ class JvmRestartIT {
 
   @Test
   void countsTheFirstJvmInTheTimeLimitAndTheCpuTime() throws IOException {
-    new Launcher(directory).writeFile("output/restart-usage.txt", "3599\n5000\n4000\n");
+    // With a Tiered option, the launcher starts no second JVM.
+    new Launcher(directory, Map.of("JAVA_OPTS", ONE_JVM + " -Dcrashpoint.restartCpuSeconds=-1"))
+        .runCommand("check", "--fail-fast", "--output=output", "--time-limit=60m")
+        .assertStatus(ExitStatus.RESTART);
+    Path usageFile = directory.resolve("output/restart-usage.txt");
+    Files.writeString(usageFile, "3599\n5000\n4000\n" + Files.readAllLines(usageFile).get(3));
 
     JsonNode summary = runCheck(ONE_JVM + " -Dcrashpoint.restarted=true", 1, "--time-limit=60m");
 
     assertThat(summary.get("elapsed_seconds").asDouble()).isGreaterThanOrEqualTo(3_600);
     assertThat(summary.get("cpu_seconds").asDouble()).isGreaterThan(5_000);
     assertThat(summary.get("search_cpu_seconds").asDouble()).isBetween(4_000.0, 5_000.0);
+  }
+
+  @Test
+  void theSecondJvmKeepsADownloadedBaselineInItsOutputDirectory() throws IOException {
+    Launcher launcher =
+        new Launcher(directory, Map.of("JAVA_OPTS", "-Dcrashpoint.restartCpuSeconds=-1"));
+    Path config = launcher.writeFile("crash.yaml", BaselineChainIT.LOG_CRASH);
+    new Launcher(directory)
+        .runCommand(
+            "check",
+            config,
+            "--output=output",
+            "--library",
+            Launcher.buildMutant("ack-before-log-sync"))
+        .assertStatus(1);
+    Files.delete(directory.resolve("output/crashpoint.lock"));
+    Files.deleteIfExists(directory.resolve("output/crashpoint.manifest"));
+
+    assertThat(
+            launcher
+                .runCommand("check", config, "--fail-fast", "--output=output", "--baseline=output")
+                .assertStatus(0)
+                .output())
+        .endsWith("1 fixed\n");
   }
 
   /** Returns the summary of a check with --fail-fast. */

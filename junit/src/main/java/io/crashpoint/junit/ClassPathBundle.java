@@ -1,18 +1,20 @@
 package io.crashpoint.junit;
 
+import io.crashpoint.campaign.library.ClassPaths;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.target.Target;
+import io.crashpoint.target.workload.Workload;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URISyntaxException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.ServiceLoader;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -22,38 +24,39 @@ final class ClassPathBundle implements AutoCloseable {
   private final List<Path> temporaryJars = new ArrayList<>();
   private final TargetBundle bundle;
 
-  ClassPathBundle(CrashpointTarget annotation) {
+  ClassPathBundle(CrashpointTarget annotation, Class<?> testClass) {
     List<Path> library =
-        Arrays.stream(annotation.library()).map(ClassPathBundle::locateClass).distinct().toList();
-    Path adapter = locateClass(annotation.adapter());
-    List<Path> dependencies =
-        Pattern.compile(Pattern.quote(File.pathSeparator))
-            .splitAsStream(System.getProperty("java.class.path"))
-            .map(entry -> Path.of(entry).toAbsolutePath().normalize())
-            .filter(path -> Files.exists(path) && !library.contains(path) && !path.equals(adapter))
+        Arrays.stream(annotation.library()).map(ClassPaths::locateClass).distinct().toList();
+    Path adapter = ClassPaths.locateClass(annotation.adapter());
+    // A module may declare its workload only in module-info.class.
+    List<? extends Class<?>> workloads =
+        ServiceLoader.load(Workload.class, testClass.getClassLoader()).stream()
+            .map(ServiceLoader.Provider::type)
             .toList();
+    List<Path> dependencies =
+        Stream.concat(
+                ClassPaths.listEntries(testClass).stream(),
+                Stream.concat(Stream.of(testClass), workloads.stream())
+                    .map(ClassPaths::locateClass))
+            .filter(path -> !library.contains(path) && !path.equals(adapter))
+            .distinct()
+            .toList();
+    Path services =
+        writeJar(
+            output -> {
+              writeServiceEntry(output, Target.class, List.of(annotation.adapter()));
+              writeServiceEntry(output, Workload.class, workloads);
+            });
     bundle =
         new TargetBundle(
             annotation.adapter().getName(),
-            List.of(writeJar(output -> writeServiceEntry(output, annotation)), packJar(adapter)),
+            List.of(services, packJar(adapter)),
             packJars(library),
             packJars(dependencies));
   }
 
   TargetBundle getBundle() {
     return bundle;
-  }
-
-  private static Path locateClass(Class<?> type) {
-    var source = type.getProtectionDomain().getCodeSource();
-    if (source == null) {
-      throw new IllegalArgumentException(type.getName() + " is in no jar or class directory");
-    }
-    try {
-      return Path.of(source.getLocation().toURI());
-    } catch (URISyntaxException exception) {
-      throw new IllegalArgumentException(exception);
-    }
   }
 
   private List<Path> packJars(List<Path> entries) {
@@ -66,7 +69,7 @@ final class ClassPathBundle implements AutoCloseable {
     }
     return writeJar(
         output -> {
-          try (Stream<Path> files = Files.walk(entry)) {
+          try (Stream<Path> files = Files.walk(entry, FileVisitOption.FOLLOW_LINKS)) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
               output.putNextEntry(
                   new ZipEntry(entry.relativize(file).toString().replace(File.separatorChar, '/')));
@@ -76,11 +79,13 @@ final class ClassPathBundle implements AutoCloseable {
         });
   }
 
-  /** Selects the annotation's adapter, whichever others the class path declares. */
-  private static void writeServiceEntry(ZipOutputStream output, CrashpointTarget annotation)
+  private static void writeServiceEntry(
+      ZipOutputStream output, Class<?> service, List<? extends Class<?>> providers)
       throws IOException {
-    output.putNextEntry(new ZipEntry("META-INF/services/" + Target.class.getName()));
-    output.write(annotation.adapter().getName().getBytes(StandardCharsets.UTF_8));
+    output.putNextEntry(new ZipEntry("META-INF/services/" + service.getName()));
+    for (Class<?> provider : providers) {
+      output.write((provider.getName() + "\n").getBytes(StandardCharsets.UTF_8));
+    }
   }
 
   private interface JarContent {

@@ -1,10 +1,11 @@
 package io.crashpoint.junit;
 
+import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.CampaignRequest;
 import io.crashpoint.campaign.InputReader;
-import io.crashpoint.campaign.OutputDirectory;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.campaign.local.LocalCampaign;
+import io.crashpoint.campaign.output.DurableFiles;
 import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.explorer.verification.CheckResult;
@@ -20,11 +21,13 @@ import io.crashpoint.scenario.config.Option;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.opentest4j.TestAbortedException;
@@ -38,8 +41,8 @@ public final class Crashpoint implements AutoCloseable {
   private final Build build;
   private final Path outputDirectory;
 
-  Crashpoint(CrashpointTarget annotation) {
-    classPath = new ClassPathBundle(annotation);
+  Crashpoint(CrashpointTarget annotation, Class<?> testClass) {
+    classPath = new ClassPathBundle(annotation, testClass);
     build = Build.loadBuild(classPath.getBundle());
     outputDirectory = Path.of(annotation.outputDirectory());
   }
@@ -90,15 +93,18 @@ public final class Crashpoint implements AutoCloseable {
             LocalCampaign.chooseThreadCount(config),
             /* timeLimit= */ null,
             /* failFast= */ true);
+    CampaignInputs inputs =
+        InputReader.runTrials(
+            build, InputReader.readInputs(build, request), /* baselineDirectory= */ null);
     CampaignReport report =
-        new LocalCampaign(
-                build, InputReader.readInputs(build, request), request, progress -> {}, lines -> {})
+        new LocalCampaign(build, inputs, request.threadCount(), progress -> {}, lines -> {})
             .runCampaign(null);
     for (ReportedFinding reported : report.findings()) {
       for (Map.Entry<String, String> file : reported.formatFiles().entrySet()) {
-        OutputDirectory.writeFile(
+        DurableFiles.writeFile(
             outputDirectory.resolve(file.getKey()),
-            file.getValue().getBytes(StandardCharsets.UTF_8));
+            new ByteArrayInputStream(file.getValue().getBytes(StandardCharsets.UTF_8)),
+            UUID.randomUUID() + ".partial");
       }
     }
     for (ReportedFinding reported : report.findings()) {

@@ -25,6 +25,9 @@ final class CrashpointExtension implements ParameterResolver {
     }
     return context
         .getStore(NAMESPACE)
-        .getOrComputeIfAbsent(annotation.get(), Crashpoint::new, Crashpoint.class);
+        .getOrComputeIfAbsent(
+            annotation.get(),
+            key -> new Crashpoint(key, context.getRequiredTestClass()),
+            Crashpoint.class);
   }
 }

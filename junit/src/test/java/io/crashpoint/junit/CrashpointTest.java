@@ -85,7 +85,8 @@ class CrashpointTest {
   void failsIfTheCanaryIsNotCaught(Crashpoint crashpoint) throws Exception {
     // A jar of the correct library, which no campaign can catch.
     try (ClassPathBundle classPath =
-        new ClassPathBundle(CrashpointTest.class.getAnnotation(CrashpointTarget.class))) {
+        new ClassPathBundle(
+            CrashpointTest.class.getAnnotation(CrashpointTarget.class), CrashpointTest.class)) {
       Files.copy(classPath.getBundle().libraryJars().get(0), directory.resolve("correct.jar"));
     }
     Path file = writeFile(ONE_WRITE + "require: {canary: correct.jar}");

@@ -81,6 +81,20 @@ public record CampaignReport(
         || totals.getFindingGroups().stream().anyMatch(group -> !confirmedIds.contains(group.id()));
   }
 
+  public CampaignReport withCommands(ReplayCommands otherCommands) {
+    return new CampaignReport(
+        campaign,
+        totals,
+        findings.stream().map(finding -> finding.withCommands(otherCommands)).toList(),
+        earlierFindings,
+        checks,
+        otherCommands,
+        provenance,
+        usage,
+        time,
+        uncoveredSites);
+  }
+
   public List<ReportedGroup> listGroups() {
     return ReportedGroup.listGroups(this);
   }
@@ -137,6 +151,10 @@ public record CampaignReport(
 
   public boolean isMuted(ReportedFinding finding) {
     return campaign.config().policy().isMuted(finding.getId(), finding.getSignature(), getDate());
+  }
+
+  public boolean isMuted(EarlierFinding finding) {
+    return campaign.config().policy().isMuted(finding.id(), finding.signature(), getDate());
   }
 
   /** Returns whether {@code group} has findings, and all are muted. */

@@ -3,6 +3,7 @@ package io.crashpoint.report;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A finding of the baseline, or a saved one, after it was rerun on this build.
@@ -12,36 +13,41 @@ import java.util.Map;
  * @param detail the reason for {@code status}
  * @param findingIds the findings of this build that are this one: {@code id}, or those that its own
  *     scenario shows instead
+ * @param baselineText the content of its file in the baseline; null if it is only a saved finding
  */
 public record EarlierFinding(
     String id,
     String group,
     String title,
+    String signature,
     FindingStatus status,
     String detail,
-    List<String> findingIds) {
+    List<String> findingIds,
+    @Nullable String baselineText) {
   public EarlierFinding withStatus(FindingStatus otherStatus, String otherDetail) {
-    return new EarlierFinding(id, group, title, otherStatus, otherDetail, findingIds);
+    return new EarlierFinding(
+        id, group, title, signature, otherStatus, otherDetail, findingIds, baselineText);
   }
 
   public EarlierFinding withFindingIds(List<String> otherIds) {
-    return new EarlierFinding(id, group, title, status, detail, otherIds);
+    return new EarlierFinding(id, group, title, signature, status, detail, otherIds, baselineText);
+  }
+
+  /** Two files may hold one id; it is fixed only if both are. */
+  private EarlierFinding mergeRerun(EarlierFinding later) {
+    return status == FindingStatus.FIXED || later.status == FindingStatus.ONGOING
+        ? withStatus(later.status, later.detail).withFindingIds(later.findingIds)
+        : this;
   }
 
   /**
-   * Returns one element for each id in {@code reruns}; those in {@code reportedIds} are ongoing.
+   * Returns one element for each id in {@code reruns}, which has those of the baseline first; those
+   * in {@code reportedIds} are ongoing.
    */
   static List<EarlierFinding> mergeReruns(List<EarlierFinding> reruns, List<String> reportedIds) {
     Map<String, EarlierFinding> rerunsById = new LinkedHashMap<>();
     for (EarlierFinding rerun : reruns) {
-      // Two files may hold one id; it is fixed only if both are.
-      rerunsById.merge(
-          rerun.id,
-          rerun,
-          (first, second) ->
-              first.status == FindingStatus.FIXED || second.status == FindingStatus.ONGOING
-                  ? second
-                  : first);
+      rerunsById.merge(rerun.id, rerun, EarlierFinding::mergeRerun);
     }
     return rerunsById.values().stream()
         .map(

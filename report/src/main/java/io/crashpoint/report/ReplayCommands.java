@@ -2,6 +2,8 @@ package io.crashpoint.report;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +14,21 @@ import org.jspecify.annotations.Nullable;
  * @param program the launcher, as the user called it
  * @param configFile the campaign's file, which a seed needs; null for the default campaign
  * @param targetArguments the --target and --library arguments
+ * @param systemProperties those that the user set for the library
  */
 public record ReplayCommands(
-    String program, @Nullable Path configFile, List<String> targetArguments) {
+    String program,
+    @Nullable Path configFile,
+    List<String> targetArguments,
+    SortedMap<String, String> systemProperties) {
+  public ReplayCommands(String program, @Nullable Path configFile, List<String> targetArguments) {
+    this(program, configFile, targetArguments, new TreeMap<>());
+  }
+
+  public ReplayCommands withTargetArguments(List<String> otherArguments) {
+    return new ReplayCommands(program, configFile, otherArguments, systemProperties);
+  }
+
   public String formatFileCommand(Path file) {
     return formatCommand(file.toString().startsWith("-") ? "./" + file : file.toString());
   }
@@ -26,10 +40,26 @@ public record ReplayCommands(
   }
 
   private String formatCommand(String... arguments) {
-    return Stream.of(List.of(program, "replay"), List.of(arguments), targetArguments)
-        .flatMap(List::stream)
-        .map(ReplayCommands::quoteArgument)
-        .collect(Collectors.joining(" "));
+    return formatEnvironment()
+        + Stream.of(List.of(program, "replay"), List.of(arguments), targetArguments)
+            .flatMap(List::stream)
+            .map(ReplayCommands::quoteArgument)
+            .collect(Collectors.joining(" "));
+  }
+
+  /** Unlike JAVA_OPTS, this variable allows a quoted value with spaces. */
+  private String formatEnvironment() {
+    String options =
+        systemProperties.entrySet().stream()
+            .map(
+                entry ->
+                    "-D"
+                        + entry.getKey()
+                        + "=\""
+                        + entry.getValue().replace("\"", "\"'\"'\"")
+                        + "\"")
+            .collect(Collectors.joining(" "));
+    return options.isEmpty() ? "" : "JAVA_TOOL_OPTIONS=" + quoteArgument(options) + " ";
   }
 
   private static String quoteArgument(String argument) {

@@ -49,6 +49,18 @@ public record ReportedFinding(
         : Map.of(getId() + ".yaml", fileText, getId() + ".log", String.join("\n", logLines) + "\n");
   }
 
+  ReportedFinding withCommands(ReplayCommands commands) {
+    return new ReportedFinding(
+        finding,
+        suspectedLocations,
+        evidence,
+        file,
+        fileText,
+        seedConfig,
+        commands.formatFileCommand(file),
+        shrinkCpuSeconds);
+  }
+
   public long getRunCount() {
     return finding.group().runCount();
   }

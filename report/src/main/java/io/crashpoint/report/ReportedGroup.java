@@ -54,13 +54,10 @@ public record ReportedGroup(
     return groups;
   }
 
-  /** A group is a guess, so its muted findings must not make a new bug look like a known one. */
+  /** A group is a guess, so its known findings must not make a new bug look like a known one. */
   private static FindingStatus computeStatus(
       CampaignReport report, List<ReportedFinding> findings) {
-    List<ReportedFinding> unmuted =
-        findings.stream().filter(finding -> !report.isMuted(finding)).toList();
-    return (unmuted.isEmpty() ? findings : unmuted)
-            .stream().anyMatch(finding -> report.findEarlier(finding).isPresent())
+    return findings.stream().allMatch(finding -> report.findEarlier(finding).isPresent())
         ? FindingStatus.ONGOING
         : FindingStatus.NEW;
   }

@@ -156,6 +156,7 @@ public final class SummaryWriter {
         array
             .addObject()
             .put("id", earlier.id())
+            .put("group", earlier.group())
             .put("status", ValueType.formatName(earlier.status()))
             .put("detail", earlier.detail());
       }

@@ -97,7 +97,17 @@ class VerdictPropertyTest {
             createEarlier("second", "vote", FindingStatus.FIXED));
 
     assertThat(createReport("", SIGNATURES, SIGNATURES, baseline).formatHeadline())
-        .isEqualTo("about 2 bugs (3 findings) in 4 runs; 1 new, 1 ongoing, 1 fixed");
+        .isEqualTo("about 2 bugs (3 findings) in 4 runs; 2 new, 1 fixed");
+  }
+
+  @Test
+  void ongoingFindingDoesNotHideANewOneOfItsGroup() {
+    List<String> stalls = SIGNATURES.subList(0, 2);
+    List<EarlierFinding> baseline =
+        List.of(createEarlier(stalls.get(0), "stall", FindingStatus.ONGOING));
+
+    assertThat(createReport("", stalls, stalls, baseline).formatHeadline())
+        .endsWith("(2 findings) in 4 runs; 1 new");
   }
 
   @Test
@@ -153,7 +163,7 @@ class VerdictPropertyTest {
   private static EarlierFinding createEarlier(
       String signature, String group, FindingStatus status) {
     String id = FindingId.hashSignature(signature);
-    return new EarlierFinding(id, group, "", status, "", List.of(id));
+    return new EarlierFinding(id, group, "", signature, status, "", List.of(id), null);
   }
 
   private static <T> List<T> drawSubset(

@@ -7,6 +7,7 @@ import io.crashpoint.sandbox.coverage.LibraryLines;
 import io.crashpoint.sandbox.runtime.CoverageRecorder;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.triage.finding.CodeLocation;
@@ -43,8 +44,13 @@ public final class ChangedCode {
 
   private static final int VARIANT_COUNT = 50;
 
-  /** {@code counts} has the executions of each changed line, by its hash. */
-  private record Sample(Schedule schedule, Map<Long, Long> counts, long eventCount) {}
+  /**
+   * {@code counts} has the executions of each changed line, by its hash.
+   *
+   * @param failed whether the run ended with a violation or an error
+   */
+  private record Sample(
+      Schedule schedule, Map<Long, Long> counts, long eventCount, boolean failed) {}
 
   private ChangedCode() {}
 
@@ -67,7 +73,10 @@ public final class ChangedCode {
         .collect(Collectors.toSet());
   }
 
-  /** Returns timing variants of those of {@code schedules} that execute changed lines most. */
+  /**
+   * Returns those of {@code schedules} that fail, and timing variants of those that execute changed
+   * lines most.
+   */
   static List<Schedule> chooseVariants(
       TargetBundle bundle,
       Path baselineDirectory,
@@ -113,10 +122,16 @@ public final class ChangedCode {
       LoadedTarget target, ScenarioFactory factory, List<Schedule> schedules) {
     List<Sample> samples = new ArrayList<>();
     for (Schedule schedule : schedules) {
-      samples.add(
-          WatchedTask.callWatched(
-              "the run of seed " + factory.formatSeed(schedule),
-              () -> runSample(target, factory, schedule)));
+      try {
+        samples.add(
+            WatchedTask.callWatched(
+                "the run of seed " + factory.formatSeed(schedule),
+                () -> runSample(target, factory, schedule)));
+      } catch (RuntimeException | Error failure) {
+        // The campaign repeats this run, and reports its error. Further samples may each block.
+        samples.add(new Sample(schedule, Map.of(), 0, /* failed= */ true));
+        break;
+      }
     }
     return samples;
   }
@@ -125,11 +140,10 @@ public final class ChangedCode {
     Map<Long, Long> counts = new HashMap<>();
     CoverageRecorder.getCurrent().setLineListener(hash -> counts.merge(hash, 1L, Long::sum));
     try {
-      long eventCount =
-          Simulation.runScenario(target, factory.createScenario(schedule), RunListener.NONE)
-              .statistics()
-              .getEventCount();
-      return new Sample(schedule, counts, eventCount);
+      RunOutcome outcome =
+          Simulation.runScenario(target, factory.createScenario(schedule), RunListener.NONE);
+      return new Sample(
+          schedule, counts, outcome.statistics().getEventCount(), outcome.violation() != null);
     } finally {
       CoverageRecorder.getCurrent().setLineListener(null);
     }
@@ -148,7 +162,8 @@ public final class ChangedCode {
                     sample -> -computeShare(sample, totals) / sample.eventCount()))
             .limit((samples.size() + SELECTION_DIVISOR - 1) / SELECTION_DIVISOR)
             .toList();
-    List<Schedule> variants = new ArrayList<>();
+    List<Schedule> variants =
+        new ArrayList<>(samples.stream().filter(Sample::failed).map(Sample::schedule).toList());
     for (int number = 1; number <= VARIANT_COUNT; number++) {
       for (Sample sample : selected) {
         variants.add(sample.schedule().createTimingVariant(number));

@@ -2,17 +2,22 @@ package io.crashpoint.campaign.finding;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crashpoint.report.EarlierFinding;
+import io.crashpoint.report.FindingStatus;
 import io.crashpoint.report.SummaryWriter;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.step.ValueType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -29,7 +34,24 @@ public record FindingFile(String path, String id, String group, String text, boo
     return ConfigReader.parse(path, text);
   }
 
-  /** Reads the findings that the summary in the output directory {@code baseline} lists. */
+  /** Returns this finding with the status not-reproduced, for the reason {@code detail}. */
+  public EarlierFinding createUnreproduced(String detail) {
+    Map<String, String> header = parseConfig().finding();
+    return new EarlierFinding(
+        id,
+        group,
+        header.getOrDefault("title", header.getOrDefault("message", "")),
+        header.getOrDefault("signature", ""),
+        FindingStatus.NOT_REPRODUCED,
+        detail,
+        List.of(id),
+        saved ? null : text);
+  }
+
+  /**
+   * Reads the findings that the summary in the output directory {@code baseline} lists, and its
+   * earlier findings that are not fixed, unless the user has deleted their files.
+   */
   static List<FindingFile> readBaseline(Path baseline, String target) {
     Path summaryFile = baseline.resolve("summary.json");
     JsonNode summary;
@@ -63,16 +85,29 @@ public record FindingFile(String path, String id, String group, String text, boo
               + target
               + "'");
     }
-    return summary
-        .path("findings")
-        .valueStream()
-        .map(
+    Stream<JsonNode> carried =
+        summary
+            .path("earlier_findings")
+            .valueStream()
+            .filter(
+                finding ->
+                    !finding
+                        .path("status")
+                        .asText()
+                        .equals(ValueType.formatName(FindingStatus.FIXED)))
+            .filter(finding -> Files.exists(locateFile(baseline, finding)));
+    Map<Path, FindingFile> findingsByPath = new LinkedHashMap<>();
+    Stream.concat(summary.path("findings").valueStream(), carried)
+        .forEach(
             finding ->
-                readFile(
-                    baseline.resolve("findings").resolve(finding.path("id").asText() + ".yaml"),
-                    finding.path("group").textValue(),
-                    false))
-        .toList();
+                findingsByPath.computeIfAbsent(
+                    locateFile(baseline, finding),
+                    file -> readFile(file, finding.path("group").textValue(), false)));
+    return List.copyOf(findingsByPath.values());
+  }
+
+  private static Path locateFile(Path baseline, JsonNode finding) {
+    return baseline.resolve("findings").resolve(finding.path("id").asText() + ".yaml");
   }
 
   /**

@@ -65,15 +65,7 @@ public final class FindingRerun {
 
   /** Reruns {@code file} with one run at a time; it reads no file and keeps no state. */
   public static Result rerunFinding(Build build, FindingFile file) {
-    Map<String, String> header = file.parseConfig().finding();
-    EarlierFinding earlier =
-        new EarlierFinding(
-            file.id(),
-            file.group(),
-            header.getOrDefault("title", header.getOrDefault("message", "")),
-            FindingStatus.NOT_REPRODUCED,
-            "",
-            List.of(file.id()));
+    EarlierFinding earlier = file.createUnreproduced("");
     FindingRerun rerun;
     try {
       rerun = new FindingRerun(build, file);

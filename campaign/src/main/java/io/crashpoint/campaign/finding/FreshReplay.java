@@ -10,6 +10,8 @@ import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -19,6 +21,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Properties;
 import java.util.stream.Collectors;
 
 /**
@@ -67,13 +70,27 @@ public final class FreshReplay {
     DataOutputStream output = new DataOutputStream(stream);
     output.write(REQUEST_MARKER);
     output.writeUTF(file.toUri().toString());
+    ByteArrayOutputStream properties = new ByteArrayOutputStream();
+    copyStringProperties().store(properties, null);
+    output.writeInt(properties.size());
+    properties.writeTo(output);
     target.getRewrittenClasses().writeClasses(output);
     output.flush();
+  }
+
+  /** The library may read any system property, and a test may set one without a -D option. */
+  private static Properties copyStringProperties() {
+    Properties copy = (Properties) System.getProperties().clone();
+    copy.entrySet()
+        .removeIf(
+            entry -> !(entry.getKey() instanceof String && entry.getValue() instanceof String));
+    return copy;
   }
 
   private static long executeRequest(TargetBundle bundle, DataInputStream input)
       throws IOException {
     Path file = Path.of(URI.create(input.readUTF()));
+    System.getProperties().load(new ByteArrayInputStream(input.readNBytes(input.readInt())));
     try (LoadedTarget target = LoadedTarget.load(bundle, RewrittenClasses.readClasses(input))) {
       Scenario scenario = Build.createScenario(ConfigReader.read(file), target);
       return Simulation.runScenario(target, scenario, RunListener.NONE).traceDigest();

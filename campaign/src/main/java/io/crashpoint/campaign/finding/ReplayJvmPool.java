@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -19,6 +20,12 @@ import java.util.concurrent.TimeUnit;
  */
 public final class ReplayJvmPool implements AutoCloseable {
   private static final long REPLAY_TIMEOUT_MINUTES = 30;
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
+  /**
+   * Each JVM may grow to the heap size of this one, so their number must not follow the threads.
+   */
+  private static final int MAX_JVM_COUNT = 2;
 
   /** An idle JVM holds memory that the campaign's runs may need. */
   private static final long IDLE_TIMEOUT_SECONDS = 20;
@@ -30,14 +37,32 @@ public final class ReplayJvmPool implements AutoCloseable {
   private record IdleJvm(Process process, double cpuSeconds) {}
 
   private final Build build;
+  private final Semaphore jvmPermits = new Semaphore(MAX_JVM_COUNT, true);
   private final Deque<IdleJvm> idleJvms = new ConcurrentLinkedDeque<>();
 
   public ReplayJvmPool(Build build) {
     this.build = build;
   }
 
-  /** Throws {@link IllegalStateException} if the JVM ends without a result. */
+  /** Repeats the replay if its JVM ends without a result, as after a kill or a long pause. */
   Result replayFile(Path file) throws IOException {
+    jvmPermits.acquireUninterruptibly();
+    try {
+      for (int attempt = 1; ; attempt++) {
+        try {
+          return attemptReplay(file);
+        } catch (IOException exception) {
+          if (attempt == MAX_ATTEMPT_COUNT) {
+            throw exception;
+          }
+        }
+      }
+    } finally {
+      jvmPermits.release();
+    }
+  }
+
+  private Result attemptReplay(Path file) throws IOException {
     IdleJvm jvm = idleJvms.poll();
     if (jvm == null || !jvm.process().isAlive()) {
       jvm = new IdleJvm(startProcess(), 0);
@@ -67,7 +92,7 @@ public final class ReplayJvmPool implements AutoCloseable {
         return line.substring(FreshReplay.RESULT_PREFIX.length());
       }
     }
-    throw new IllegalStateException(
+    throw new IOException(
         "a fresh JVM failed to replay it, or took more than "
             + REPLAY_TIMEOUT_MINUTES
             + " minutes");

@@ -1,29 +1,22 @@
 package io.crashpoint.campaign.library;
 
-import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /** The build that an output directory keeps, so that its findings replay on other machines. */
 public final class SavedBuilds {
 
   private static final String DIRECTORY = "builds";
   private static final String EARLIER_PREFIX = "earlier-";
-  private static final String BUILD_ID = "[0-9a-f]{16}";
 
   private SavedBuilds() {}
 
@@ -41,59 +34,63 @@ public final class SavedBuilds {
     for (int index = 0; index < bundle.earlierJars().size(); index++) {
       jarsByRole.put(EARLIER_PREFIX + index, List.of(bundle.earlierJars().get(index)));
     }
-    String directory = DIRECTORY + "/" + bundle.computeBuildId() + "/";
+    String directory = formatDirectory(bundle.computeBuildId());
     Map<String, Path> jarsByPath = new TreeMap<>();
     jarsByRole.forEach(
-        (role, jars) ->
-            jars.forEach(jar -> jarsByPath.put(directory + role + "/" + jar.getFileName(), jar)));
+        (role, jars) -> {
+          List<String> names = listFileNames(jars);
+          for (int index = 0; index < jars.size(); index++) {
+            jarsByPath.put(directory + "/" + role + "/" + names.get(index), jars.get(index));
+          }
+        });
     return jarsByPath;
   }
 
   /**
-   * Deletes the builds in {@code output} that neither {@code keptPaths} nor {@code
-   * previousSummary}, which need not exist, names.
+   * A target loads the *.jar files of a directory in the order of their names. The names of {@code
+   * jars} are numbered unless that already gives the same class path.
    */
-  public static void deleteOtherBuilds(
-      Path output, Collection<String> keptPaths, Path previousSummary) throws IOException {
-    String summary =
-        Files.exists(previousSummary)
-            ? Files.readString(previousSummary, StandardCharsets.ISO_8859_1)
-            : "";
-    deleteBuilds(
-        output.resolve(DIRECTORY),
-        id -> summary.contains(id) || keptPaths.stream().anyMatch(path -> path.contains(id)));
+  private static List<String> listFileNames(List<Path> jars) {
+    List<String> names = jars.stream().map(jar -> String.valueOf(jar.getFileName())).toList();
+    return names.equals(
+            names.stream().filter(name -> name.endsWith(".jar")).distinct().sorted().toList())
+        ? names
+        : IntStream.range(0, names.size())
+            .mapToObj(
+                index ->
+                    String.format(
+                        Locale.ROOT,
+                        "%04d-%s.jar",
+                        index,
+                        names.get(index).replaceFirst("\\.jar$", "")))
+            .toList();
+  }
+
+  /** Returns the path of the build {@code buildId} in an output directory. */
+  public static String formatDirectory(String buildId) {
+    return DIRECTORY + "/" + buildId;
+  }
+
+  public static boolean isBuildId(String text) {
+    return text.matches("[0-9a-f]{16}");
   }
 
   /**
-   * Returns commands that work in the output directory on any machine.
-   *
-   * @param home this installation, whose jars every other one has too; null if the target comes
-   *     from a class path
+   * Returns the options that select the copy of {@code build} in {@code outputDirectory}. They
+   * never name a bundled target, whose jars differ in a checkout that was edited.
    */
-  public static ReplayCommands createReplayCommands(TargetBundle bundle, @Nullable Path home) {
-    Path directory = Path.of(DIRECTORY, bundle.computeBuildId());
-    boolean isBuiltIn = isInstalled(bundle.adapterJars(), home);
-    // The name that the user gave may be a path into this installation.
-    List<String> arguments =
-        new ArrayList<>(
-            List.of(
-                "--target",
-                String.valueOf(isBuiltIn ? Path.of(bundle.name()).getFileName() : directory)));
-    if (isBuiltIn && !isInstalled(bundle.libraryJars(), home)) {
-      for (Path jar : bundle.libraryJars()) {
-        arguments.addAll(
-            List.of(
-                "--library", directory.resolve("library").resolve(jar.getFileName()).toString()));
-      }
-    }
-    for (int index = 0; index < bundle.earlierJars().size(); index++) {
-      Path jarName = bundle.earlierJars().get(index).getFileName();
+  public static List<String> listTargetArguments(Build build, Path outputDirectory) {
+    Path directory = outputDirectory.resolve(formatDirectory(build.id()));
+    List<String> arguments = new ArrayList<>(List.of("--target", directory.toString()));
+    List<Path> earlierJars = build.bundle().earlierJars();
+    for (int index = 0; index < earlierJars.size(); index++) {
+      String name = listFileNames(List.of(earlierJars.get(index))).get(0);
       arguments.addAll(
           List.of(
               "--upgrade-from",
-              directory.resolve(EARLIER_PREFIX + index).resolve(jarName).toString()));
+              directory.resolve(EARLIER_PREFIX + index).resolve(name).toString()));
     }
-    return new ReplayCommands("crashpoint", null, arguments);
+    return arguments;
   }
 
   /**
@@ -102,29 +99,8 @@ public final class SavedBuilds {
    */
   public static Optional<Path> findSavedBuild(Path findingFile, CampaignConfig finding) {
     return Optional.ofNullable(finding.finding().get("build"))
-        .filter(buildId -> buildId.matches(BUILD_ID))
+        .filter(SavedBuilds::isBuildId)
         .map(buildId -> findingFile.resolveSibling(Path.of("..", DIRECTORY, buildId)).normalize())
         .filter(Files::isDirectory);
-  }
-
-  private static boolean isInstalled(List<Path> jars, @Nullable Path home) {
-    return home != null
-        && jars.stream()
-            .allMatch(
-                jar -> jar.toAbsolutePath().startsWith(home.toAbsolutePath().resolve("targets")));
-  }
-
-  private static void deleteBuilds(Path directory, Predicate<String> isNeeded) throws IOException {
-    if (!Files.isDirectory(directory)) {
-      return;
-    }
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        String name = directory.relativize(path).getName(0).toString();
-        if (name.matches(BUILD_ID + "(\\.partial)?") && !isNeeded.test(name)) {
-          Files.delete(path);
-        }
-      }
-    }
   }
 }

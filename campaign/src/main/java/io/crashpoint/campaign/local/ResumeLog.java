@@ -71,11 +71,7 @@ public final class ResumeLog implements Closeable {
     if (!sealed) {
       unwritten.add(execution);
     }
-    // After a final finding the log is soon deleted, so only its closing writes it.
-    boolean isFinal =
-        execution.output() instanceof TaskOutput.Searched last
-            && last.summary().end() == SearchSummary.End.FINDING;
-    if (!isFinal && !sealed && !deferred && System.nanoTime() - firstWriteNanos >= 0) {
+    if (!sealed && !deferred && System.nanoTime() - firstWriteNanos >= 0) {
       writeTasks();
     }
   }
@@ -100,7 +96,10 @@ public final class ResumeLog implements Closeable {
   }
 
   private void writeTasks() throws IOException {
-    for (CampaignTaskExecutor.Execution execution : unwritten) {
+    // After a failed write, close must not append the same tasks again.
+    List<CampaignTaskExecutor.Execution> executions = List.copyOf(unwritten);
+    unwritten.clear();
+    for (CampaignTaskExecutor.Execution execution : executions) {
       byte[] bytes = getCodec().encodeValue(execution);
       openFile()
           .write(
@@ -109,7 +108,6 @@ public final class ResumeLog implements Closeable {
                   .put(bytes)
                   .array());
     }
-    unwritten.clear();
   }
 
   private RandomAccessFile openFile() throws IOException {

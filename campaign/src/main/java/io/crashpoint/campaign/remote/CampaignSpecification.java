@@ -2,7 +2,7 @@ package io.crashpoint.campaign.remote;
 
 import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.Canary;
-import io.crashpoint.campaign.OutputDirectory;
+import io.crashpoint.campaign.output.FileManifest;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.task.ArtifactStore;
 import java.io.IOException;
@@ -24,14 +24,11 @@ record CampaignSpecification(
     TargetBundle bundle, CampaignInputs inputs, SortedMap<String, String> hashesByPath) {
   /** Writes the jars of {@code bundle} and of the canary to {@code artifacts}. */
   static CampaignSpecification uploadJars(
-      TargetBundle bundle, CampaignInputs inputs, ArtifactStore artifacts)
-      throws IOException, InterruptedException {
+      TargetBundle bundle, CampaignInputs inputs, ArtifactStore artifacts) throws IOException {
     SortedMap<String, String> hashesByPath = new TreeMap<>();
-    Canary canary = inputs.canary();
-    CampaignInputs built =
-        canary == null ? inputs : inputs.withCanary(new Canary(canary.name(), canary.buildJar()));
+
     try {
-      return new CampaignSpecification(bundle, built, hashesByPath)
+      return new CampaignSpecification(bundle, inputs, hashesByPath)
           .mapJars(jar -> uploadJar(jar, artifacts, hashesByPath));
     } catch (UncheckedIOException exception) {
       throw exception.getCause();
@@ -60,7 +57,7 @@ record CampaignSpecification(
   /** Links the jars into the empty {@code directory}, and returns this value with those paths. */
   CampaignSpecification linkJars(Path directory, ArtifactStore artifacts) throws IOException {
     for (Map.Entry<String, String> entry : hashesByPath.entrySet()) {
-      Path link = OutputDirectory.resolveInside(directory, entry.getKey());
+      Path link = FileManifest.resolveInside(directory, entry.getKey());
       Files.createDirectories(link.getParent());
       Files.createSymbolicLink(link, artifacts.locateArtifact(entry.getValue()).toAbsolutePath());
     }
@@ -75,12 +72,7 @@ record CampaignSpecification(
   private CampaignSpecification mapJars(UnaryOperator<Path> mapper) {
     Canary canary = inputs.canary();
     return new CampaignSpecification(
-        new TargetBundle(
-            bundle.name(),
-            bundle.adapterJars().stream().map(mapper).toList(),
-            bundle.libraryJars().stream().map(mapper).toList(),
-            bundle.dependencyJars().stream().map(mapper).toList(),
-            bundle.earlierJars().stream().map(mapper).toList()),
+        bundle.mapJars(mapper),
         canary == null
             ? inputs
             : inputs.withCanary(new Canary(canary.name(), mapper.apply(canary.source()))),

@@ -64,7 +64,7 @@ public final class StateReports {
         new ArrayList<>(TotalsChecks.listChecks(inputs.config(), search.getTotals()));
     RuleCoverage.describeDisabledRules(build.target().getTarget().getProtocolProfile())
         .forEach(reason -> checks.add(new Check("rules off", Verdict.PASS, reason)));
-    List<EarlierFinding> earlierFindings = collectReruns(state, checks);
+    List<EarlierFinding> earlierFindings = collectReruns(inputs, state, checks);
     for (int index = 1; index < state.listSearches().size(); index++) {
       String name = List.copyOf(inputs.includes().keySet()).get(index - 1);
       for (Check check :
@@ -92,18 +92,18 @@ public final class StateReports {
             : UncoveredSites.findSites(build.target().listLibrarySites(), search::hasFeature));
   }
 
-  private static List<EarlierFinding> collectReruns(CampaignState state, List<Check> checks) {
+  private static List<EarlierFinding> collectReruns(
+      CampaignInputs inputs, CampaignState state, List<Check> checks) {
     List<EarlierFinding> earlierFindings = new ArrayList<>();
-    for (TaskOutput output : state.listRerunOutputs()) {
+    for (int index = 0; index < inputs.listEarlierFindings().size(); index++) {
+      TaskOutput output = state.getRerunOutput(index);
       if (output instanceof TaskOutput.Reran reran) {
         checks.addAll(reran.result().checks());
         earlierFindings.add(reran.result().earlier());
       } else {
-        checks.add(
-            new Check(
-                "earlier findings",
-                Verdict.ERROR,
-                "a rerun failed: " + ((TaskOutput.Failed) output).message()));
+        String detail = "a rerun failed: " + ((TaskOutput.Failed) output).message();
+        checks.add(new Check("earlier findings", Verdict.ERROR, detail));
+        earlierFindings.add(inputs.listEarlierFindings().get(index).createUnreproduced(detail));
       }
     }
     return earlierFindings;

@@ -4,7 +4,6 @@ import io.crashpoint.model.Verdict;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.Check;
 import io.crashpoint.report.EarlierFinding;
-import io.crashpoint.report.FindingStatus;
 import io.crashpoint.report.Formats;
 import io.crashpoint.report.ReportedFinding;
 import io.crashpoint.report.terminal.ViolationText;
@@ -71,7 +70,11 @@ public final class JUnitWriter {
           new TestCase(
               "crashpoint.findings",
               earlier.id(),
-              earlier.status() == FindingStatus.FIXED ? "" : "skipped",
+              switch (earlier.status()) {
+                case FIXED -> "";
+                case NOT_REPRODUCED -> "skipped";
+                case NEW, ONGOING -> report.isMuted(earlier) ? "skipped" : "failure";
+              },
               earlier.detail(),
               "",
               0));

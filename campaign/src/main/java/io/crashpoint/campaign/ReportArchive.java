@@ -1,0 +1,147 @@
+package io.crashpoint.campaign;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crashpoint.campaign.corpus.ChangedCode;
+import io.crashpoint.campaign.corpus.CorpusFile;
+import io.crashpoint.campaign.library.SavedBuilds;
+import io.crashpoint.campaign.output.DurableFiles;
+import io.crashpoint.campaign.output.FileManifest;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the last finished report of an output directory to previous/.
+ *
+ * <p>A directory holds a whole report exactly while it has summary.json, so that file is removed
+ * first and written last. The report is copied before any of its files is moved. After a crash at
+ * any point, one of the two directories thus holds all of it, and every step can be repeated.
+ */
+final class ReportArchive {
+  static final String PREVIOUS = "previous";
+
+  private static final List<String> REPORT_NAMES =
+      List.of(
+          OutputDirectory.SUMMARY,
+          OutputDirectory.RUNS,
+          CorpusFile.NAME,
+          ChangedCode.FILE_NAME,
+          OutputDirectory.HTML,
+          OutputDirectory.JUNIT);
+  private static final Pattern FINDING_NAME =
+      Pattern.compile(OutputDirectory.FINDINGS + "/[a-z-]+-[0-9a-f]{6,12}\\.(yaml|log)");
+
+  private ReportArchive() {}
+
+  /** Leaves no file with a report's name in {@code directory}, except for {@code inputFiles}. */
+  static void archiveReport(Path directory, Collection<Path> inputFiles, Path backupDirectory)
+      throws IOException {
+    Set<String> inputNames = new HashSet<>();
+    for (Path file : inputFiles) {
+      if (Files.isRegularFile(file)) {
+        inputNames.add(directory.toRealPath().relativize(file.toRealPath()).toString());
+      }
+    }
+    FileManifest manifest = new FileManifest(directory);
+    List<String> finishedNames = listFinishedReport(directory, manifest);
+    if (!finishedNames.isEmpty()) {
+      Path previous = directory.resolve(PREVIOUS);
+      FileManifest older = new FileManifest(previous);
+      older.removeFiles(
+          listReportNames(previous, older, finishedNames), backupDirectory.resolve(PREVIOUS));
+      manifest.writeTo(previous);
+      for (int index = finishedNames.size() - 1; index >= 0; index--) {
+        String name = finishedNames.get(index);
+        try (InputStream content = Files.newInputStream(directory.resolve(name))) {
+          DurableFiles.writeFile(previous.resolve(name), content, FileManifest.TEMPORARY_NAME);
+        }
+      }
+      for (String name : finishedNames) {
+        if (!inputNames.contains(name)) {
+          DurableFiles.moveFile(directory.resolve(name), previous.resolve(name));
+        }
+      }
+    }
+    manifest.removeFiles(
+        listReportNames(directory, manifest, List.of()).stream()
+            .filter(name -> !inputNames.contains(name))
+            .toList(),
+        backupDirectory);
+  }
+
+  /** Returns the files of the report, summary.json first; none if no campaign has finished. */
+  private static List<String> listFinishedReport(Path directory, FileManifest manifest)
+      throws IOException {
+    boolean listed = manifest.isUnmodified(OutputDirectory.SUMMARY);
+    // The report of an earlier release, or a partial copy of one, has no manifest.
+    String buildId = listed ? null : readBuildId(directory.resolve(OutputDirectory.SUMMARY));
+    if (!listed && buildId == null) {
+      return List.of();
+    }
+    List<String> jarNames =
+        buildId == null ? List.of() : listFiles(directory, SavedBuilds.formatDirectory(buildId));
+    List<String> names = new ArrayList<>();
+    for (String name : listReportNames(directory, manifest, jarNames)) {
+      // The baseline needs each of its findings, even an edited one.
+      boolean isFinding =
+          manifest.listNames().contains(name) && name.startsWith(OutputDirectory.FINDINGS);
+      if (Files.isRegularFile(directory.resolve(name))
+          && (!listed || isFinding || manifest.isUnmodified(name))) {
+        names.add(name);
+      }
+    }
+    return names;
+  }
+
+  /** Returns null unless {@code summaryFile} is the summary of a campaign. */
+  private static @Nullable String readBuildId(Path summaryFile) throws IOException {
+    if (!Files.isRegularFile(summaryFile)) {
+      return null;
+    }
+    try {
+      JsonNode summary = new ObjectMapper().readTree(summaryFile.toFile());
+      String buildId = summary.path("build").asText();
+      return summary.path("findings").isArray() && SavedBuilds.isBuildId(buildId) ? buildId : null;
+    } catch (JsonProcessingException foreignFile) {
+      return null;
+    }
+  }
+
+  /** Returns each name that a report uses in {@code directory}, summary.json first. */
+  private static List<String> listReportNames(
+      Path directory, FileManifest manifest, List<String> furtherNames) throws IOException {
+    List<String> findingNames =
+        listFiles(directory, OutputDirectory.FINDINGS).stream()
+            .filter(FINDING_NAME.asMatchPredicate())
+            .toList();
+    return Stream.of(REPORT_NAMES, findingNames, manifest.listNames(), furtherNames)
+        .flatMap(Collection::stream)
+        .distinct()
+        .toList();
+  }
+
+  private static List<String> listFiles(Path directory, String subdirectory) throws IOException {
+    if (!Files.isDirectory(directory.resolve(subdirectory))) {
+      return List.of();
+    }
+    try (Stream<Path> paths =
+        Files.walk(directory.resolve(subdirectory), 2, FileVisitOption.FOLLOW_LINKS)) {
+      return paths
+          .filter(Files::isRegularFile)
+          .map(file -> directory.relativize(file).toString())
+          .toList();
+    }
+  }
+}

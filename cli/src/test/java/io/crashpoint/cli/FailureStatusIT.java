@@ -1,0 +1,99 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.campaign.OutputDirectory;
+import io.crashpoint.target.ForwardingTarget;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.Target;
+import io.crashpoint.target.TargetNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A failure never has the exit status, or leaves the report, of a verdict. */
+class FailureStatusIT {
+  @TempDir Path directory;
+
+  /** The Raft target, each of whose runs ends with an error of the JVM. */
+  public static final class ExhaustedTarget extends ForwardingTarget {
+    public ExhaustedTarget() throws ReflectiveOperationException {
+      super(
+          (Target)
+              Class.forName("io.crashpoint.targets.raft.RaftTarget")
+                  .getConstructor()
+                  .newInstance());
+    }
+
+    @Override
+    public TargetNode startNode(NodeEnvironment environment) {
+      throw new OutOfMemoryError("Java heap space");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "check, 3",
+    "check --fail-fast, 3",
+    "replay a.yaml, 3",
+    "validate trace, 3",
+    "verify-target, 3",
+    "replay --bisect a.yaml, 128"
+  })
+  void aJvmThatRunsNothingGivesNoVerdict(String arguments, int expectedStatus) {
+    for (String option : List.of("-Xmx2GB", "-version")) {
+      new Launcher(directory, Map.of("JAVA_OPTS", option))
+          .runCommand((Object[]) arguments.split(" "))
+          .assertStatus(expectedStatus);
+    }
+  }
+
+  @Test
+  void anErrorInTheRunsForChangedCodeIsReported() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path target = RaftVariantBundle.createBundle(directory, ExhaustedTarget.class);
+    Path variant = target.resolve("adapter/custom.jar");
+    Path movedVariant = Files.move(variant, directory.resolve("custom.jar"));
+    launcher
+        .runCommand("check", "--target", target, "--runs", 4, "--output", "out")
+        .assertStatus(0);
+    Files.move(movedVariant, variant);
+
+    launcher
+        .runCommand(
+            "check",
+            "--target",
+            target,
+            "--library",
+            Launcher.buildMutant("ack-before-log-sync"),
+            "--runs",
+            100,
+            "--output",
+            "out",
+            "--baseline",
+            "out")
+        .assertStatus(3);
+
+    assertThat(launcher.readSummary("out").get("verdict").asText()).isEqualTo("error");
+  }
+
+  @Test
+  void aReservedOutputDirectoryRefusesAnotherCampaign() throws IOException {
+    try (OutputDirectory output = new OutputDirectory(directory)) {
+      output.reserveFor(ProcessHandle.current());
+    }
+
+    assertThat(
+            new Launcher(directory)
+                .runCommand("check", "--runs", 1, "--output", directory)
+                .assertStatus(2)
+                .errors())
+        .contains("another campaign is writing");
+  }
+}
