@@ -17,11 +17,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * A library with a known bug. If a campaign's own profiles cannot catch it, a pass means nothing.
@@ -58,15 +55,12 @@ public record Canary(String name, Path source) {
   }
 
   /**
-   * Runs {@code campaignConfig} on the canary, on this thread, until its first violation that is
-   * not muted. It also replaces each earlier build, whose bugs would catch any canary.
+   * Runs the campaign of {@code inputs} on the canary, on this thread, until its first violation
+   * that is not muted. It also replaces each earlier build, whose bugs would catch any canary.
    */
-  public Check checkCampaign(TargetBundle bundle, CampaignConfig campaignConfig) {
-    LocalDate date = LocalDate.now(ZoneOffset.UTC);
-    Predicate<RunFinding> isMuted =
-        finding -> campaignConfig.policy().isMuted(finding.id(), finding.signature(), date);
+  public Check checkCampaign(TargetBundle bundle, CampaignInputs inputs) {
     CampaignConfig config =
-        campaignConfig.withCorpus(List.of()).withOption(Option.RUNS, MAX_RUN_COUNT);
+        inputs.config().withCorpus(List.of()).withOption(Option.RUNS, MAX_RUN_COUNT);
     List<Path> earlierJars = Collections.nCopies(bundle.listEarlierBundles().size(), source);
     try (Build build =
         Build.loadBuild(bundle.withEarlierJars(earlierJars).withLibraryJars(List.of(source)))) {
@@ -77,12 +71,12 @@ public record Canary(String name, Path source) {
                   new SearchTaskRunner.Host() {
                     @Override
                     public boolean isFinal(RunFinding finding) {
-                      return !isMuted.test(finding);
+                      return !inputs.isMuted(finding);
                     }
                   });
       FindingGroup group =
           totals.getFindingGroups().stream()
-              .filter(found -> !isMuted.test(found.example()))
+              .filter(found -> !inputs.isMuted(found.example()))
               .findFirst()
               .orElse(null);
       if (group == null) {

@@ -28,7 +28,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -60,6 +62,7 @@ class BaselineChainIT {
   private static Build build;
 
   @TempDir Path directory;
+  private ReplayCommands commands = new ReplayCommands("crashpoint", null, List.of());
 
   @BeforeAll
   static void loadBuild() {
@@ -159,13 +162,22 @@ class BaselineChainIT {
     assertThat(keys).doesNotHaveDuplicates();
   }
 
+  @Test
+  void aWorkerWithoutTheSystemPropertiesOfTheCampaignMakesNoRun() throws Exception {
+    commands =
+        new ReplayCommands(
+            "crashpoint", null, List.of(), new TreeMap<>(Map.of("raft.mode", "fast")));
+
+    assertThat(runCampaign(IDLE, false, task -> false).getVerdict()).isEqualTo(Verdict.ERROR);
+  }
+
   private CampaignInputs readInputs(String text, Duration timeLimit, boolean failFast)
       throws IOException {
     return InputReader.readInputs(
         build,
         new CampaignRequest(
             ConfigReader.parse("test", text),
-            new ReplayCommands("crashpoint", null, List.of()),
+            commands,
             null,
             Files.exists(directory.resolve("summary.json")) ? directory : null,
             OutputDirectory.locateFindings(directory),
