@@ -17,7 +17,7 @@
   @if(!view.describeStall().isEmpty())
     <p class="alert" id="stall" role="alert">${view.describeStall()}</p>
   @elseif(state.equals("queued"))
-    <p>The workers are executing other campaigns. This time does not count against a time limit.</p>
+    <p>No worker has taken a task: they are busy with other campaigns, or about to lose contact. This time does not count against a time limit.</p>
   @elseif(state.equals("finishing"))
     <p>The search has ended. The workers are finishing its last runs, the findings and the report.</p>
   @endif

@@ -61,7 +61,7 @@ final class CoordinatorCommand implements Callable<Integer> {
       paramLabel = "DURATION",
       defaultValue = "168h",
       description =
-          "Deletes a campaign this long after a client has reported it (default: ${DEFAULT-VALUE}).")
+          "Deletes a campaign this long after it was reported or cancelled (default: ${DEFAULT-VALUE}).")
   private String retention;
 
   @Override

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.crashpoint.fleet.FleetLauncher;
 import io.crashpoint.fleet.client.LedgerAudit;
+import io.crashpoint.fleet.page.CampaignView;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.ledger.CampaignState;
 import io.crashpoint.ledger.CampaignStatus;
@@ -78,8 +79,8 @@ final class FleetCommand {
   void listCampaigns(@Mixin CoordinatorOptions coordinators)
       throws IOException, InterruptedException {
     String format = "%-12s  %-11s  %8s  %10s  %10s  %9s  %-16s  %s%n";
-    List<CampaignStatus> campaigns =
-        CoordinatorClient.retryRequest(TIMEOUT, coordinators.createClient()::listCampaigns);
+    CoordinatorClient client = coordinators.createClient();
+    List<CampaignStatus> campaigns = client.retryRequest(TIMEOUT, client::listCampaigns);
     System.out.printf(
         Locale.ROOT,
         format,
@@ -98,7 +99,7 @@ final class FleetCommand {
           Locale.ROOT,
           format,
           campaign.id(),
-          campaign.state().getLabel(),
+          new CampaignView(campaign).getState(),
           campaign.priority(),
           campaign.progress().runCount(),
           plannedRunCount == 0 ? "-" : plannedRunCount,
@@ -116,10 +117,13 @@ final class FleetCommand {
       @Parameters(paramLabel = "ID", description = "The campaign.") String campaignId)
       throws IOException, InterruptedException {
     CoordinatorClient client = coordinators.createClient();
+    client.retryRequest(TIMEOUT, () -> client.changeCampaign(campaignId, "cancel"));
+    CampaignState state =
+        client.retryRequest(TIMEOUT, () -> client.fetchStatus(campaignId)).state();
     System.out.println(
-        "stopped "
-            + CoordinatorClient.retryRequest(
-                TIMEOUT, () -> client.changeCampaign(campaignId, "cancel")));
+        state == CampaignState.CANCELLED
+            ? "stopped " + campaignId
+            : "nothing to cancel: " + campaignId + " is " + state.getLabel());
   }
 
   @Command(
@@ -137,11 +141,11 @@ final class FleetCommand {
       throws IOException, InterruptedException {
     long minimumAgeMillis = CoordinatorOptions.parseDuration("--older-than", minimumAge).toMillis();
     CoordinatorClient client = coordinators.createClient();
-    for (CampaignStatus campaign : CoordinatorClient.retryRequest(TIMEOUT, client::listCampaigns)) {
+    for (CampaignStatus campaign : client.retryRequest(TIMEOUT, client::listCampaigns)) {
       if (campaign.state() != CampaignState.RUNNING && campaign.ageMillis() >= minimumAgeMillis) {
         System.out.println(
             "deleted "
-                + CoordinatorClient.retryRequest(
+                + client.retryRequest(
                     TIMEOUT, () -> client.changeCampaign(campaign.id(), "delete")));
       }
     }

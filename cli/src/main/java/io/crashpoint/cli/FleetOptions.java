@@ -2,6 +2,7 @@ package io.crashpoint.cli;
 
 import io.crashpoint.fleet.client.FleetHost;
 import io.crashpoint.task.CampaignHost;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -45,10 +46,16 @@ final class FleetOptions {
     return priority;
   }
 
-  CampaignHost createHost() {
-    return new FleetHost(
-        coordinators.createClient(),
-        CoordinatorOptions.parseDuration("--contact-timeout", contactTimeout),
-        System.err::println);
+  /** Refuses an unknown --attach id, before the caller moves any earlier report. */
+  CampaignHost createHost() throws IOException, InterruptedException {
+    FleetHost host =
+        new FleetHost(
+            coordinators.createClient(),
+            CoordinatorOptions.parseDuration("--contact-timeout", contactTimeout),
+            System.err::println);
+    if (attachId != null) {
+      host.readStatus(attachId);
+    }
+    return host;
   }
 }

@@ -65,9 +65,9 @@ final class WorkerCommand implements Callable<Integer> {
     // Like availableProcessors, this is the container's limit if there is one.
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    MemoryBudget.checkMemory(memoryBytes);
     List<String> jvmOptions =
-        new ArrayList<>(
-            List.of("-XX:MaxRAMPercentage=" + MemoryBudget.computeHeapPercent(memoryBytes)));
+        new ArrayList<>(List.of("-XX:MaxRAMPercentage=" + MemoryBudget.HEAP_PERCENT));
     if (!(javaOptions + System.getenv("JAVA_OPTS") + System.getenv("JAVA_TOOL_OPTIONS"))
         .matches("(?s).*\\+Use\\w+GC.*")) {
       jvmOptions.add("-XX:+UseParallelGC");

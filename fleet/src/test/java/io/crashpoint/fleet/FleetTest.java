@@ -14,16 +14,22 @@ import io.crashpoint.ledger.Ledger;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,7 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 final class FleetTest {
   @TempDir private Path directory;
-  private final ExecutorService workers = Executors.newCachedThreadPool();
+  private ExecutorService workers = Executors.newCachedThreadPool();
   private final List<Path> logs = new ArrayList<>();
   private volatile boolean stopped;
   private Ledger ledger;
@@ -46,8 +52,12 @@ final class FleetTest {
 
   @BeforeEach
   void startCoordinator() throws IOException {
+    serveLedger(directory);
+  }
+
+  private void serveLedger(Path ledgerDirectory) throws IOException {
     CoordinatorSettings settings = CoordinatorSettings.readDirectory(directory, "127.0.0.1", 0);
-    ledger = Ledger.openUrl(Ledger.createSqliteUrl(directory));
+    ledger = Ledger.openUrl(Ledger.createSqliteUrl(ledgerDirectory));
     coordinator = new Coordinator(settings, ledger, "checker", Duration.ofDays(1));
     client =
         new CoordinatorClient(
@@ -120,20 +130,15 @@ final class FleetTest {
   }
 
   @Test
-  void continuesSeriesWhileLedgerIsBlocked() throws Exception {
-    startWorker(2, Duration.ofMinutes(1));
-    String id =
-        host.submitCampaign(SyntheticCampaign.createSubmission("50", List.of(), "50", null));
-    while (client.fetchStatus(id).progress().runCount() == 0) {
-      Thread.sleep(20);
-    }
-    FutureTask<Boolean> outage =
+  void startsNoTaskWithoutLedger() throws Exception {
+    startWorker(1, Duration.ofMinutes(1));
+    String id = startSeries();
+    waitForResults(id, 1);
+    FutureTask<String[]> outage =
         new FutureTask<>(
             () -> {
-              while (directory.resolve("worker0/0/spool/checker").toFile().list().length < 20) {
-                Thread.sleep(20);
-              }
-              return true;
+              Thread.sleep(2_500);
+              return directory.resolve("worker0/0/spool/checker").toFile().list();
             });
     ledger
         .database()
@@ -141,16 +146,121 @@ final class FleetTest {
             transaction -> {
               outage.run();
               return outage;
-            })
-        .get();
+            });
+    assertThat(outage.get()).hasSizeLessThanOrEqualTo(1);
+    waitForResults(id, client.fetchStatus(id).progress().runCount() + 2);
     stopWorkers();
     client.changeCampaign(id, "cancel");
     LedgerAudit audit = LedgerAudit.auditCampaign(client, id, logs, Duration.ZERO);
     assertThat(audit.isClean()).as("%s", audit).isTrue();
-    assertThat(audit.ledgerTaskCount())
-        .isGreaterThanOrEqualTo(20)
-        .isEqualTo(audit.acknowledgedTaskCount());
+    assertThat(audit.ledgerTaskCount()).isEqualTo(audit.acknowledgedTaskCount());
     assertThat(logs.get(0)).content().doesNotContain("IGNORED");
+  }
+
+  @Test
+  void noticesRestoredLedgerAfterWorkerRestart() throws Exception {
+    String id = host.submitCampaign(SyntheticCampaign.listTasks("0"));
+    Path backup = Files.createDirectory(directory.resolve("backup"));
+    try (Connection connection = DriverManager.getConnection(Ledger.createSqliteUrl(directory))) {
+      connection.createStatement().execute("VACUUM INTO '" + backup.resolve("ledger.db") + "'");
+    }
+    startWorker(1, Duration.ofMinutes(1));
+    readOutcomes(id);
+    stopWorkers();
+
+    coordinator.close();
+    ledger.close();
+    serveLedger(backup);
+    logs.clear();
+    startWorker(1, Duration.ofMinutes(1));
+    assertThatThrownBy(() -> readOutcomes(id)).hasMessageContaining("restored from an older copy");
+  }
+
+  @Test
+  void losingFollowedCampaignIsNoUsageError() {
+    assertThatThrownBy(() -> readOutcomes("0".repeat(12))).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> host.readStatus("0".repeat(12)))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void completesTaskWithoutStepThatEndsItsJvm() throws Exception {
+    startWorker(1, Duration.ofMinutes(1));
+    assertThat(readOutcomes(host.submitCampaign(SyntheticCampaign.listTasks("exit once"))))
+        .containsExactly("0");
+  }
+
+  @Test
+  void keepsTaskThatWorkerCannotSave() throws Exception {
+    startWorker(1, Duration.ofMinutes(1));
+    readOutcomes(host.submitCampaign(SyntheticCampaign.listTasks()));
+    Files.delete(directory.resolve("worker0/0/artifacts"));
+    String id = host.submitCampaign(SyntheticCampaign.listTasks(host.writeArtifact(new byte[1])));
+    assertWorkerFault(id, "NoSuchFileException");
+    Files.createDirectory(directory.resolve("worker0/0/artifacts"));
+    assertThat(readOutcomes(id)).containsExactly("0");
+  }
+
+  @Test
+  void keepsTaskThatExhaustsSmallHeap() throws Exception {
+    startWorker(1, Duration.ofMinutes(1));
+    String id = host.submitCampaign(SyntheticCampaign.listTasks("allocate"));
+    assertWorkerFault(id, "a heap of 512 MiB");
+    startWorker(1, Duration.ofMinutes(1), "-Xmx1200m");
+    assertThat(readOutcomes(id)).containsExactly("0");
+  }
+
+  private void assertWorkerFault(String id, String message) throws Exception {
+    while (client.fetchStatus(id).activity().fleetSize() == 0) {
+      Thread.sleep(20);
+    }
+    assertThatThrownBy(
+            () ->
+                new FleetHost(client, Duration.ZERO, notice -> {})
+                    .followCampaign(id, progress -> {}))
+        .hasMessageContainingAll(message, "stays queued");
+  }
+
+  @Test
+  void executorIgnoresStopSignalsAndMayPrintToStandardOutput() throws Exception {
+    startWorker(1, Duration.ofMinutes(1), "-verbose:gc");
+    String id = startSeries();
+    waitForResults(id, 1);
+    String pid = readExecutorPid();
+    assertThat(
+            new ProcessBuilder("sh", "-c", "kill -INT $0 && kill -TERM $0", pid).start().waitFor())
+        .isZero();
+    waitForResults(id, client.fetchStatus(id).progress().runCount() + 2);
+    assertThat(readExecutorPid()).isEqualTo(pid);
+    assertThat(logs.get(0)).content().doesNotContain("FAILED");
+  }
+
+  @Test
+  void replacesExecutorThatIsNeverIdle() throws Exception {
+    startWorker(2, Duration.ofMinutes(1));
+    startSeries();
+    Set<String> pids = new HashSet<>();
+    for (int index = 0; index < 36; index++) {
+      pids.add(readExecutorPid());
+    }
+    assertThat(pids).hasSize(2);
+    assertThat(logs.get(0)).content().doesNotContain("FAILED");
+  }
+
+  private String readExecutorPid() throws Exception {
+    String id = host.submitCampaign(SyntheticCampaign.listTasks("pid"));
+    readOutcomes(id);
+    return SyntheticCampaign.decodeText(host.readTask(id, 0).result().attachment()).strip();
+  }
+
+  private String startSeries() throws Exception {
+    return host.submitCampaign(SyntheticCampaign.createSubmission("50", List.of(), "50", null));
+  }
+
+  private void waitForResults(String id, long resultCount) throws Exception {
+    while (client.fetchStatus(id).progress().runCount() < resultCount) {
+      Thread.sleep(20);
+    }
   }
 
   private List<String> readOutcomes(String id) throws Exception {
@@ -160,7 +270,7 @@ final class FleetTest {
         .toList();
   }
 
-  private void startWorker(int threadCount, Duration runTimeout) {
+  private void startWorker(int threadCount, Duration runTimeout, String... jvmOptions) {
     Path workerDirectory = directory.resolve("worker" + logs.size());
     Path log = workerDirectory.resolve("log");
     logs.add(log);
@@ -169,7 +279,8 @@ final class FleetTest {
             workerDirectory,
             threadCount,
             runTimeout,
-            List.of("-Xmx64m", "-XX:TieredStopAtLevel=1"),
+            Stream.concat(Stream.of("-Xmx512m", "-XX:TieredStopAtLevel=1"), Stream.of(jvmOptions))
+                .toList(),
             log);
     workers.execute(
         () -> {
@@ -185,5 +296,7 @@ final class FleetTest {
     stopped = true;
     workers.shutdown();
     assertThat(workers.awaitTermination(1, TimeUnit.MINUTES)).isTrue();
+    stopped = false;
+    workers = Executors.newCachedThreadPool();
   }
 }

@@ -24,7 +24,8 @@ import java.util.stream.IntStream;
 
 /**
  * A campaign whose tasks do what their input says: sleep for a number of milliseconds, "exit",
- * "hang", or copy the artifact with a given hash. Its state is a line for each outcome.
+ * "hang", "allocate", "exit once" unless that step has failed, print the "pid", or copy the
+ * artifact with a given hash. Its state is a line for each outcome.
  */
 public final class SyntheticCampaign implements TaskRunner.Factory {
   static Submission createSubmission(
@@ -80,6 +81,14 @@ public final class SyntheticCampaign implements TaskRunner.Factory {
         byte[] attachment = encodeText(task.id() + "\n");
         if (input.equals("exit")) {
           Runtime.getRuntime().halt(42);
+        } else if (input.equals("exit once")) {
+          if (context.listFailedSteps().isEmpty()) {
+            Runtime.getRuntime().halt(42);
+          }
+        } else if (input.equals("allocate")) {
+          attachment = encodeText(Integer.toString(new byte[600 << 20].length));
+        } else if (input.equals("pid")) {
+          attachment = encodeText(ProcessHandle.current().pid() + "\n");
         } else if (input.equals("hang")) {
           Thread.sleep(Long.MAX_VALUE);
         } else if (input.length() == 64) {

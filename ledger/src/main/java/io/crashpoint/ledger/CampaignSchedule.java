@@ -1,20 +1,24 @@
 package io.crashpoint.ledger;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.crashpoint.task.Task;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The scheduler's variables for one campaign, which are stored as one value. Times are in {@link
  * #servedMillis}.
  */
+@JsonIgnoreProperties({"served", "acceptsContinuations"}) // Schema version 4 stored them.
 final class CampaignSchedule {
   private static final long RATE_WINDOW_MILLIS = 10_000;
 
-  /** The time during which the campaign has had a leased task. */
+  /** The time for which workers have reported that they executed its tasks. */
   long servedMillis;
 
-  /** Whether the time since the last cycle counts. */
-  boolean served;
+  /** When {@link #servedMillis} last grew, on the clock of {@link Scheduler}. */
+  long servedAt;
 
   /** On the clock of {@link Scheduler}. */
   long leasedAt;
@@ -25,11 +29,13 @@ final class CampaignSchedule {
   byte @Nullable [] seriesInput;
   long nextSeriesId = Task.FIRST_SERIES_ID;
 
-  /**
-   * Whether tasks from {@link Lease#continueSeries} are accepted: until a merge is told that none
-   * follows.
-   */
-  boolean acceptsContinuations;
+  /** The workers whose own fault has ended an attempt since the last result or merge. */
+  Set<String> faultyWorkerIds = new TreeSet<>();
+
+  /** The message of the newest such fault. */
+  String workerFault = "";
+
+  Revision.@Nullable StoredResult lastResult;
 
   long outcomeCount;
   long outcomeMillis;
@@ -54,8 +60,8 @@ final class CampaignSchedule {
     return hasSearchEnded() ? searchEndMillis : servedMillis;
   }
 
-  long getRevision() {
-    return outcomeCount + mergeCount;
+  Revision getRevision() {
+    return new Revision(outcomeCount + mergeCount, lastResult);
   }
 
   void updateRate(long runCount) {

@@ -31,6 +31,7 @@ public record CampaignStatus(
    * @param resultAgeMillis the time for which workers have served it since its last result
    * @param workerCount the workers that execute its tasks
    * @param fleetSize the workers of its Crashpoint build that are in contact
+   * @param workerFault why none of those can execute its tasks; otherwise empty
    */
   public record Activity(
       long elapsedMillis,
@@ -39,5 +40,6 @@ public record CampaignStatus(
       double runsPerSecond,
       long retriedTaskCount,
       int workerCount,
-      int fleetSize) {}
+      int fleetSize,
+      String workerFault) {}
 }

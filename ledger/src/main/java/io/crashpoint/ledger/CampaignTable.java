@@ -166,7 +166,10 @@ public final class CampaignTable {
             schedule.runsPerSecond,
             schedule.retriedTaskCount,
             row.getInt("worker_count"),
-            row.getInt("fleet_size")),
+            row.getInt("fleet_size"),
+            schedule.faultyWorkerIds.size() >= Math.max(1, row.getInt("fleet_size"))
+                ? schedule.workerFault
+                : ""),
         Codec.decodeValue(row.getBytes("progress"), CampaignProgress.class),
         outcome.length == 0 ? null : Codec.decodeValue(outcome, CampaignOutcome.class));
   }

@@ -17,9 +17,20 @@ public record Completion(
     @Nullable TaskResult result,
     @Nullable MergeResult merge,
     @Nullable Failure failure) {
+  /** What ended an attempt without a result. */
+  public enum Cause {
+    /** The task, as far as the worker can tell. Only this counts against the task. */
+    TASK,
+    /** A fault of the worker, such as a full disk. */
+    WORKER,
+    /** The worker ended the JVM because of another task. */
+    OTHER_TASK
+  }
+
   /** Why an attempt has no result. */
-  public record Failure(String message, String lastStep) {
+  public record Failure(Cause cause, String message, String lastStep) {
     public Failure {
+      Objects.requireNonNull(cause, "cause");
       message = Transaction.sanitizeText(message);
       lastStep = Transaction.sanitizeText(lastStep);
     }
@@ -44,7 +55,7 @@ public record Completion(
   }
 
   public static Completion createFailure(Lease lease, String message, String lastStep) {
-    return new Completion(lease, null, null, new Failure(message, lastStep));
+    return new Completion(lease, null, null, new Failure(Cause.TASK, message, lastStep));
   }
 
   static void checkMerge(MergeResult merge) {

@@ -8,9 +8,9 @@ public enum CompletionOutcome {
   DUPLICATE,
   /** Another result was stored already, although neither execution was stopped. */
   CONFLICT,
-  /** It is a failure, and counts against its task's attempts. */
+  /** It is a failure, which has ended its lease. */
   FAILED,
-  /** The task or its campaign had ended otherwise. */
+  /** The task or its campaign had ended otherwise, or a later attempt repeats it. */
   IGNORED;
 
   /** Returns whether the completion's result is durable in the ledger. */

@@ -18,7 +18,7 @@ public final class Exchange {
    * @param sequence rises with each request of the worker, so that a delayed one is ignored
    * @param freeThreadCount how many more tasks would start at once
    * @param waitMillis how long the coordinator may wait for a task before it answers
-   * @param revisions by campaign that the worker has open, its last {@link CampaignNotice#revision}
+   * @param campaigns what the worker knows of each campaign, by its id
    * @param leaving whether this is the worker's last request, which ends its leases
    */
   public record Request(
@@ -28,7 +28,7 @@ public final class Exchange {
       List<HeldTask> heldTasks,
       int freeThreadCount,
       long waitMillis,
-      Map<String, Long> revisions,
+      Map<String, CampaignReport> campaigns,
       boolean leaving) {
     public Request {
       if (workerId.isEmpty() || workerId.length() > 100 || freeThreadCount < 0) {
@@ -38,7 +38,21 @@ public final class Exchange {
       workerId = Transaction.sanitizeText(workerId);
       completions = List.copyOf(completions);
       heldTasks = List.copyOf(heldTasks);
-      revisions = Map.copyOf(revisions);
+      campaigns = Map.copyOf(campaigns);
+    }
+  }
+
+  /**
+   * What a worker reports of a campaign.
+   *
+   * @param revision the newest that it has received
+   * @param open whether it has loaded the campaign's jars
+   * @param executedMillis for how long, up to this request, it has executed a task of the campaign
+   *     without a pause
+   */
+  public record CampaignReport(Revision revision, boolean open, long executedMillis) {
+    public CampaignReport {
+      Objects.requireNonNull(revision, "revision");
     }
   }
 
@@ -46,8 +60,9 @@ public final class Exchange {
    * A task that is running, or whose completion follows in a later request.
    *
    * @param slowStep its current step if that has lasted for seconds, and otherwise empty
+   * @param stepMillis for how long it has executed its current step
    */
-  public record HeldTask(Lease lease, String slowStep) {
+  public record HeldTask(Lease lease, String slowStep, long stepMillis) {
     public HeldTask {
       Objects.requireNonNull(lease, "lease");
       slowStep = Transaction.sanitizeText(slowStep);
@@ -60,7 +75,8 @@ public final class Exchange {
    * @param outcomes one for each completion, in order; none for a request that is ignored
    * @param stoppedTasks those that should return what they have
    * @param cancelledTasks those whose results are not needed any more
-   * @param campaigns those of the request's revisions and of {@code leases} that are running
+   * @param overdueTasks those whose current step must fail, since it outlasts the end of the search
+   * @param revisions of the running campaigns that the request or {@code leases} name
    * @param heartbeatMillis the time after which a busy worker sends its next request
    */
   public record Response(
@@ -68,14 +84,7 @@ public final class Exchange {
       List<Lease> leases,
       List<TaskKey> stoppedTasks,
       List<TaskKey> cancelledTasks,
-      Map<String, CampaignNotice> campaigns,
+      List<TaskKey> overdueTasks,
+      Map<String, Revision> revisions,
       long heartbeatMillis) {}
-
-  /**
-   * What a worker knows of a running campaign.
-   *
-   * @param revision falls only if the ledger is restored from an older copy
-   * @param seriesMillis for how long the worker may continue the series without a further answer
-   */
-  public record CampaignNotice(long revision, long seriesMillis) {}
 }

@@ -1,25 +1,36 @@
 package io.crashpoint.ledger;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import io.crashpoint.task.FailedStep;
 import io.crashpoint.task.Task;
+import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt at a task or a merge.
  *
  * @param attempt counts from 1
  * @param heapBytes how much of the worker's heap it needs
+ * @param failedSteps those that it must skip; a spool file of release 0.3.0 lacks them
  */
-public record Lease(String campaignId, Task task, int attempt, long heapBytes) {
-  /**
-   * The ledger leases every such id of a series, and leaves those between to {@link
-   * #continueSeries}.
-   */
-  static final int SERIES_STRIDE = 101;
+public record Lease(
+    String campaignId,
+    Task task,
+    int attempt,
+    long heapBytes,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<FailedStep> failedSteps) {
+  /** The {@link #heapBytes} of an attempt that has its JVM to itself. */
+  public static final long WHOLE_HEAP = Long.MAX_VALUE;
 
   public Lease {
     CampaignTable.checkId(campaignId);
     Objects.requireNonNull(task.input(), "task.input");
+    failedSteps = List.copyOf(failedSteps);
+  }
+
+  public Lease(String campaignId, Task task, int attempt, long heapBytes) {
+    this(campaignId, task, attempt, heapBytes, List.of());
   }
 
   public TaskKey getKey() {
@@ -32,16 +43,5 @@ public record Lease(String campaignId, Task task, int attempt, long heapBytes) {
    */
   public boolean isPreemptible() {
     return getKey().isInSeries() && attempt == 1;
-  }
-
-  /**
-   * Returns the task that the worker of this preemptible one may start without the ledger, or null
-   * if its ids are used up.
-   */
-  public @Nullable Lease continueSeries() {
-    long nextId = task.id() + 1;
-    return (nextId - Task.FIRST_SERIES_ID) % SERIES_STRIDE == 0
-        ? null
-        : new Lease(campaignId, new Task(nextId, task.input()), 1, heapBytes);
   }
 }

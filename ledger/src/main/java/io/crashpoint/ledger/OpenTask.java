@@ -1,9 +1,12 @@
 package io.crashpoint.ledger;
 
 import io.crashpoint.ledger.database.Transaction;
+import io.crashpoint.task.FailedStep;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** A row of open_task: a task or merge without an outcome. */
 final class OpenTask {
@@ -11,10 +14,13 @@ final class OpenTask {
   static final int MAX_FAILURE_COUNT = 3;
 
   /** Bounds the attempts of a task that ends its whole worker, which then reports no failure. */
-  static final int MAX_ATTEMPT_COUNT = 10;
+  static final int MAX_EXPIRED_COUNT = 10;
+
+  /** Each failed step costs another attempt, so a task with this many makes no further step. */
+  static final int MAX_FAILED_STEP_COUNT = 8;
 
   static final String COLUMNS =
-      "campaign_id, id, input, search, worker_id, avoided_worker_id, attempt_count, failure_count, stopping, failure, last_step";
+      "campaign_id, id, input, search, worker_id, avoided_worker_id, attempt_count, failure_count, stopping, failure, last_step, expired_count, failed_steps";
 
   final TaskKey key;
   final byte[] input;
@@ -26,6 +32,11 @@ final class OpenTask {
   String avoidedWorkerId = "";
   int attemptCount;
   int failureCount;
+
+  /** The leases that ended because their worker lost contact. */
+  int expiredCount;
+
+  List<FailedStep> failedSteps = List.of();
   boolean stopping;
   String failure = "";
   String lastStep = "";
@@ -47,6 +58,11 @@ final class OpenTask {
     task.stopping = row.getBoolean(9);
     task.failure = row.getString(10);
     task.lastStep = row.getString(11);
+    task.expiredCount = row.getInt(12);
+    byte[] failedSteps = row.getBytes(13);
+    if (failedSteps != null) {
+      task.failedSteps = List.of(Codec.decodeValue(failedSteps, FailedStep[].class));
+    }
     return task;
   }
 
@@ -56,7 +72,8 @@ final class OpenTask {
         INSERT INTO open_task (%s) VALUES %%s ON CONFLICT (campaign_id, id) DO UPDATE SET
           worker_id = excluded.worker_id, avoided_worker_id = excluded.avoided_worker_id,
           attempt_count = excluded.attempt_count, failure_count = excluded.failure_count,
-          stopping = excluded.stopping, failure = excluded.failure, last_step = excluded.last_step
+          stopping = excluded.stopping, failure = excluded.failure, last_step = excluded.last_step,
+          expired_count = excluded.expired_count, failed_steps = excluded.failed_steps
         """
             .formatted(COLUMNS),
         tasks.stream().map(OpenTask::toParameters).toList());
@@ -74,12 +91,28 @@ final class OpenTask {
       failureCount,
       stopping,
       failure,
-      lastStep
+      lastStep,
+      expiredCount,
+      Codec.encodeValue(failedSteps)
     };
   }
 
   void releaseLease() {
     workerId = "";
     stopping = false;
+  }
+
+  /** Lets the next attempt skip {@link #lastStep}; returns false if that cannot help. */
+  boolean skipLastStep(String message) {
+    if (lastStep.isEmpty()
+        || failedSteps.size() >= MAX_FAILED_STEP_COUNT
+        || failedSteps.stream().anyMatch(step -> step.description().equals(lastStep))) {
+      return false;
+    }
+    failedSteps =
+        Stream.concat(failedSteps.stream(), Stream.of(new FailedStep(lastStep, message))).toList();
+    failureCount = MAX_FAILURE_COUNT - 1;
+    expiredCount = 0;
+    return true;
   }
 }

@@ -103,21 +103,13 @@ final class RequestRecorder {
     return Objects.requireNonNull(campaigns.get(task.key.campaignId()));
   }
 
-  /**
-   * Returns the open task of {@code lease}. One that its worker started without the ledger is
-   * added.
-   */
   private @Nullable OpenTask findOpenTask(Lease lease) {
     TaskKey key = lease.getKey();
     RunningCampaign campaign = campaigns.get(key.campaignId());
     if (campaign == null || finishedTasks.containsKey(key)) {
       return null;
     }
-    if (key.isInSeries()
-        && campaign.schedule.acceptsContinuations
-        && key.taskId() < campaign.schedule.nextSeriesId) {
-      openTasks.putIfAbsent(key, new OpenTask(key, lease.task().input(), true));
-    }
+
     OpenTask task = openTasks.get(key);
     return task != null && Arrays.equals(task.input, lease.task().input()) ? task : null;
   }
@@ -128,10 +120,10 @@ final class RequestRecorder {
    */
   private boolean confirmLease(OpenTask task, String workerId, Lease lease) {
     if (task.workerId.isEmpty()
-        && task.attemptCount <= lease.attempt()
+        && task.attemptCount == lease.attempt()
         && !(task.failureCount > 0 && task.avoidedWorkerId.equals(workerId))) {
       task.workerId = workerId;
-      task.attemptCount = lease.attempt();
+      task.expiredCount = Math.max(0, task.expiredCount - 1);
       changedTasks.add(task);
     }
     boolean current = task.workerId.equals(workerId) && task.attemptCount == lease.attempt();
@@ -149,17 +141,13 @@ final class RequestRecorder {
       return result == null ? CompletionOutcome.IGNORED : compareResult(completion.lease(), result);
     }
     if (failure != null) {
-      if (!confirmLease(task, workerId, completion.lease())) {
-        return CompletionOutcome.IGNORED;
-      }
-      task.releaseLease();
-      task.avoidedWorkerId = workerId;
-      task.failureCount++;
-      task.failure = failure.message();
-      task.lastStep = failure.lastStep();
-      changedTasks.add(task);
-      return CompletionOutcome.FAILED;
+      return recordFailure(task, workerId, completion.lease(), failure);
     }
+    if (result != null && result.stopped() && task.attemptCount > completion.lease().attempt()) {
+      // The later attempt makes these runs and further ones, which this result would displace.
+      return CompletionOutcome.IGNORED;
+    }
+    getCampaign(task).schedule.faultyWorkerIds.clear();
     openTasks.remove(task.key);
     if (result == null) {
       merges.put(task, Objects.requireNonNull(completion.merge()));
@@ -171,6 +159,27 @@ final class RequestRecorder {
               task.key, TaskTable.State.COMPLETED, result.digest(), result.stopped(), task.input));
     }
     return CompletionOutcome.STORED;
+  }
+
+  private CompletionOutcome recordFailure(
+      OpenTask task, String workerId, Lease lease, Completion.Failure failure) {
+    if (!task.workerId.equals(workerId) || task.attemptCount != lease.attempt()) {
+      return CompletionOutcome.IGNORED;
+    }
+    unreportedTasks.remove(task);
+    task.releaseLease();
+    changedTasks.add(task);
+    if (failure.cause() == Completion.Cause.TASK) {
+      task.avoidedWorkerId = workerId;
+      task.failureCount++;
+      task.failure = failure.message();
+      task.lastStep = failure.lastStep();
+    } else if (failure.cause() == Completion.Cause.WORKER) {
+      CampaignSchedule schedule = getCampaign(task).schedule;
+      schedule.faultyWorkerIds.add(workerId);
+      schedule.workerFault = failure.message();
+    }
+    return CompletionOutcome.FAILED;
   }
 
   private CompletionOutcome compareResult(Lease lease, TaskResult result) {
@@ -207,6 +216,12 @@ final class RequestRecorder {
           && !held.slowStep().equals(task.lastStep)) {
         task.lastStep = held.slowStep();
         changedTasks.add(task);
+      }
+      if (task.search && getCampaign(task).isOverdue(held.stepMillis())) {
+        // The failure that the worker then reports is final.
+        task.failureCount = OpenTask.MAX_FAILURE_COUNT - 1;
+        changedTasks.add(task);
+        session.overdueTasks.add(task.key);
       }
       if (task.stopping
           || (task.search

@@ -19,20 +19,15 @@ import java.util.Objects;
  * merges.
  */
 final class RunningCampaign {
-  /**
-   * Workers continue a series for this long without the ledger, so such an outage counts as search
-   * time.
-   */
-  private static final long MAX_OUTAGE_MILLIS = 120_000;
 
-  /** After the end of the search, the time that started search tasks get. */
+  /** After the end of the search, the time that one step of a search task gets. */
   private static final long DRAIN_TIMEOUT_MILLIS = 75_000;
 
   private static final long MERGE_INTERVAL_MILLIS = 1_000;
   private static final int MAX_MERGED_OUTCOME_COUNT = 5_000;
   private static final String EXHAUSTED =
-      "worker_id = '' AND (failure_count >= %s OR attempt_count >= %s)"
-          .formatted(OpenTask.MAX_FAILURE_COUNT, OpenTask.MAX_ATTEMPT_COUNT);
+      "worker_id = '' AND (failure_count >= %s OR expired_count >= %s)"
+          .formatted(OpenTask.MAX_FAILURE_COUNT, OpenTask.MAX_EXPIRED_COUNT);
 
   final String id;
   final int priority;
@@ -51,7 +46,6 @@ final class RunningCampaign {
   private final List<Object[]> outcomeRows = new ArrayList<>();
   private final List<Object[]> conflictKeys = new ArrayList<>();
   private boolean stopped;
-  private boolean searchQueued;
 
   private RunningCampaign(Transaction transaction, ResultSet row) throws SQLException {
     this.transaction = transaction;
@@ -84,21 +78,18 @@ final class RunningCampaign {
     return schedule.seriesInput != null && !schedule.hasSearchEnded();
   }
 
-  Exchange.CampaignNotice createNotice() {
-    return new Exchange.CampaignNotice(
-        schedule.getRevision(),
-        hasSeries() ? Math.min(MAX_OUTAGE_MILLIS, timeLimitMillis - schedule.servedMillis) : 0);
+  boolean isOverdue(long stepMillis) {
+    return schedule.hasSearchEnded()
+        && Math.min(stepMillis, schedule.servedMillis - schedule.searchEndMillis)
+            > DRAIN_TIMEOUT_MILLIS;
   }
 
   /**
-   * Counts the time since the last cycle: {@code wallMillis} in all, {@code availableMillis}
-   * without an outage.
+   * Counts the {@code executedMillis} before {@code clockMillis}, except those that are counted.
    */
-  void advanceTime(long wallMillis, long availableMillis) {
-    if (schedule.served) {
-      schedule.servedMillis +=
-          hasSeries() && wallMillis <= MAX_OUTAGE_MILLIS ? wallMillis : availableMillis;
-    }
+  void advanceTime(long clockMillis, long executedMillis) {
+    schedule.servedMillis += Math.min(executedMillis, clockMillis - schedule.servedAt);
+    schedule.servedAt = clockMillis;
     if (schedule.servedMillis >= timeLimitMillis) {
       endSearch();
     }
@@ -115,6 +106,7 @@ final class RunningCampaign {
   void addResult(OpenTask task, String workerId, TaskResult result) {
     finishTask(task, workerId, TaskTable.State.COMPLETED, result);
     addOutcome(task.key, TaskTable.State.COMPLETED, "", "");
+    schedule.lastResult = new Revision.StoredResult(task.key.taskId(), workerId);
   }
 
   void addConflict(TaskKey key) {
@@ -176,14 +168,19 @@ final class RunningCampaign {
     MergeHeader header = Codec.decodeValue(task.input, MergeHeader.class);
     closedKeys.add(task.key.toParameters());
     saveOutcomes();
+    schedule.mergeCount++;
+    schedule.mergeOpen = false;
+    if (result.outcome() != null && hasConflictSince(header.endSequence())) {
+      // The verdict must cover the conflict, so another merge reads all of these outcomes.
+      schedule.mergeDue = true;
+      return;
+    }
     transaction.deferUpdate(
         "DELETE FROM waiting_outcome WHERE campaign_id = ? AND sequence >= ? AND sequence < ?",
         id,
         schedule.mergedOutcomeCount,
         header.endSequence());
     schedule.mergedOutcomeCount = header.endSequence();
-    schedule.mergeCount++;
-    schedule.mergeOpen = false;
     applyMerge(result);
     if (header.drained()
         && !stopped
@@ -192,6 +189,16 @@ final class RunningCampaign {
         && result.tasks().isEmpty()) {
       stopCampaign(CampaignState.FAILED, "its last merge returned neither an outcome nor a task");
     }
+  }
+
+  private boolean hasConflictSince(long sequence) throws SQLException {
+    return transaction
+        .queryFirst(
+            "SELECT 1 FROM waiting_outcome WHERE campaign_id = ? AND sequence >= ? AND state = 'CONFLICT'",
+            row -> true,
+            id,
+            sequence)
+        .isPresent();
   }
 
   void applyMerge(MergeResult result) throws SQLException {
@@ -248,25 +255,27 @@ final class RunningCampaign {
    * Counts the open tasks, closes those that will get no result, and queues a merge if one is due.
    */
   void reviewTasks() throws SQLException {
-    boolean overdue =
-        schedule.hasSearchEnded()
-            && schedule.servedMillis - schedule.searchEndMillis > DRAIN_TIMEOUT_MILLIS;
+
     String droppedCondition = schedule.hasSearchEnded() ? "search AND attempt_count = 0" : "FALSE";
-    String failedCondition = EXHAUSTED + (overdue ? " OR search" : "");
-    if (countTasks(droppedCondition + " OR " + failedCondition) > 0) {
+
+    if (countTasks(droppedCondition + " OR " + EXHAUSTED) > 0) {
       transaction.deferUpdate(
           "DELETE FROM open_task WHERE campaign_id = ? AND " + droppedCondition, id);
       for (OpenTask task :
           transaction.queryRows(
               "SELECT %s FROM open_task WHERE campaign_id = ? AND (%s)"
-                  .formatted(OpenTask.COLUMNS, failedCondition),
+                  .formatted(OpenTask.COLUMNS, EXHAUSTED),
               OpenTask::readRow,
               id)) {
         if (task.key.isMerge()) {
           stopCampaign(CampaignState.FAILED, "a merge failed: " + describeFailure(task));
           return;
         }
-        addFailure(task, describeFailure(task));
+        if (task.skipLastStep(describeFailure(task))) {
+          OpenTask.saveTasks(transaction, List.of(task));
+        } else {
+          addFailure(task, describeFailure(task));
+        }
       }
       saveOutcomes();
       countTasks("FALSE");
@@ -275,14 +284,9 @@ final class RunningCampaign {
   }
 
   private static String describeFailure(OpenTask task) {
-    if (!task.failure.isEmpty()) {
-      return task.failure;
-    }
-    return task.attemptCount >= OpenTask.MAX_ATTEMPT_COUNT
-        ? "the workers of all " + task.attemptCount + " attempts lost contact"
-        : "the task did not finish within "
-            + DRAIN_TIMEOUT_MILLIS / 1_000
-            + " s of the end of the search";
+    return task.expiredCount >= OpenTask.MAX_EXPIRED_COUNT
+        ? "the workers of " + task.expiredCount + " attempts lost contact"
+        : task.failure;
   }
 
   /** Sets the task counts, and returns the number of open tasks that meet {@code condition}. */
@@ -291,8 +295,7 @@ final class RunningCampaign {
         .queryFirst(
             """
         SELECT count(*), count(*) FILTER (WHERE worker_id = ''), count(*) FILTER (WHERE stopping),
-          count(*) FILTER (WHERE worker_id = '' AND id <= ?), count(*) FILTER (WHERE worker_id = '' AND search),
-              count(*) FILTER (WHERE %s)
+          count(*) FILTER (WHERE worker_id = '' AND id <= ?), count(*) FILTER (WHERE %s)
         FROM open_task WHERE campaign_id = ?
         """
                 .formatted(condition),
@@ -301,8 +304,7 @@ final class RunningCampaign {
               leasedCount = row.getInt(1) - queuedCount;
               stoppingCount = row.getInt(3);
               mergeQueued = row.getInt(4) > 0;
-              searchQueued = row.getInt(5) > 0;
-              return row.getInt(6);
+              return row.getInt(5);
             },
             TaskKey.LAST_MERGE_ID,
             id)
@@ -342,7 +344,7 @@ final class RunningCampaign {
     schedule.mergeOpen = true;
     schedule.mergeDue = false;
     schedule.mergeStartMillis = schedule.servedMillis;
-    schedule.acceptsContinuations &= !drained;
+
     mergeQueued = true;
     queuedCount++;
   }
@@ -353,8 +355,7 @@ final class RunningCampaign {
   }
 
   void saveSchedule() throws SQLException {
-    // A repetition that waits for a free worker must not run out of time.
-    schedule.served = leasedCount > 0 && !(searchQueued && schedule.hasSearchEnded());
+
     byte[] encoded = Codec.encodeValue(schedule);
     if (!Arrays.equals(encoded, storedSchedule)) {
       transaction.deferUpdate("UPDATE campaign SET schedule = ? WHERE id = ?", encoded, id);

@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -69,9 +70,8 @@ public final class Scheduler {
                 row -> new Tick(row.getLong(1), row.getLong(2)),
                 checkerId)
             .orElseThrow();
-    long wallMillis = Math.max(0, tick.wallMillis());
-    long availableMillis = Math.min(wallMillis, MAX_TICK_MILLIS);
-    long clockMillis = tick.clockMillis() + availableMillis;
+    long clockMillis =
+        tick.clockMillis() + Math.max(0, Math.min(tick.wallMillis(), MAX_TICK_MILLIS));
     transaction.deferUpdate(
         "INSERT INTO clock VALUES (?, ?, ?) ON CONFLICT (checker_id) DO UPDATE SET millis = excluded.millis, ticked_at = clock.ticked_at + excluded.ticked_at",
         checkerId,
@@ -80,16 +80,20 @@ public final class Scheduler {
 
     Map<String, RunningCampaign> campaigns = RunningCampaign.loadCampaigns(transaction, checkerId);
     List<RunningCampaign> loadedCampaigns = List.copyOf(campaigns.values());
-    loadedCampaigns.forEach(campaign -> campaign.advanceTime(wallMillis, availableMillis));
-    stopRolledBackCampaigns(campaigns, arrived);
+
+    RollbackCheck.stopRolledBackCampaigns(transaction, campaigns, arrived);
 
     WorkerTable workers = new WorkerTable(transaction, checkerId, clockMillis);
     List<WorkerSession> sessions = new ArrayList<>(workers.saveContacts(arrived));
+    campaigns.values().forEach(campaign -> countExecutedTime(campaign, sessions, clockMillis));
     new RequestRecorder(transaction, campaigns).recordRequests(sessions);
     List<WorkerSession> leaving =
         sessions.stream().filter(session -> session.request.leaving()).toList();
     if (!leaving.isEmpty() || clockMillis / 1_000 != tick.clockMillis() / 1_000) {
       workers.expireWorkers(leaving);
+      for (RunningCampaign campaign : campaigns.values()) {
+        workers.removeExpiredIds(campaign.schedule.faultyWorkerIds);
+      }
     }
     for (RunningCampaign campaign : loadedCampaigns) {
       if (!campaign.isStopped()) {
@@ -117,19 +121,14 @@ public final class Scheduler {
         totals.workerCount());
   }
 
-  /** A deposed primary also lacks revisions, but it cannot commit. */
-  private static void stopRolledBackCampaigns(
-      Map<String, RunningCampaign> campaigns, List<WorkerSession> sessions) throws SQLException {
-    for (WorkerSession session : sessions) {
-      for (Map.Entry<String, Long> revision : session.request.revisions().entrySet()) {
-        RunningCampaign campaign = campaigns.get(revision.getKey());
-        if (campaign != null && campaign.schedule.getRevision() < revision.getValue()) {
-          campaign.stopCampaign(
-              CampaignState.ROLLED_BACK,
-              "the ledger was restored from an older copy; the same command starts the campaign afresh");
-          campaigns.remove(campaign.id);
-        }
-      }
-    }
+  private static void countExecutedTime(
+      RunningCampaign campaign, List<WorkerSession> sessions, long clockMillis) {
+    sessions.stream()
+        .map(session -> session.request.campaigns().get(campaign.id))
+        .filter(Objects::nonNull)
+        .mapToLong(Exchange.CampaignReport::executedMillis)
+        .filter(millis -> millis > 0)
+        .max()
+        .ifPresent(millis -> campaign.advanceTime(clockMillis, millis));
   }
 }

@@ -79,6 +79,10 @@ final class Schema {
           DROP TABLE conflict;
           DROP TABLE member;
           DROP TABLE worker_contact
+          """,
+          """
+          ALTER TABLE open_task ADD COLUMN expired_count INTEGER NOT NULL DEFAULT 0;
+          ALTER TABLE open_task ADD COLUMN failed_steps BYTEA
           """);
 
   /** The version that has both the tables of batches and those of tasks. */

@@ -14,6 +14,7 @@ final class WorkerSession {
   final List<Lease> leases = new ArrayList<>();
   final List<TaskKey> stoppedTasks = new ArrayList<>();
   final List<TaskKey> cancelledTasks = new ArrayList<>();
+  final List<TaskKey> overdueTasks = new ArrayList<>();
   final List<OpenTask> preemptibleTasks = new ArrayList<>();
 
   WorkerSession(Exchange.Request request) {
@@ -24,17 +25,22 @@ final class WorkerSession {
     return request.workerId();
   }
 
+  boolean hasOpened(String campaignId) {
+    Exchange.CampaignReport report = request.campaigns().get(campaignId);
+    return report != null && report.open();
+  }
+
   int countFreeThreads() {
     return request.leaving() ? 0 : request.freeThreadCount() - leases.size();
   }
 
   Exchange.Response createResponse(Map<String, RunningCampaign> campaigns, long heartbeatMillis) {
-    Map<String, Exchange.CampaignNotice> notices = new HashMap<>();
-    Stream.concat(request.revisions().keySet().stream(), leases.stream().map(Lease::campaignId))
+    Map<String, Revision> revisions = new HashMap<>();
+    Stream.concat(request.campaigns().keySet().stream(), leases.stream().map(Lease::campaignId))
         .map(campaigns::get)
         .filter(Objects::nonNull)
-        .forEach(campaign -> notices.put(campaign.id, campaign.createNotice()));
+        .forEach(campaign -> revisions.put(campaign.id, campaign.schedule.getRevision()));
     return new Exchange.Response(
-        outcomes, leases, stoppedTasks, cancelledTasks, notices, heartbeatMillis);
+        outcomes, leases, stoppedTasks, cancelledTasks, overdueTasks, revisions, heartbeatMillis);
   }
 }

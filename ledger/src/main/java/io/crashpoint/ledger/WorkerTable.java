@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The workers that are in contact. A lease lasts as long as its worker's row. */
 final class WorkerTable {
@@ -59,9 +60,11 @@ final class WorkerTable {
 
   /** Deletes the workers that leave or are silent, and queues their tasks again. */
   void expireWorkers(List<WorkerSession> leaving) throws SQLException {
+    List<Object[]> leavingIds =
+        leaving.stream().map(session -> new Object[] {session.getWorkerId()}).toList();
     transaction.executeBatch(
-        "DELETE FROM worker WHERE id = ?",
-        leaving.stream().map(session -> new Object[] {session.getWorkerId()}).toList());
+        "UPDATE open_task SET worker_id = '', stopping = FALSE WHERE worker_id = ?", leavingIds);
+    transaction.executeBatch("DELETE FROM worker WHERE id = ?", leavingIds);
     transaction.deferUpdate(
         "DELETE FROM worker WHERE (checker_id = ? AND seen_at < ?) OR checker_id IN (SELECT checker_id FROM clock WHERE ticked_at < (SELECT ticked_at FROM clock WHERE checker_id = ?) - ?)",
         checkerId,
@@ -69,7 +72,19 @@ final class WorkerTable {
         checkerId,
         BUILD_TIMEOUT_MILLIS);
     transaction.deferUpdate(
-        "UPDATE open_task SET worker_id = '', stopping = FALSE WHERE worker_id <> '' AND worker_id NOT IN (SELECT id FROM worker)");
+        "UPDATE open_task SET worker_id = '', stopping = FALSE, expired_count = expired_count + 1 WHERE worker_id <> '' AND worker_id NOT IN (SELECT id FROM worker)");
+  }
+
+  /** Removes from {@code workerIds} the workers that are not in contact. */
+  void removeExpiredIds(Set<String> workerIds) throws SQLException {
+    workerIds.retainAll(
+        Set.copyOf(
+            transaction.queryByKeys(
+                "id",
+                "worker",
+                "id = column1",
+                row -> row.getString(1),
+                workerIds.stream().map(id -> new Object[] {id}).toList())));
   }
 
   Totals countWorkers() throws SQLException {

@@ -40,30 +40,39 @@ abstract class LedgerFixture {
   final class TestWorker {
     final String id = UUID.randomUUID().toString();
     final List<Lease> leases = new ArrayList<>();
-    final Map<String, Long> revisions = new HashMap<>();
+    final Map<String, Revision> revisions = new HashMap<>();
     String step = "";
+    long stepMillis;
+    boolean executing = true;
     private long sequence;
 
     Exchange.Request createRequest(
         int freeThreadCount, boolean leaving, Completion... completions) {
       Arrays.stream(completions).map(Completion::lease).forEach(leases::remove);
+      Map<String, Exchange.CampaignReport> reports = new HashMap<>();
+      revisions.forEach(
+          (campaignId, revision) -> {
+            boolean executed =
+                executing
+                    && leases.stream().anyMatch(lease -> lease.campaignId().equals(campaignId));
+            reports.put(
+                campaignId, new Exchange.CampaignReport(revision, true, executed ? 2_000 : 0));
+          });
       return new Exchange.Request(
           id,
           ++sequence,
           List.of(completions),
-          leases.stream().map(lease -> new Exchange.HeldTask(lease, step)).toList(),
+          leases.stream().map(lease -> new Exchange.HeldTask(lease, step, stepMillis)).toList(),
           freeThreadCount,
           0,
-          revisions,
+          reports,
           leaving);
     }
 
     Exchange.Response exchangeTasks(int freeThreadCount, Completion... completions) {
       Exchange.Response response = sendRequest(createRequest(freeThreadCount, false, completions));
       leases.addAll(response.leases());
-      response
-          .campaigns()
-          .forEach((campaignId, notice) -> revisions.put(campaignId, notice.revision()));
+      revisions.putAll(response.revisions());
       return response;
     }
 

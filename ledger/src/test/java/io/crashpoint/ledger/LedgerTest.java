@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.ledger.database.NotDurableException;
+import io.crashpoint.task.FailedStep;
 import io.crashpoint.task.MergeInput;
 import io.crashpoint.task.TaskOutcome;
 import io.crashpoint.task.TaskResult;
@@ -119,6 +120,9 @@ final class LedgerTest extends LedgerFixture {
     Lease last = worker.leaseTask();
     assertThat(last.heapBytes()).isEqualTo(Long.MAX_VALUE);
     worker.completeTasks(Completion.createFailure(last, "exit\0", "seed1"));
+    Lease skipping = other.leaseTask();
+    assertThat(skipping.failedSteps()).containsExactly(new FailedStep("seed1", "exit?"));
+    other.completeTasks(Completion.createFailure(skipping, "exit\0", "seed1"));
     assertThat(worker.runMerge(endCampaign()).outcomes())
         .singleElement()
         .extracting("message", "lastStep")
@@ -147,10 +151,20 @@ final class LedgerTest extends LedgerFixture {
     worker.completeTasks(createResult(stopped, 0), createResult(repetition, 0));
     assertThat(worker.runMerge(listTasks(0)).outcomes()).hasSize(2);
 
+    other.stepMillis = 90_000;
+    assertThat(other.exchangeTasks(0).overdueTasks()).isEmpty();
     advanceTime(60, worker, other);
+    Lease hanging = other.leases.get(0);
+    assertThat(other.exchangeTasks(0).overdueTasks()).containsExactly(hanging.getKey());
+    other.completeTasks(Completion.createFailure(hanging, "overdue", other.step));
+    Exchange.Response response = worker.exchangeTasks(1);
+    assertThat(response.leases().get(0).failedSteps())
+        .containsExactly(new FailedStep("hanging seed", "overdue"));
+    assertThat(response.stoppedTasks()).containsExactly(hanging.getKey());
+    worker.completeTasks(createResult(response.leases().get(0), 0));
     MergeInput last = worker.runMerge(endCampaign());
     assertThat(last.drained()).isTrue();
-    assertThat(last.outcomes()).singleElement().extracting("lastStep").isEqualTo("hanging seed");
+    assertThat(last.outcomes()).hasSize(1);
   }
 
   @Test
@@ -162,30 +176,6 @@ final class LedgerTest extends LedgerFixture {
     worker.runMerge(listTasks(0));
     assertThat(worker.leaseTask().getKey()).isEqualTo(lost.getKey());
     assertThat(worker.exchangeTasks(0).cancelledTasks()).isEmpty();
-  }
-
-  @Test
-  void storesTasksThatWorkerStartedDuringOutageAcrossTimeLimit() {
-    String id = submitCampaign("key", 0, Duration.ofSeconds(50), startSeries());
-    Lease first = worker.leaseTask();
-    Lease second = first.continueSeries();
-    Lease third = second.continueSeries();
-    worker.leases.add(third);
-    shiftClock(100);
-    Exchange.Response response =
-        worker.exchangeTasks(0, createResult(first, 0), createResult(second, 0));
-    assertThat(response.outcomes())
-        .containsExactly(CompletionOutcome.STORED, CompletionOutcome.STORED);
-    assertThat(response.stoppedTasks()).containsExactly(third.getKey());
-    assertThat(response.campaigns().get(id).seriesMillis()).isZero();
-    assertThat(other.runMerge(startSeries()).drained()).isFalse();
-    assertThat(worker.completeTasks(createResult(third, 0)))
-        .containsExactly(CompletionOutcome.STORED);
-    assertThat(worker.completeTasks(createResult(third.continueSeries(), 0)))
-        .containsExactly(CompletionOutcome.IGNORED);
-    assertThat(other.runMerge(endCampaign()).drained()).isTrue();
-    assertThat(ledger.tasks().findTask(second.getKey()).orElseThrow().task().input())
-        .isEqualTo(SERIES_INPUT);
   }
 
   @Test

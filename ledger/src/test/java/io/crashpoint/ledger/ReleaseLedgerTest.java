@@ -109,4 +109,36 @@ final class ReleaseLedgerTest {
       assertThat(campaigns.get(0).labels()).containsOnlyKeys("target", "build", "seed");
     }
   }
+
+  /** The ledger of release 0.3.0 holds a reported campaign, and one with a leased task. */
+  @Test
+  void keepsTasksAndSchedules() throws IOException {
+    String url = copyLedger(4);
+    List<Map.Entry<TaskKey, Long>> digests =
+        queryRows(
+            url,
+            "SELECT campaign_id, id, digest FROM finished_task",
+            row -> Map.entry(new TaskKey(row.getString(1), row.getLong(2)), row.getLong(3)));
+    try (Ledger ledger = Ledger.openUrl(url)) {
+      assertThat(digests)
+          .isNotEmpty()
+          .allMatch(
+              digest ->
+                  ledger.tasks().findTask(digest.getKey()).orElseThrow().result().digest()
+                      == digest.getValue());
+      List<CampaignStatus> campaigns = ledger.campaigns().listCampaigns();
+      assertThat(campaigns)
+          .extracting(CampaignStatus::state)
+          .containsExactly(CampaignState.FINISHED, CampaignState.RUNNING);
+      assertThat(
+              ledger
+                  .artifacts()
+                  .findArtifact(campaigns.get(0).outcome().files().get("report.html")))
+          .isPresent();
+      assertThat(campaigns.get(1).activity().elapsedMillis()).isPositive();
+    }
+    assertThat(queryRows(url, "SELECT " + OpenTask.COLUMNS + " FROM open_task", OpenTask::readRow))
+        .isNotEmpty()
+        .allMatch(task -> task.failedSteps.isEmpty());
+  }
 }

@@ -1,6 +1,7 @@
 package io.crashpoint.fleet.client;
 
 import io.crashpoint.fleet.protocol.CoordinatorClient;
+import io.crashpoint.fleet.protocol.NotFoundException;
 import io.crashpoint.ledger.CampaignState;
 import io.crashpoint.ledger.CampaignStatus;
 import io.crashpoint.ledger.TaskKey;
@@ -76,11 +77,15 @@ public final class FleetHost implements CampaignHost, AutoCloseable {
         markReported(campaignId);
         throw new IOException("campaign " + campaignId + " has no verdict: " + status.stopCause());
       }
-      if (status.activity().fleetSize() > 0) {
+      String workerFault = status.activity().workerFault();
+      if (status.activity().fleetSize() > 0 && workerFault.isEmpty()) {
         contactNanos = System.nanoTime();
       } else if (System.nanoTime() - contactNanos > contactTimeout.toNanos()) {
         throw new IOException(
-            "no worker contacted a coordinator for "
+            (workerFault.isEmpty()
+                    ? "no worker contacted a coordinator"
+                    : "every worker had a fault (" + workerFault + ")")
+                + " for "
                 + contactTimeout.toSeconds()
                 + " s; campaign "
                 + campaignId
@@ -106,10 +111,25 @@ public final class FleetHost implements CampaignHost, AutoCloseable {
     } while (!page.isEmpty());
   }
 
-  /** Throws {@link IllegalArgumentException} if the task is unknown or has not finished. */
+  /** Throws {@link IllegalArgumentException} if no campaign has the id. */
+  public CampaignStatus readStatus(String campaignId) throws IOException, InterruptedException {
+    return client.retryRequest(contactTimeout, () -> client.fetchStatus(campaignId));
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if the task is unknown or has not finished, or if
+   * another build of Crashpoint has encoded it.
+   */
   public StoredTask readTask(String campaignId, long taskId)
       throws IOException, InterruptedException {
-    return retryRequest(() -> client.fetchTask(new TaskKey(campaignId, taskId)));
+    String checkerId = readStatus(campaignId).checkerId();
+    if (!checkerId.equals(client.getCheckerId())) {
+      throw new IllegalArgumentException(
+          "Crashpoint build %s ran campaign %s, so build %s cannot repeat its tasks"
+              .formatted(checkerId, campaignId, client.getCheckerId()));
+    }
+    return client.retryRequest(
+        contactTimeout, () -> client.fetchTask(new TaskKey(campaignId, taskId)));
   }
 
   @Override
@@ -158,7 +178,12 @@ public final class FleetHost implements CampaignHost, AutoCloseable {
 
   private <T> T retryRequest(CoordinatorClient.Request<T> request)
       throws IOException, InterruptedException {
-    return CoordinatorClient.retryRequest(contactTimeout, request);
+    try {
+      return client.retryRequest(contactTimeout, request);
+    } catch (NotFoundException exception) {
+      // The ledger has confirmed each id in the request, so it was pruned or restored since.
+      throw new IOException(exception.getMessage(), exception);
+    }
   }
 
   @Override

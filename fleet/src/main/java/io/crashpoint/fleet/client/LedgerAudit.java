@@ -36,7 +36,7 @@ public record LedgerAudit(
   public static LedgerAudit auditCampaign(
       CoordinatorClient client, String campaignId, List<Path> logFiles, Duration timeout)
       throws IOException, InterruptedException {
-    if (CoordinatorClient.retryRequest(timeout, () -> client.fetchStatus(campaignId)).state()
+    if (client.retryRequest(timeout, () -> client.fetchStatus(campaignId)).state()
         == CampaignState.RUNNING) {
       throw new IllegalArgumentException(
           "campaign " + campaignId + " is running; audit it after it has stopped");
@@ -85,7 +85,7 @@ public record LedgerAudit(
       long previousId = Long.MIN_VALUE;
       do {
         TaskKey previous = new TaskKey(campaignId, previousId);
-        page = CoordinatorClient.retryRequest(timeout, () -> client.listDigests(previous));
+        page = client.retryRequest(timeout, () -> client.listDigests(previous));
         for (TaskTable.TaskDigest task : page) {
           idBuilder.add(task.taskId());
           digestBuilder.add(task.digest());

@@ -32,7 +32,7 @@ final class BackgroundLoop implements AutoCloseable {
         try {
           step.runStep();
           Thread.sleep(delayMillis);
-        } catch (RuntimeException exception) {
+        } catch (RuntimeException | OutOfMemoryError exception) {
           if (!closed && System.nanoTime() - nextLogNanos >= 0) {
             LOG.warn(
                 "{}",

@@ -108,39 +108,45 @@ public final class Coordinator implements AutoCloseable {
     config.jetty.threadPool = new QueuedThreadPool(MAX_THREAD_COUNT);
     config.jetty.addConnector(this::createConnector);
     CampaignRoutes campaigns = new CampaignRoutes(ledger, dispatcher, checkerId);
-    config.routes.get("/health", this::checkHealth);
-    config.routes.get("/metrics", requireToken(context -> context.result(metrics.scrape())));
+    addReadRoute(config, "/health", this::checkHealth);
+    addReadRoute(config, "/metrics", requireToken(context -> context.result(metrics.scrape())));
     config.routes.post("/v1/work/exchange", requireToken(requireChecker(work::exchangeTasks)));
     // A worker of another release may send other requests, and must learn why it is refused.
     config.routes.post(
         "/v1/work/{request}", requireToken(requireChecker(context -> context.status(404))));
-    config.routes.get("/v1/work/campaigns/{id}", requireToken(work::sendSpecification));
-    config.routes.get(
+    addReadRoute(config, "/v1/work/campaigns/{id}", requireToken(work::sendSpecification));
+    addReadRoute(
+        config,
         "/v1/work/campaigns/{id}/merges/{task}",
         requireToken(requireChecker(work::sendMergeInput)));
     config.routes.post("/v1/work/campaigns/{id}/artifacts", requireToken(work::saveArtifact));
-    config.routes.get("/v1/work/artifacts/{hash}", requireToken(work::sendArtifact));
+    addReadRoute(config, "/v1/work/artifacts/{hash}", requireToken(work::sendArtifact));
     config.routes.post("/v1/artifacts", requireSubmitter(campaigns::saveArtifact));
     config.routes.post(
         "/v1/campaigns", requireSubmitter(requireChecker(campaigns::submitCampaign)));
-    config.routes.get("/v1/campaigns", requireSubmitter(campaigns::listCampaigns));
-    config.routes.get("/v1/campaigns/{id}", requireSubmitter(campaigns::sendStatus));
-    config.routes.get("/v1/campaigns/{id}/tasks/{task}", requireSubmitter(campaigns::sendTask));
-    config.routes.get(
+    addReadRoute(config, "/v1/campaigns", requireSubmitter(campaigns::listCampaigns));
+    addReadRoute(config, "/v1/campaigns/{id}", requireSubmitter(campaigns::sendStatus));
+    addReadRoute(config, "/v1/campaigns/{id}/tasks/{task}", requireSubmitter(campaigns::sendTask));
+    addReadRoute(
+        config,
         "/v1/campaigns/{id}/attachments-after/{task}",
         requireSubmitter(campaigns::listAttachments));
-    config.routes.get(
-        "/v1/campaigns/{id}/digests-after/{task}", requireSubmitter(campaigns::listDigests));
+    addReadRoute(
+        config,
+        "/v1/campaigns/{id}/digests-after/{task}",
+        requireSubmitter(campaigns::listDigests));
     config.routes.post("/v1/campaigns/{id}/cancel", requireSubmitter(campaigns::cancelCampaign));
     config.routes.post("/v1/campaigns/{id}/report", requireSubmitter(campaigns::markReported));
     config.routes.post("/v1/campaigns/{id}/delete", requireSubmitter(campaigns::deleteCampaign));
     PageRoutes pages = new PageRoutes(ledger);
-    config.routes.get("/", requirePassword(pages::sendCampaignList));
-    config.routes.get("/campaigns/{id}", requirePassword(pages::sendCampaign));
-    config.routes.get(
+    addReadRoute(config, "/", requirePassword(pages::sendCampaignList));
+    addReadRoute(config, "/campaigns/{id}", requirePassword(pages::sendCampaign));
+    addReadRoute(
+        config,
         "/campaigns/{id}/report",
         requirePassword(context -> pages.sendFile(context, "report.html")));
-    config.routes.get(
+    addReadRoute(
+        config,
         "/campaigns/{id}/<path>",
         requirePassword(context -> pages.sendFile(context, context.pathParam("path"))));
     config.routes.exception(
@@ -152,6 +158,12 @@ public final class Coordinator implements AutoCloseable {
             context
                 .status(exception instanceof NotDurableException ? 503 : 400)
                 .result(String.valueOf(exception.getMessage())));
+  }
+
+  /** Without a HEAD route, Javalin answers 200 and calls no handler. */
+  private static void addReadRoute(JavalinConfig config, String path, Handler handler) {
+    config.routes.get(path, handler);
+    config.routes.head(path, handler);
   }
 
   private ServerConnector createConnector(Server jetty, HttpConfiguration httpConfiguration) {

@@ -93,7 +93,7 @@ final class Dispatcher implements AutoCloseable {
     Scheduler.Cycle cycle;
     try {
       cycle = scheduler.runCycle(newRequests, waitingRequests);
-    } catch (RuntimeException exception) {
+    } catch (RuntimeException | OutOfMemoryError exception) {
       // Those that queued behind the failure would wait as long again; their workers will retry.
       arrivals.drainTo(served);
       served.forEach(pending -> pending.response().completeExceptionally(exception));

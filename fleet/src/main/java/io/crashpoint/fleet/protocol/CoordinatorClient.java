@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,9 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -46,9 +43,12 @@ public final class CoordinatorClient {
 
   public static final int MAX_REQUEST_BYTES = 64 << 20;
 
+  // Each bounds the time in which a request and its response make no progress.
   private static final Duration EXCHANGE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(60);
+
+  private static final String EXCHANGE_PATH = "work/exchange";
 
   private final List<URI> urls;
   private final AccessToken token;
@@ -93,15 +93,18 @@ public final class CoordinatorClient {
     }
   }
 
-  /** Repeats {@code request} until it succeeds; throws its last failure after {@code timeout}. */
-  public static <T> T retryRequest(Duration timeout, Request<T> request)
+  /**
+   * Repeats {@code request} until it succeeds. Throws its last failure once {@code timeout} has
+   * passed, and it has had an attempt for each coordinator.
+   */
+  public <T> T retryRequest(Duration timeout, Request<T> request)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    while (true) {
+    for (int attemptCount = 1; ; attemptCount++) {
       try {
         return request.sendRequest();
       } catch (IOException exception) {
-        if (System.nanoTime() - startNanos > timeout.toNanos()) {
+        if (attemptCount >= urls.size() && System.nanoTime() - startNanos > timeout.toNanos()) {
           throw exception;
         }
         Thread.sleep(ThreadLocalRandom.current().nextInt(100, 500));
@@ -127,7 +130,7 @@ public final class CoordinatorClient {
       throws IOException, InterruptedException {
     byte[] body = Codec.encodeValue(request);
     return Codec.decodeValue(
-        sendRequest("POST", "work/exchange", body, EXCHANGE_TIMEOUT.plusSeconds(body.length >> 20)),
+        sendRequest("POST", EXCHANGE_PATH, body, EXCHANGE_TIMEOUT.plusSeconds(body.length >> 20)),
         Exchange.Response.class);
   }
 
@@ -145,7 +148,7 @@ public final class CoordinatorClient {
       throw new IllegalArgumentException(
           "artifact hash '" + hash + "' is not 64 lowercase hexadecimal digits");
     }
-    byte[] content = sendRequest("GET", "work/artifacts/" + hash, new byte[0], TRANSFER_TIMEOUT);
+    byte[] content = sendRequest("GET", "work/artifacts/" + hash, new byte[0], READ_TIMEOUT);
     if (!ArtifactTable.computeHash(content).equals(hash)) {
       throw new IOException("the content of artifact " + hash + " does not have that hash");
     }
@@ -215,7 +218,10 @@ public final class CoordinatorClient {
   public String changeCampaign(String campaignId, String action)
       throws IOException, InterruptedException {
     sendRequest(
-        "POST", formatCampaignPath(campaignId) + "/" + action, new byte[0], TRANSFER_TIMEOUT);
+        "POST",
+        formatCampaignPath(campaignId) + "/" + action,
+        new byte[0],
+        action.equals("delete") ? TRANSFER_TIMEOUT : READ_TIMEOUT);
     return campaignId;
   }
 
@@ -243,21 +249,13 @@ public final class CoordinatorClient {
     }
     int index = urlIndex.get();
     URI url = urls.get(Math.floorMod(index, urls.size()));
-    HttpRequest request =
+    HttpRequest.Builder request =
         HttpRequest.newBuilder(url.resolve("/v1/" + path))
             .header("Authorization", token.formatHeader())
-            .header(CHECKER_HEADER, checkerId)
-            .timeout(method.equals("GET") ? READ_TIMEOUT : timeout)
-            .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
-            .build();
-    // HttpRequest.timeout ends with the headers, and would miss a coordinator that stops in the
-    // body.
-    Future<HttpResponse<byte[]>> future =
-        httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
-    HttpResponse<byte[]> response;
+            .header(CHECKER_HEADER, checkerId);
+    HttpTransfer.Response response;
     try {
-
-      response = future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      response = HttpTransfer.sendRequest(httpClient, request, method, body, timeout);
     } catch (ExecutionException | TimeoutException | CancellationException exception) {
 
       urlIndex.compareAndSet(index, index + 1);
@@ -267,11 +265,8 @@ public final class CoordinatorClient {
               + " did not answer: "
               + Objects.requireNonNullElse(exception.getCause(), exception),
           exception);
-    } finally {
-
-      future.cancel(true);
     }
-    int status = response.statusCode();
+    int status = response.status();
     if (status == 200) {
       refusingUrls.remove(url);
       return response.body();
@@ -284,12 +279,21 @@ public final class CoordinatorClient {
             + status
             + ": "
             + new String(response.body(), StandardCharsets.UTF_8);
+    if (status == 404) {
+      // Every coordinator has this route, so the answer is that of a load balancer without one.
+      if (path.equals(EXCHANGE_PATH)) {
+        throw new IOException(message);
+      }
+      throw new NotFoundException(message);
+    }
     // During an upgrade or a change of token, another coordinator may accept the request.
     boolean refused = status == 401 || status == 409;
     if (refused) {
       refusingUrls.add(url);
     }
-    if (refused ? refusingUrls.size() == urls.size() : (status / 100 == 4 && status != 408)) {
+    if (refused
+        ? refusingUrls.size() == urls.size()
+        : (status / 100 == 4 && status != 408 && status != 429)) {
       throw new IllegalArgumentException(message);
     }
     throw new IOException(message);

@@ -44,17 +44,17 @@ final class CampaignTransfers {
   byte[] answerCall(ExecutorMessage.Call call) throws IOException, InterruptedException {
     return switch (call.operation()) {
       case READ_SPECIFICATION ->
-          CoordinatorClient.retryRequest(
-              TIMEOUT, () -> client.fetchSpecification(call.campaignId()));
+          client.retryRequest(TIMEOUT, () -> client.fetchSpecification(call.campaignId()));
       case READ_MERGE_INPUT ->
-          CoordinatorClient.retryRequest(
+          client.retryRequest(
               TIMEOUT,
               () ->
                   client.fetchMergeInput(
                       new TaskKey(call.campaignId(), Long.parseLong(readText(call)))));
       case READ_ARTIFACT -> readArtifact(readText(call));
       case WRITE_ARTIFACT ->
-          CoordinatorClient.retryRequest(
+          client
+              .retryRequest(
                   TIMEOUT, () -> client.uploadArtifact(call.campaignId(), call.argument()))
               .getBytes(StandardCharsets.UTF_8);
       case LOCATE_ARTIFACT ->
@@ -71,7 +71,7 @@ final class CampaignTransfers {
   private byte[] readArtifact(String hash) throws IOException, InterruptedException {
     byte[] content = contents.getIfPresent(hash);
     if (content == null) {
-      content = CoordinatorClient.retryRequest(TIMEOUT, () -> client.fetchArtifact(hash));
+      content = client.retryRequest(TIMEOUT, () -> client.fetchArtifact(hash));
       contents.put(hash, content);
     }
     return content;
@@ -81,7 +81,12 @@ final class CampaignTransfers {
       throws IOException {
     Path file = directory.resolve(hash + ".jar");
     if (!campaignIdsByFile.containsKey(file)) {
-      Files.write(file, content);
+      try {
+        Files.write(file, content);
+      } catch (IOException exception) {
+        Files.deleteIfExists(file);
+        throw exception;
+      }
     }
     campaignIdsByFile.computeIfAbsent(file, unused -> new HashSet<>()).add(campaignId);
     return file;

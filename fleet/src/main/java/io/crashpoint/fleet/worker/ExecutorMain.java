@@ -1,24 +1,28 @@
 package io.crashpoint.fleet.worker;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.VMOption;
 import io.crashpoint.ledger.Codec;
 import io.crashpoint.ledger.Completion;
 import io.crashpoint.ledger.Lease;
 import io.crashpoint.ledger.TaskKey;
 import io.crashpoint.task.ArtifactStore;
+import io.crashpoint.task.FailedStep;
 import io.crashpoint.task.MergeInput;
 import io.crashpoint.task.TaskContext;
 import io.crashpoint.task.TaskRunner;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
-import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -28,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,12 +44,16 @@ import org.slf4j.LoggerFactory;
 public final class ExecutorMain {
   private static final Logger LOG = LoggerFactory.getLogger(ExecutorMain.class);
 
+  /** With less free space, a library may be unable to unpack its native code. */
+  private static final long MIN_FREE_BYTES = 128 << 20;
+
   private final TaskRunner.Factory factory =
       ServiceLoader.load(TaskRunner.Factory.class)
           .findFirst()
           .orElseThrow(() -> new IllegalStateException("the class path has no TaskRunner.Factory"));
   private final DataOutputStream output =
-      new DataOutputStream(new BufferedOutputStream(new FileOutputStream(FileDescriptor.out)));
+      new DataOutputStream(
+          new BufferedOutputStream(new FileOutputStream(ExecutorProcess.MESSAGE_PATH)));
   private final Map<String, OpenCampaign> campaigns = new HashMap<>();
   private final Map<TaskKey, Execution> executions = new ConcurrentHashMap<>();
   private final Map<Long, CompletableFuture<ExecutorMessage.Reply>> calls =
@@ -52,27 +61,36 @@ public final class ExecutorMain {
   private final AtomicLong callCount = new AtomicLong();
   private long reportedCpuMillis;
 
-  private ExecutorMain() {}
+  /** Never reset, since a class that could not initialize stays unusable in this JVM. */
+  private volatile String diskFault = "";
 
-  public static void main(String[] arguments) {
-    System.setOut(System.err);
+  private ExecutorMain() throws IOException {}
+
+  public static void main(String[] arguments) throws IOException {
+
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) -> {
           try {
             LOG.error("the executor failed", failure);
           } finally {
-            Runtime.getRuntime().halt(3);
+            Runtime.getRuntime().halt(1);
           }
         });
+    ExecutorMain executor = new ExecutorMain();
     try {
-      new ExecutorMain().serveMessages();
+      executor.serveMessages();
     } catch (IOException inputClosed) {
       Runtime.getRuntime().halt(0);
     }
   }
 
   private void serveMessages() throws IOException {
-    sendMessage(new ExecutorMessage.Ready(Runtime.getRuntime().maxMemory()));
+    VMOption heapSize =
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+            .getVMOption("MaxHeapSize");
+    sendMessage(
+        new ExecutorMessage.Ready(
+            Long.parseLong(heapSize.getValue()), Runtime.getRuntime().maxMemory()));
     takeCpuMillis();
     DataInputStream input = new DataInputStream(System.in);
     Executor pool = Executors.newCachedThreadPool();
@@ -83,6 +101,7 @@ public final class ExecutorMain {
             new Execution(
                 start.lease(),
                 campaigns.computeIfAbsent(start.lease().campaignId(), OpenCampaign::new));
+        execution.stopRequested = start.stopRequested();
         executions.put(start.lease().getKey(), execution);
         pool.execute(execution::executeTask);
       } else if (message instanceof ExecutorMessage.Stop stop) {
@@ -114,6 +133,22 @@ public final class ExecutorMain {
     return reportedCpuMillis - previousMillis;
   }
 
+  /** Sets {@link #diskFault} if the temporary directory has no room for a library's files. */
+  private void probeDisk() {
+    try {
+      Path file = Files.createTempFile("probe", "");
+      long freeBytes = file.toFile().getUsableSpace();
+      Files.delete(file);
+      if (freeBytes < MIN_FREE_BYTES) {
+        diskFault =
+            "%s has %s MiB free, expected at least %s MiB"
+                .formatted(file.getParent(), freeBytes >> 20, MIN_FREE_BYTES >> 20);
+      }
+    } catch (IOException exception) {
+      diskFault = exception.toString();
+    }
+  }
+
   private final class Execution implements TaskContext {
     private final Lease lease;
     private final OpenCampaign campaign;
@@ -128,7 +163,9 @@ public final class ExecutorMain {
     void executeTask() {
       Completion completion;
       try {
+        probeDisk();
         TaskRunner runner = campaign.openRunner();
+        startStep("");
         completion =
             lease.getKey().isMerge()
                 ? new Completion(
@@ -144,10 +181,36 @@ public final class ExecutorMain {
           | AssertionError
           | StackOverflowError failure) {
         LOG.warn("{} threw an exception", lease.getKey(), failure);
-        completion = Completion.createFailure(lease, failure.toString(), step);
+        probeDisk();
+        boolean workerFault =
+            !diskFault.isEmpty()
+                || Stream.iterate((Throwable) failure, Objects::nonNull, Throwable::getCause)
+                    .anyMatch(WorkerFaultException.class::isInstance);
+        completion =
+            new Completion(
+                lease,
+                null,
+                null,
+                new Completion.Failure(
+                    workerFault ? Completion.Cause.WORKER : Completion.Cause.TASK,
+                    failure.toString(),
+                    step));
       }
       executions.remove(lease.getKey());
       sendMessage(new ExecutorMessage.Finish(completion, takeCpuMillis()));
+    }
+
+    @Override
+    public List<FailedStep> listFailedSteps() {
+      return lease.failedSteps();
+    }
+
+    @Override
+    public void checkMachine() throws WorkerFaultException {
+      probeDisk();
+      if (!diskFault.isEmpty()) {
+        throw new WorkerFaultException(diskFault);
+      }
     }
 
     @Override
@@ -225,8 +288,11 @@ public final class ExecutorMain {
       calls.put(callId, future);
       sendMessage(new ExecutorMessage.Call(callId, id, operation, argument));
       ExecutorMessage.Reply reply = future.join();
-      if (reply.failed()) {
-        throw new IOException(new String(reply.content(), StandardCharsets.UTF_8));
+      if (reply.failureCause() != null) {
+        String message = new String(reply.content(), StandardCharsets.UTF_8);
+        throw reply.failureCause() == Completion.Cause.WORKER
+            ? new WorkerFaultException(message)
+            : new IOException(message);
       }
       return reply.content();
     }

@@ -9,10 +9,9 @@ import io.crashpoint.ledger.TaskKey;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
-/**
- * What a worker and its executor JVM send each other, over that JVM's standard input and output.
- */
+/** What a worker and its executor JVM send each other, over two pipes. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 @JsonSubTypes({
   @JsonSubTypes.Type(ExecutorMessage.Start.class),
@@ -25,8 +24,8 @@ import java.io.IOException;
   @JsonSubTypes.Type(ExecutorMessage.Finish.class)
 })
 sealed interface ExecutorMessage {
-  /** From the worker: starts a task. */
-  record Start(Lease lease) implements ExecutorMessage {}
+  /** From the worker: starts a task, which may be asked to stop from the start. */
+  record Start(Lease lease, boolean stopRequested) implements ExecutorMessage {}
 
   /** From the worker: asks a task to return what it has. */
   record Stop(TaskKey key) implements ExecutorMessage {}
@@ -34,11 +33,15 @@ sealed interface ExecutorMessage {
   /** From the worker: closes a campaign that has no running task. */
   record Close(String campaignId) implements ExecutorMessage {}
 
-  /** From the worker: answers a {@link Call}. If {@code failed}, {@code content} is the message. */
-  record Reply(long callId, boolean failed, byte[] content) implements ExecutorMessage {}
+  /**
+   * From the worker: answers a {@link Call}. With a {@code failureCause}, {@code content} is the
+   * message.
+   */
+  record Reply(long callId, Completion.@Nullable Cause failureCause, byte[] content)
+      implements ExecutorMessage {}
 
-  /** The executor's first message. */
-  record Ready(long heapBytes) implements ExecutorMessage {}
+  /** The executor's first message. {@code heapBytes} is its -Xmx, of which tasks can use less. */
+  record Ready(long heapBytes, long usableHeapBytes) implements ExecutorMessage {}
 
   /** From the executor: a task has started a step. */
   record Step(TaskKey key, String description) implements ExecutorMessage {}

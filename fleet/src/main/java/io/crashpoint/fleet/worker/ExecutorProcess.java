@@ -3,6 +3,8 @@ package io.crashpoint.fleet.worker;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.launcher.PrivateDirectories;
 import io.crashpoint.launcher.ProcessSupervisor;
+import io.crashpoint.ledger.Completion;
+import io.crashpoint.ledger.Lease;
 import io.crashpoint.ledger.TaskKey;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -25,42 +27,50 @@ import java.util.stream.Stream;
 
 /** One child JVM that runs {@link ExecutorMain}, seen from the worker. */
 final class ExecutorProcess implements AutoCloseable {
+  /** Where the child writes its messages. */
+  static final String MESSAGE_PATH = "/dev/fd/3";
+
+  /**
+   * The child and its own children ignore stop signals, which a terminal or systemd sends to every
+   * process of a worker. Standard output goes to the worker's log, since the JVM and native code
+   * print there.
+   */
+  private static final String START_SCRIPT = "trap '' HUP INT TERM; exec \"$@\" 3>&1 1>&2";
+
+  private static final int OUT_OF_MEMORY_STATUS = 3;
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
   private static final long WATCH_INTERVAL_MILLIS = 500;
 
   private final Process process;
   private final CampaignTransfers transfers;
   private final DataOutputStream output;
   private final Map<TaskKey, RunningTask> tasks = new ConcurrentHashMap<>();
-  private final CompletableFuture<Long> heapBytes = new CompletableFuture<>();
+  private final CompletableFuture<ExecutorMessage.Ready> readiness = new CompletableFuture<>();
+  private final Map<Long, String> campaignIdsByCall = new ConcurrentHashMap<>();
   private final ExecutorService callPool = Executors.newCachedThreadPool();
 
   /** Writes off the caller's thread, so that a child that stops reading blocks no heartbeat. */
   private final ExecutorService writer = Executors.newSingleThreadExecutor();
 
   private boolean ended;
+  private volatile String abortMessage = "";
 
   /** Empties {@code temporaryDirectory}, in which a killed predecessor has left its files. */
   ExecutorProcess(List<String> jvmOptions, CampaignTransfers transfers, Path temporaryDirectory)
       throws IOException {
     this.transfers = transfers;
-    // Standard output carries the messages, so the JVM's own output goes to standard error.
+
     List<String> options =
-        new ArrayList<>(
-            List.of(
-                "-XX:-OmitStackTraceInFastThrow",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-XX:+DisplayVMOutputToStderr",
-                "-Xlog:disable",
-                "-Xlog:all=warning:stderr"));
+        new ArrayList<>(List.of("-XX:-OmitStackTraceInFastThrow", "-XX:+ExitOnOutOfMemoryError"));
     options.add(
         "-Djava.io.tmpdir="
             + PrivateDirectories.createEmptyDirectory(temporaryDirectory).toAbsolutePath());
     options.addAll(jvmOptions);
+    List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", START_SCRIPT, "sh"));
+    command.addAll(
+        ProcessSupervisor.createJavaCommand(options, ExecutorMain.class.getName(), List.of()));
     ProcessBuilder builder =
-        new ProcessBuilder(
-                ProcessSupervisor.createJavaCommand(
-                    options, ExecutorMain.class.getName(), List.of()))
-            .redirectError(ProcessBuilder.Redirect.INHERIT);
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
     builder.environment().remove(AccessToken.ENVIRONMENT_VARIABLE);
     process = builder.start();
     output = new DataOutputStream(process.getOutputStream());
@@ -73,10 +83,9 @@ final class ExecutorProcess implements AutoCloseable {
     return !ended;
   }
 
-  /** Returns the child's maximum heap size, once it has started. */
-  long awaitHeapBytes(Duration timeout) throws IOException, InterruptedException {
+  ExecutorMessage.Ready waitUntilReady() throws IOException, InterruptedException {
     try {
-      return heapBytes.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      return readiness.get(START_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException exception) {
       close();
       throw new IOException(
@@ -85,38 +94,46 @@ final class ExecutorProcess implements AutoCloseable {
   }
 
   /**
-   * Ends the process if a step of {@code task} exceeds {@code stepTimeout}, or if it only runs
-   * cancelled tasks that do not return.
+   * Returns once {@code task} has finished. Ends the process if a step of {@code task} is overdue
+   * or exceeds {@code stepTimeout}, or if it only runs cancelled tasks that do not return.
    */
   @SuppressWarnings("FutureReturnValueIgnored") // Sending a message does not throw.
-  ExecutorMessage.Finish executeTask(RunningTask task, Duration stepTimeout)
-      throws InterruptedException {
+  void executeTask(RunningTask task, Duration stepTimeout) throws InterruptedException {
     TaskKey key = task.lease.getKey();
     tasks.put(key, task);
     try {
-      task.startStep("");
-      sendMessage(new ExecutorMessage.Start(task.lease));
+      task.startLoading();
+      sendMessage(new ExecutorMessage.Start(task.lease, task.stopRequest.isDone()));
       task.stopRequest.thenRun(() -> sendMessage(new ExecutorMessage.Stop(key)));
       while (true) {
         if (!isAlive()) {
-          task.failTask(describeExit());
+          reportExit(task);
         }
         try {
-          return task.finish.get(WATCH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+          task.finish.get(WATCH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+          return;
         } catch (ExecutionException | TimeoutException unfinished) {
+          task.setTransferring(campaignIdsByCall.containsValue(key.campaignId()));
           if (task.hasStepExceeded(stepTimeout)) {
-            task.failTask(
+            abortTask(
+                task,
                 "the executor JVM did not finish the run within " + stepTimeout.toSeconds() + " s");
-            close();
+          } else if (task.isOverdue()) {
+            abortTask(task, "the run outlasted the end of the search");
           } else if (tasks.values().stream().allMatch(RunningTask::hasIgnoredCancellation)) {
-            task.failTask("the task was cancelled");
-            close();
+            abortTask(task, "the task was cancelled");
           }
         }
       }
     } finally {
       tasks.remove(key);
     }
+  }
+
+  private void abortTask(RunningTask task, String message) {
+    task.failTask(Completion.Cause.TASK, message);
+    abortMessage = message;
+    close();
   }
 
   synchronized void sendMessage(ExecutorMessage message) {
@@ -143,31 +160,55 @@ final class ExecutorProcess implements AutoCloseable {
           Optional.ofNullable(tasks.get(finish.completion().lease().getKey()))
               .ifPresent(task -> task.finish.complete(finish));
         } else if (message instanceof ExecutorMessage.Call call) {
+          campaignIdsByCall.put(call.callId(), call.campaignId());
           callPool.execute(() -> answerCall(call));
         } else if (message instanceof ExecutorMessage.Ready ready) {
-          heapBytes.complete(ready.heapBytes());
+          readiness.complete(ready);
         }
       }
     } catch (IOException | RuntimeException outputEnded) {
       close();
-      heapBytes.completeExceptionally(outputEnded);
-      tasks.values().forEach(task -> task.failTask(describeExit()));
+      readiness.completeExceptionally(outputEnded);
+      tasks.values().forEach(this::reportExit);
     }
   }
 
-  private String describeExit() {
-    return "the executor JVM ended with exit status "
-        + process.onExit().join().exitValue()
-        + " (3 also means out of memory); see the worker's log";
+  private void reportExit(RunningTask task) {
+    int status = process.onExit().join().exitValue();
+    long heapBytes = readiness.join().heapBytes();
+    if (!abortMessage.isEmpty()) {
+      // Tasks that hang together must not each wait for a timeout of their own.
+      task.failTask(
+          task.isStepSlow() ? Completion.Cause.TASK : Completion.Cause.OTHER_TASK, abortMessage);
+    } else if (status == OUT_OF_MEMORY_STATUS
+        && task.lease.heapBytes() == Lease.WHOLE_HEAP
+        && heapBytes < MemoryBudget.FULL_HEAP_BYTES) {
+      task.failTask(
+          Completion.Cause.WORKER,
+          "the task exhausted a heap of %s MiB, expected a heap of at least %s MiB"
+              .formatted(heapBytes >> 20, MemoryBudget.FULL_HEAP_BYTES >> 20));
+    } else {
+      task.failTask(
+          Completion.Cause.TASK,
+          "the executor JVM ended with exit status "
+              + status
+              + " (3 also means out of memory); see the worker's log");
+    }
   }
 
   private void answerCall(ExecutorMessage.Call call) {
     try {
-      sendMessage(new ExecutorMessage.Reply(call.callId(), false, transfers.answerCall(call)));
+      sendMessage(new ExecutorMessage.Reply(call.callId(), null, transfers.answerCall(call)));
     } catch (IOException | InterruptedException | RuntimeException exception) {
       sendMessage(
           new ExecutorMessage.Reply(
-              call.callId(), true, exception.toString().getBytes(StandardCharsets.UTF_8)));
+              call.callId(),
+              exception instanceof RuntimeException
+                  ? Completion.Cause.TASK
+                  : Completion.Cause.WORKER,
+              exception.toString().getBytes(StandardCharsets.UTF_8)));
+    } finally {
+      campaignIdsByCall.remove(call.callId());
     }
   }
 

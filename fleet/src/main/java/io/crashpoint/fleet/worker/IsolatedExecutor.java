@@ -3,8 +3,8 @@ package io.crashpoint.fleet.worker;
 import io.crashpoint.ledger.Completion;
 import io.crashpoint.ledger.Lease;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
@@ -22,8 +22,6 @@ final class IsolatedExecutor implements AutoCloseable {
   /** The permits that stand for the whole heap. */
   private static final int HEAP_PERMIT_COUNT = 1 << 30;
 
-  private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
-
   private final WorkerSettings settings;
   private final CampaignTransfers transfers;
   private final Path temporaryDirectory;
@@ -34,6 +32,7 @@ final class IsolatedExecutor implements AutoCloseable {
 
   private ExecutorProcess process;
   private int closedCampaignCount;
+  private volatile boolean replacementDue;
   private boolean closed;
 
   IsolatedExecutor(WorkerSettings settings, CampaignTransfers transfers, Path temporaryDirectory)
@@ -42,7 +41,14 @@ final class IsolatedExecutor implements AutoCloseable {
     this.transfers = transfers;
     this.temporaryDirectory = temporaryDirectory;
     process = new ExecutorProcess(settings.jvmOptions(), transfers, temporaryDirectory);
-    heapBytes = process.awaitHeapBytes(START_TIMEOUT);
+    ExecutorMessage.Ready ready = process.waitUntilReady();
+    heapBytes = ready.usableHeapBytes();
+    try {
+      MemoryBudget.checkHeap(ready.heapBytes());
+    } catch (IllegalArgumentException exception) {
+      process.close();
+      throw exception;
+    }
   }
 
   /** Returns how many tasks like that of {@code lease} execute at once. */
@@ -53,20 +59,25 @@ final class IsolatedExecutor implements AutoCloseable {
 
   ExecutedTask executeTask(RunningTask task) throws InterruptedException {
     int permitCount = HEAP_PERMIT_COUNT / getThreadCount(task.lease);
+    if (replacementDue) {
+      endProcessWhenIdle();
+    }
     heapPermits.acquire(permitCount);
     long startedAtMillis = System.currentTimeMillis();
     long startNanos = System.nanoTime();
-    ExecutorMessage.Finish finish;
     try {
-      finish = getProcess().executeTask(task, settings.runTimeout());
-    } catch (IOException exception) {
-      finish =
-          new ExecutorMessage.Finish(
-              Completion.createFailure(
-                  task.lease, "cannot start the executor JVM: " + exception, ""),
-              0);
+      ExecutorProcess current = getProcess();
+      current.waitUntilReady();
+      current.executeTask(task, settings.runTimeout());
+    } catch (IOException | UncheckedIOException exception) {
+      task.failTask(Completion.Cause.WORKER, "cannot start the executor JVM: " + exception);
     } finally {
       heapPermits.release(permitCount);
+    }
+    ExecutorMessage.Finish finish = task.finish.join();
+    Completion.Failure failure = finish.completion().failure();
+    if (failure != null && failure.cause() == Completion.Cause.WORKER) {
+      replacementDue = true;
     }
     return new ExecutedTask(
         finish.completion(),
@@ -75,17 +86,24 @@ final class IsolatedExecutor implements AutoCloseable {
         finish.cpuMillis());
   }
 
-  /**
-   * No task of {@code campaignId} may be running; {@code idle} says that no other task is either.
-   */
-  synchronized void closeCampaign(String campaignId, boolean idle)
-      throws IOException, InterruptedException {
+  /** Waits for the running tasks, and lets no other start meanwhile. */
+  private void endProcessWhenIdle() throws InterruptedException {
+    heapPermits.acquire(HEAP_PERMIT_COUNT);
+    synchronized (this) {
+      if (replacementDue) {
+        process.close();
+      }
+    }
+    heapPermits.release(HEAP_PERMIT_COUNT);
+  }
+
+  /** No task of {@code campaignId} may be running. */
+  synchronized void closeCampaign(String campaignId) {
     process.sendMessage(new ExecutorMessage.Close(campaignId));
     transfers.closeCampaign(campaignId);
-    if (++closedCampaignCount >= MAX_CLOSED_CAMPAIGN_COUNT && idle) {
-      process.close();
+    if (++closedCampaignCount >= MAX_CLOSED_CAMPAIGN_COUNT) {
+      replacementDue = true;
     }
-    getProcess();
   }
 
   private synchronized ExecutorProcess getProcess() throws IOException, InterruptedException {
@@ -95,6 +113,7 @@ final class IsolatedExecutor implements AutoCloseable {
     if (!process.isAlive()) {
       process = new ExecutorProcess(settings.jvmOptions(), transfers, temporaryDirectory);
       closedCampaignCount = 0;
+      replacementDue = false;
     }
     return process;
   }

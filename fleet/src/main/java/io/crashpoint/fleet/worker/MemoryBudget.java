@@ -1,31 +1,35 @@
 package io.crashpoint.fleet.worker;
 
-/** Divides the memory of a machine or container between a worker's two JVMs. */
+/** The memory that a worker needs. */
 public final class MemoryBudget {
   private static final long MIB = 1 << 20;
-  private static final int MAX_HEAP_PERCENT = 60;
 
-  /** The worker's own JVM, and the executor's classes, compiled code and stacks. */
-  private static final long RESERVED_BYTES = 600 * MIB;
+  /** The rest is for the worker's own JVM, and the executor's classes, compiled code and stacks. */
+  public static final int HEAP_PERCENT = 60;
 
-  private static final long MIN_MEMORY_BYTES = 768 * MIB;
+  /** Holds the largest generated run. Exhausting a smaller heap is the worker's fault. */
+  static final long FULL_HEAP_BYTES = 1_000 * MIB;
+
+  private static final long MIN_MEMORY_BYTES = 1_700 * MIB;
+  private static final long MIN_HEAP_BYTES = 512 * MIB;
 
   private MemoryBudget() {}
 
-  /**
-   * Returns the executor's heap as a percentage of {@code memoryBytes}.
-   *
-   * @throws IllegalArgumentException if {@code memoryBytes} is too small for a worker
-   */
-  public static long computeHeapPercent(long memoryBytes) {
-    if (memoryBytes < MIN_MEMORY_BYTES) {
+  /** Throws {@link IllegalArgumentException} unless the default heap holds every generated run. */
+  public static void checkMemory(long memoryBytes) {
+    checkSize("the memory of this machine or container", memoryBytes, MIN_MEMORY_BYTES);
+  }
+
+  /** Throws {@link IllegalArgumentException} if the user's -Xmx is too small. */
+  static void checkHeap(long heapBytes) {
+    checkSize("the heap (-Xmx) of the executor JVM", heapBytes, MIN_HEAP_BYTES);
+  }
+
+  private static void checkSize(String description, long actualBytes, long minBytes) {
+    if (actualBytes < minBytes) {
       throw new IllegalArgumentException(
-          "this machine or container has "
-              + memoryBytes / MIB
-              + " MiB of memory, but a worker needs at least "
-              + MIN_MEMORY_BYTES / MIB
-              + " MiB");
+          "%s has %s MiB, but a worker needs at least %s MiB"
+              .formatted(description, actualBytes / MIB, minBytes / MIB));
     }
-    return Math.min(MAX_HEAP_PERCENT, 100 * (memoryBytes - RESERVED_BYTES) / memoryBytes);
   }
 }

@@ -5,17 +5,12 @@ import io.crashpoint.ledger.Codec;
 import io.crashpoint.ledger.Completion;
 import io.crashpoint.ledger.TaskKey;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import java.util.zip.Deflater;
-import java.util.zip.DeflaterOutputStream;
-import java.util.zip.InflaterInputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,8 +35,8 @@ final class Spool {
     this.directory = Files.createDirectories(directory);
     try (Stream<Path> files = Files.list(directory)) {
       for (Path file : files.sorted().toList()) {
-        try (InputStream input = new InflaterInputStream(Files.newInputStream(file))) {
-          byte[] encoded = input.readAllBytes();
+        try {
+          byte[] encoded = ChecksumFiles.readFile(file);
           ExecutedTask executed = Codec.decodeValue(encoded, ExecutedTask.class);
           entries.put(executed.getKey(), new Entry(executed, encoded.length));
         } catch (IOException | IllegalArgumentException exception) {
@@ -70,15 +65,10 @@ final class Spool {
       return;
     }
     entries.put(executed.getKey(), new Entry(executed, encoded.length));
-    Deflater checksumOnly = new Deflater(Deflater.NO_COMPRESSION);
-    try (OutputStream output =
-        new DeflaterOutputStream(
-            Files.newOutputStream(locateFile(executed.getKey())), checksumOnly, 1 << 16)) {
-      output.write(encoded);
+    try {
+      ChecksumFiles.writeFile(locateFile(executed.getKey()), encoded);
     } catch (IOException exception) {
       reportFailure(exception);
-    } finally {
-      checksumOnly.end();
     }
   }
 

@@ -5,11 +5,13 @@ import io.crashpoint.ledger.Completion;
 import io.crashpoint.ledger.Exchange;
 import io.crashpoint.ledger.Lease;
 import io.crashpoint.ledger.TaskKey;
-import java.io.IOException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -17,19 +19,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A worker's tasks, from their leases to the ledger's answers. No task is prefetched: a thread that
- * finishes one asks for the next, and continues its series by itself if no answer comes.
+ * finishes one asks for the next. So the ledger has a row for every task that starts.
  */
 final class TaskPool implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TaskPool.class);
-
-  /** How long a free thread waits for the ledger before it continues its series. */
-  private static final long LEASE_TIMEOUT_MILLIS = 1_000;
 
   /**
    * While some threads are free, a request waits no longer, because it delays the results of the
@@ -49,24 +47,32 @@ final class TaskPool implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final Map<TaskKey, RunningTask> tasks = new LinkedHashMap<>();
 
-  /** The revision of each open campaign, least recently used first. */
-  private final Map<String, Long> revisions = new LinkedHashMap<>();
+  private final RevisionFile revisionFile;
+
+  /** Least recently used first. */
+  private final Set<String> openCampaignIds = new LinkedHashSet<>();
+
+  /** By campaign, the longest execution of a task that has ended since the last request. */
+  private final Map<String, Long> executedMillis = new HashMap<>();
+
+  private Set<String> runningCampaignIds = Set.of();
 
   private long sequence;
   private boolean connected;
   private boolean receivedLease = true;
-  private @Nullable Lease nextInSeries;
-  private long seriesDeadlineNanos;
+
   private int consecutiveFailureCount;
   private long backoffEndNanos = System.nanoTime();
 
   TaskPool(
       IsolatedExecutor executor,
       Spool spool,
+      RevisionFile revisionFile,
       Consumer<Acknowledgement> acknowledgements,
       BooleanSupplier stopRequested) {
     this.executor = executor;
     this.spool = spool;
+    this.revisionFile = revisionFile;
     this.acknowledgements = acknowledgements;
     this.stopRequested = stopRequested;
   }
@@ -81,7 +87,7 @@ final class TaskPool implements AutoCloseable {
                 tasks.values().stream().map(RunningTask::describeTask),
                 completions.stream()
                     .skip(sentCount)
-                    .map(completion -> new Exchange.HeldTask(completion.lease(), "")))
+                    .map(completion -> new Exchange.HeldTask(completion.lease(), "", 0)))
             .toList();
     int freeCount = countFreeThreads();
     long waitMillis = tasks.isEmpty() ? IDLE_WAIT_MILLIS : PARTLY_IDLE_WAIT_MILLIS;
@@ -92,8 +98,33 @@ final class TaskPool implements AutoCloseable {
         heldTasks,
         freeCount,
         freeCount == 0 || receivedLease ? 0 : waitMillis,
-        revisions,
+        createReports(),
         leaving);
+  }
+
+  /** After an outage, the ledger may be a backup in which a stopped campaign is still running. */
+  private Map<String, Exchange.CampaignReport> createReports() {
+    tasks.values().forEach(this::recordExecutedTime);
+    Map<String, Exchange.CampaignReport> reports = new HashMap<>();
+    revisionFile
+        .getRevisions()
+        .forEach(
+            (id, revision) -> {
+              if (!connected || runningCampaignIds.contains(id)) {
+                reports.put(
+                    id,
+                    new Exchange.CampaignReport(
+                        revision,
+                        openCampaignIds.contains(id),
+                        executedMillis.getOrDefault(id, 0L)));
+              }
+            });
+    executedMillis.clear();
+    return reports;
+  }
+
+  private void recordExecutedTime(RunningTask task) {
+    executedMillis.merge(task.lease.campaignId(), task.getExecutedMillis(), Math::max);
   }
 
   /** An idle worker has one thread, because the next campaign may have memory for no more. */
@@ -110,59 +141,67 @@ final class TaskPool implements AutoCloseable {
         : Math.max(0, getThreadCount() - tasks.size());
   }
 
-  synchronized void applyResponse(Exchange.Response response)
-      throws IOException, InterruptedException {
+  synchronized void applyResponse(Exchange.Request request, Exchange.Response response) {
     connected = true;
     receivedLease = !response.leases().isEmpty();
+    updateRevisions(request, response);
     List<ExecutedTask> sent = spool.listTasks();
     for (int index = 0; index < response.outcomes().size(); index++) {
       acknowledgements.accept(
           sent.get(index).createAcknowledgement(response.outcomes().get(index)));
       spool.removeTask(sent.get(index).getKey());
     }
-    response.stoppedTasks().stream()
-        .map(tasks::get)
-        .filter(Objects::nonNull)
-        .forEach(RunningTask::requestStop);
-    response.cancelledTasks().stream()
-        .map(tasks::get)
-        .filter(Objects::nonNull)
-        .forEach(RunningTask::cancelTask);
+    findTasks(response.stoppedTasks()).forEach(RunningTask::requestStop);
+    findTasks(response.cancelledTasks()).forEach(RunningTask::cancelTask);
+    findTasks(response.overdueTasks()).forEach(RunningTask::markOverdue);
     for (Lease lease : response.leases()) {
       if (tasks.size() >= getThreadCount()) {
-        // The answer was late, or the task needs more of the heap.
+        // The task needs more of the heap.
         tasks.values().stream()
             .filter(task -> task.lease.isPreemptible() && !task.stopRequest.isDone())
             .findFirst()
             .ifPresent(RunningTask::requestStop);
       }
-      startTask(lease);
+      startTask(lease, response.stoppedTasks().contains(lease.getKey()));
     }
-    Exchange.CampaignNotice series =
-        nextInSeries == null ? null : response.campaigns().get(nextInSeries.campaignId());
-    seriesDeadlineNanos =
-        System.nanoTime()
-            + TimeUnit.MILLISECONDS.toNanos(series == null ? 0 : series.seriesMillis());
-    notifyAll();
-    updateCampaigns(response.campaigns());
+    closeUnusedCampaigns();
   }
 
-  private void updateCampaigns(Map<String, Exchange.CampaignNotice> notices)
-      throws IOException, InterruptedException {
-    notices.forEach((campaignId, notice) -> revisions.replace(campaignId, notice.revision()));
-    for (String campaignId : List.copyOf(revisions.keySet())) {
-      if ((!notices.containsKey(campaignId) || revisions.size() > MAX_OPEN_CAMPAIGN_COUNT)
+  private Stream<RunningTask> findTasks(List<TaskKey> keys) {
+    return keys.stream().map(tasks::get).filter(Objects::nonNull);
+  }
+
+  /** Replaces only a revision that the ledger has checked, which it does for those in a request. */
+  private void updateRevisions(Exchange.Request request, Exchange.Response response) {
+    runningCampaignIds = response.revisions().keySet();
+    response
+        .revisions()
+        .forEach(
+            (id, revision) -> {
+              if (request.campaigns().containsKey(id)
+                  || !revisionFile.getRevisions().containsKey(id)) {
+                revisionFile.setRevision(id, revision);
+              }
+            });
+    if (!response.outcomes().isEmpty()) {
+      revisionFile.saveRevisions();
+    }
+  }
+
+  private void closeUnusedCampaigns() {
+    for (String campaignId : List.copyOf(openCampaignIds)) {
+      if ((!runningCampaignIds.contains(campaignId)
+              || openCampaignIds.size() > MAX_OPEN_CAMPAIGN_COUNT)
           && tasks.keySet().stream().noneMatch(key -> key.campaignId().equals(campaignId))) {
-        revisions.remove(campaignId);
-        executor.closeCampaign(campaignId, tasks.isEmpty());
+        openCampaignIds.remove(campaignId);
+        executor.closeCampaign(campaignId);
       }
     }
   }
 
-  /** Lets free threads continue their series at once, until the next response. */
   synchronized void recordLostContact() {
     connected = false;
-    notifyAll();
+    executedMillis.clear();
   }
 
   /**
@@ -193,18 +232,18 @@ final class TaskPool implements AutoCloseable {
   }
 
   /** A task that this worker still has from an expired lease is not started again. */
-  private void startTask(Lease lease) {
+  private void startTask(Lease lease, boolean stopped) {
     RunningTask task = new RunningTask(lease);
+    if (stopped) {
+      task.requestStop();
+    }
     if (!spool.containsTask(lease.getKey()) && tasks.putIfAbsent(lease.getKey(), task) == null) {
-      revisions.put(
-          lease.campaignId(), Objects.requireNonNullElse(revisions.remove(lease.campaignId()), 0L));
-      if (lease.isPreemptible()) {
-        nextInSeries = lease.continueSeries();
-      }
+      openCampaignIds.remove(lease.campaignId());
+      openCampaignIds.add(lease.campaignId());
       threads.execute(
           () -> {
             try {
-              finishTask(executor.executeTask(task));
+              finishTask(task, executor.executeTask(task));
             } catch (InterruptedException exception) {
               Thread.currentThread().interrupt();
             }
@@ -212,17 +251,18 @@ final class TaskPool implements AutoCloseable {
     }
   }
 
-  private synchronized void finishTask(ExecutedTask executed) throws InterruptedException {
+  private synchronized void finishTask(RunningTask task, ExecutedTask executed) {
     Completion.Failure failure = executed.completion().failure();
     if (failure == null) {
       consecutiveFailureCount = 0;
+      recordExecutedTime(task);
     } else {
       LOG.warn(
           "{} failed in the step '{}': {}",
           executed.getKey(),
           failure.lastStep(),
           failure.message());
-      // A broken worker is always free, and would otherwise use up the attempts of many tasks.
+      // A broken worker is always free, and would otherwise delay many tasks.
       backoffEndNanos =
           System.nanoTime()
               + TimeUnit.SECONDS.toNanos(Math.min(MAX_BACKOFF_SECONDS, consecutiveFailureCount++));
@@ -230,13 +270,6 @@ final class TaskPool implements AutoCloseable {
     tasks.remove(executed.getKey());
     spool.addTask(executed);
     notifyAll();
-    waitUntil(() -> !connected || !spool.containsTask(executed.getKey()), LEASE_TIMEOUT_MILLIS);
-    if (spool.containsTask(executed.getKey())
-        && countFreeThreads() > 0
-        && nextInSeries != null
-        && System.nanoTime() - seriesDeadlineNanos < 0) {
-      startTask(nextInSeries);
-    }
   }
 
   @Override

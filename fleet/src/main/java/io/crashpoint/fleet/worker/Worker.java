@@ -70,7 +70,13 @@ public final class Worker {
                 settings,
                 new CampaignTransfers(client, directory.resolve("artifacts")),
                 directory.resolve("tmp"));
-        TaskPool pool = new TaskPool(executor, spool, this::logAcknowledgement, stopRequested)) {
+        TaskPool pool =
+            new TaskPool(
+                executor,
+                spool,
+                new RevisionFile(directory.resolve("revisions")),
+                this::logAcknowledgement,
+                stopRequested)) {
       boolean contacted = false;
       while (!stopRequested.getAsBoolean()) {
         Exchange.Response response = exchangeTasks(pool, false);
@@ -101,8 +107,9 @@ public final class Worker {
   private Exchange.@Nullable Response exchangeTasks(TaskPool pool, boolean leaving)
       throws InterruptedException {
     try {
-      Exchange.Response response = client.exchangeTasks(pool.createRequest(leaving));
-      pool.applyResponse(response);
+      Exchange.Request request = pool.createRequest(leaving);
+      Exchange.Response response = client.exchangeTasks(request);
+      pool.applyResponse(request, response);
       return response;
     } catch (IOException exception) {
       pool.recordLostContact();

@@ -178,6 +178,42 @@ final class CoordinatorTest {
   }
 
   @Test
+  void answersHeadRequestsLikeGet() throws Exception {
+    restartWithoutTls();
+    assertThat(fetchHeadStatus("/health")).isEqualTo(200);
+    for (String path : List.of("/", "/metrics", "/v1/campaigns")) {
+      assertThat(fetchHeadStatus(path)).isEqualTo(401);
+    }
+    ledger.close();
+    assertThat(fetchHeadStatus("/health")).isEqualTo(503);
+  }
+
+  private int fetchHeadStatus(String path) throws Exception {
+    return HttpClient.newHttpClient()
+        .send(
+            HttpRequest.newBuilder(coordinator.getUrl().resolve(path))
+                .method("HEAD", HttpRequest.BodyPublishers.noBody())
+                .build(),
+            HttpResponse.BodyHandlers.discarding())
+        .statusCode();
+  }
+
+  @Test
+  void triesEveryCoordinatorBeforeGivingUp() throws Exception {
+    // This address fails, since the coordinator expects TLS there.
+    URI failingUrl = URI.create("http://127.0.0.1:" + coordinator.getUrl().getPort());
+    for (int index = 0; index < 16; index++) {
+      CoordinatorClient client =
+          new CoordinatorClient(
+              List.of(failingUrl, coordinator.getUrl()),
+              settings.submitterToken(),
+              directory.resolve("config/worker/tls.crt"),
+              CHECKER_ID);
+      assertThat(client.retryRequest(Duration.ZERO, client::listCampaigns)).isEmpty();
+    }
+  }
+
+  @Test
   void refusesExchangesBeyondCapacityUntilCommitsFinish() throws Exception {
     restartWithoutTls();
     CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);

@@ -26,6 +26,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -129,13 +130,13 @@ public final class LoadGenerator {
     try {
       MergeInput input =
           Codec.decodeValue(
-              CoordinatorClient.retryRequest(
+              client.retryRequest(
                   Duration.ofMinutes(2), () -> client.fetchMergeInput(lease.getKey())),
               MergeInput.class);
       long previousCount = ByteBuffer.wrap(input.state()).getLong();
       long outcomeCount = previousCount + input.outcomes().size();
       if (outcomeCount / TASKS_PER_SNAPSHOT > previousCount / TASKS_PER_SNAPSHOT) {
-        CoordinatorClient.retryRequest(
+        client.retryRequest(
             Duration.ofMinutes(2),
             () -> client.uploadArtifact(lease.campaignId(), createBytes(SNAPSHOT_BYTES)));
       }
@@ -153,6 +154,7 @@ public final class LoadGenerator {
     private boolean sending;
     private Future<?> nextRequest = CompletableFuture.completedFuture(null);
     private Lease lease;
+    private final Map<String, Exchange.CampaignReport> reports = new HashMap<>();
     private Completion completion;
     private long startedAtMillis;
     private long elapsedMillis;
@@ -172,10 +174,10 @@ public final class LoadGenerator {
               id,
               ++sequence,
               Stream.ofNullable(completion).toList(),
-              lease == null ? List.of() : List.of(new Exchange.HeldTask(lease, "")),
+              lease == null ? List.of() : List.of(new Exchange.HeldTask(lease, "", 0)),
               lease == null ? 1 : 0,
               lease == null ? 2_000 : 0,
-              Map.of(),
+              reports,
               false);
       httpClient
           .sendAsync(
@@ -226,6 +228,11 @@ public final class LoadGenerator {
           System.exit(3);
         }
       }
+      response
+          .revisions()
+          .forEach(
+              (campaignId, revision) ->
+                  reports.put(campaignId, new Exchange.CampaignReport(revision, true, taskMillis)));
       response.leases().forEach(this::startTask);
       scheduleRequest(lease == null ? 0 : response.heartbeatMillis());
     }

@@ -23,7 +23,7 @@ final class CampaignViewTest {
             800_000,
             900_000,
             new CampaignStatus.Activity(
-                600_000, false, resultAgeMillis, 10, 0, workerCount, fleetSize),
+                600_000, false, resultAgeMillis, 10, 0, workerCount, fleetSize, ""),
             new CampaignProgress(400, 1_000, 0, 0, 0, 0, List.of()),
             null));
   }

@@ -53,4 +53,11 @@ final class SpoolTest {
     assertThat(spool.listTasks().get(0).completion().failure().message())
         .contains("accepts at most");
   }
+
+  @Test
+  void readsFileOfEarlierRelease() throws IOException {
+    Files.copy(SpoolTest.class.getResourceAsStream("/spool-file-0.3.0"), directory.resolve("file"));
+    assertThat(new Spool(directory).listTasks().get(0).completion().result().summary())
+        .isNotEmpty();
+  }
 }

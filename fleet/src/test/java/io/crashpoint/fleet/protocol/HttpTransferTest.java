@@ -1,0 +1,57 @@
+package io.crashpoint.fleet.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.time.Duration;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+
+final class HttpTransferTest {
+  private static final int BODY_BYTES = 60;
+
+  /** The server sends {@code sentBytes} of the response, ten a second. */
+  private static byte[] downloadBody(int sentBytes, Duration idleTimeout) throws Exception {
+    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, exchange.getRequestBody().readAllBytes().length);
+          for (int index = 0; index < sentBytes; index++) {
+            exchange.getResponseBody().write(index);
+            exchange.getResponseBody().flush();
+            LockSupport.parkNanos(100_000_000);
+          }
+        });
+    server.start();
+    try {
+      return HttpTransfer.sendRequest(
+              HttpClient.newHttpClient(),
+              HttpRequest.newBuilder(
+                  URI.create("http://127.0.0.1:" + server.getAddress().getPort())),
+              "POST",
+              new byte[BODY_BYTES],
+              idleTimeout)
+          .body();
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void outlastsTimeoutWhileBytesArrive() throws Exception {
+    assertThat(downloadBody(BODY_BYTES, Duration.ofSeconds(5))).hasSize(BODY_BYTES);
+  }
+
+  @Test
+  void timesOutInsideBody() {
+    assertThatThrownBy(() -> downloadBody(1, Duration.ofSeconds(1)))
+        .isInstanceOf(TimeoutException.class);
+  }
+}

@@ -1,0 +1,121 @@
+package io.crashpoint.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.task.TaskOutcome;
+import io.crashpoint.task.TaskResult;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** What happens to a worker costs its campaign no result, attempt or search time. */
+final class WorkerFailureTest extends LedgerFixture {
+  private final TestWorker worker = new TestWorker();
+  private final TestWorker other = new TestWorker();
+
+  private static Completion createFault(Lease lease) {
+    return new Completion(
+        lease, null, null, new Completion.Failure(Completion.Cause.WORKER, "disk full", ""));
+  }
+
+  @Test
+  void countsNoTimeOfOutageOrSilentWorkerOrWaitingTask() {
+    String id = submitCampaign("key", 0, Duration.ofSeconds(10), startSeries());
+    worker.leaseTask();
+    other.leaseTask();
+    other.executing = false;
+    shiftClock(60);
+    advanceTime(14, other);
+    assertThat(getStatus(id).activity().elapsedMillis()).isZero();
+
+    other.executing = true;
+    advanceTime(4, worker, other);
+    assertThat(getStatus(id).activity().elapsedMillis()).isEqualTo(4_000);
+  }
+
+  @Test
+  void keepsTaskForHealthyWorker() {
+    String id = submitCampaign(listTasks(1));
+    for (int index = 0; index < 20; index++) {
+      worker.completeTasks(createFault(worker.leaseTask()));
+      other.completeTasks(createFault(other.leaseTask()));
+    }
+    assertThat(getStatus(id).activity().workerFault()).isEqualTo("disk full");
+
+    TestWorker healthy = new TestWorker();
+    healthy.exchangeTasks(0);
+    assertThat(getStatus(id).activity().workerFault()).isEmpty();
+    assertThat(worker.exchangeTasks(1).leases()).isEmpty();
+    healthy.completeTasks(Completion.createFailure(healthy.leaseTask(), "killed", ""));
+    healthy.completeTasks(createResult(healthy.leaseTask(), 0));
+    assertThat(worker.runMerge(endCampaign()).outcomes())
+        .hasExactlyElementsOfTypes(TaskOutcome.Completed.class);
+  }
+
+  @Test
+  void countsNoAttemptOfWorkerThatLeaves() {
+    submitCampaign(listTasks(1));
+    for (int index = 0; index < 2 * OpenTask.MAX_EXPIRED_COUNT; index++) {
+      TestWorker leaving = new TestWorker();
+      assertThat(leaving.leaseTask().task().id()).isZero();
+      sendRequest(leaving.createRequest(0, true));
+    }
+  }
+
+  @Test
+  void failsTaskThatEndsEveryWorker() {
+    submitCampaign(listTasks(1));
+    for (int index = 0; index < OpenTask.MAX_EXPIRED_COUNT; index++) {
+      new TestWorker().leaseTask();
+      advanceTime(16);
+    }
+    assertThat(worker.runMerge(endCampaign()).outcomes())
+        .singleElement()
+        .extracting("message")
+        .isEqualTo("the workers of 10 attempts lost contact");
+  }
+
+  @Test
+  void prefersRepetitionToLateResultWithFewerRuns() {
+    submitCampaign(listTasks(1));
+    Lease first = worker.leaseTask();
+    advanceTime(16, other);
+    Lease repetition = other.leaseTask();
+    assertThat(
+            worker.completeTasks(
+                new Completion(
+                    first, new TaskResult(new byte[0], new byte[0], 1, true), null, null)))
+        .containsExactly(CompletionOutcome.IGNORED);
+    assertThat(other.completeTasks(createResult(repetition, 2)))
+        .containsExactly(CompletionOutcome.STORED);
+  }
+
+  @Test
+  void mergesConflictThatArrivesDuringLastMerge() {
+    String id = submitCampaign(listTasks(1));
+    Lease task = worker.leaseTask();
+    worker.completeTasks(createResult(task, 1));
+    Lease merge = worker.leaseTask();
+    other.completeTasks(createResult(task, 2));
+    worker.completeTasks(new Completion(merge, null, endCampaign(), null));
+    assertThat(getStatus(id).outcome()).isNull();
+    assertThat(worker.runMerge(endCampaign()).outcomes())
+        .hasExactlyElementsOfTypes(TaskOutcome.Completed.class, TaskOutcome.Conflict.class);
+    assertThat(getStatus(id).state()).isEqualTo(CampaignState.FINISHED);
+  }
+
+  @Test
+  void noticesRestoredLedgerThatHasCountedPastLostRevision() {
+    String id = submitCampaign(listTasks(9));
+    other.completeTasks(
+        other.exchangeTasks(3).leases().stream()
+            .map(lease -> createResult(lease, 0))
+            .toArray(Completion[]::new));
+    worker.revisions.put(id, new Revision(1, new Revision.StoredResult(0, other.id)));
+    worker.exchangeTasks(0);
+    assertThat(getStatus(id).state()).isEqualTo(CampaignState.RUNNING);
+
+    worker.revisions.put(id, new Revision(1, new Revision.StoredResult(0, worker.id)));
+    worker.exchangeTasks(0);
+    assertThat(getStatus(id).state()).isEqualTo(CampaignState.ROLLED_BACK);
+  }
+}
