@@ -51,12 +51,22 @@ public final class DiskState {
 
   /** Returns one line for each lost operation and each affected file; none if nothing is lost. */
   public List<String> describeLoss(DiskModel model, Loss loss) {
-    return LossDescriber.describeLoss(state, model, loss);
+    return describeLoss(model, loss, List.of());
+  }
+
+  /** Describes what {@code loss} takes if {@code keptEffects} had been synced. */
+  public List<String> describeLoss(DiskModel model, Loss loss, List<LostEffect> keptEffects) {
+    return LossDescriber.describeLoss(state, model, loss, keptEffects);
   }
 
   /** Returns the mildest kind of crash that leaves the same files as {@code loss}. */
   public CrashRequirement classifyLoss(DiskModel model, Loss loss) {
-    return LossClassifier.classifyLoss(state, model, loss);
+    return classifyLoss(model, loss, List.of());
+  }
+
+  /** Classifies what {@code loss} takes if {@code keptEffects} had been synced. */
+  public CrashRequirement classifyLoss(DiskModel model, Loss loss, List<LostEffect> keptEffects) {
+    return LossClassifier.classifyLoss(state, model, loss, keptEffects);
   }
 
   /** Returns the regular files, sorted by path. */

@@ -2,6 +2,7 @@ package io.crashpoint.disk.internal.crash;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.LostEffect;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.internal.content.Content;
 import io.crashpoint.disk.internal.content.Range;
@@ -19,13 +20,15 @@ public final class LossDescriber {
 
   private LossDescriber() {}
 
-  public static List<String> describeLoss(VolumeState state, DiskModel model, Loss loss) {
+  public static List<String> describeLoss(
+      VolumeState state, DiskModel model, Loss loss, List<LostEffect> keptEffects) {
     List<String> lines = new ArrayList<>();
     if (!ImageBuilder.evictsDiscardedBytes(model, loss)) {
       return lines;
     }
     CrashPlan plan =
         new CrashPlan(new PendingWork(state, model), model == DiskModel.PROCESS ? Loss.NONE : loss);
+    keptEffects.forEach(plan::keepEffect);
     List<Operation> operations = state.getJournal().getOperations();
     long previousTransaction = 0;
     for (int index : plan.droppedIndexes.stream().toArray()) {
