@@ -3,6 +3,7 @@ package io.crashpoint.simulator.network;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
 import java.util.Arrays;
+import java.util.stream.Stream;
 
 /**
  * When each link last carried each kind of message. It names the exchange that repeats in a stall.
@@ -34,6 +35,15 @@ public final class TrafficLog {
     Links requests = new Links(candidates, voters, startMicros);
     boolean voting = requests.hasCarried(Message.Kind.VOTE_REQUEST);
     if (!voting && !requests.hasCarried(Message.Kind.PRE_VOTE_REQUEST)) {
+      // A library may report its leadership only after its first commit.
+      for (int candidate : NodeSet.toArray(candidates)) {
+        Links links = new Links(NodeSet.createSingleton(candidate), voters, startMicros);
+        if (Stream.of(
+                Message.Kind.APPEND_REQUEST, Message.Kind.SNAPSHOT_CHUNK, Message.Kind.HEARTBEAT)
+            .anyMatch(links::hasCarried)) {
+          return describeReplication(candidate, voters, startMicros);
+        }
+      }
       return "no node with the newest log campaigns";
     }
     return "vote requests are "
