@@ -3,6 +3,7 @@ package io.crashpoint.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.crashpoint.ledger.CampaignStatus;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.database.Database;
 import java.net.InetAddress;
@@ -150,6 +151,7 @@ final class FleetIT {
         .isPositive()
         .isEqualTo(audit.get("ledger_task_count").asLong());
     assertThat(fleet.countRuns("remote")).isEqualTo(100);
+    assertThat(fleet.listCampaigns().get(0).activity().searchEnded()).isTrue();
   }
 
   @Test
@@ -165,6 +167,8 @@ final class FleetIT {
             .runCommand("check", "--contact-timeout", "2s", "--coordinator", urls)
             .assertStatus(3);
     assertThat(queued.errors()).contains("no worker contacted");
+    assertThat(launcher.runCommand("fleet", "list", "--coordinator", urls).output())
+        .contains("stalled");
     launcher
         .runCommand(
             "fleet",
@@ -287,11 +291,37 @@ final class FleetIT {
             "--coordinator",
             fleet.getUrls())
         .assertStatus(1);
+    assertFinishedCampaignIsDescribedTruly();
     List<ProcessHandle> processes = TestFleet.listTree(up.toHandle());
     up.destroy();
     TestFleet.waitUntil(
         "every process has ended",
         () -> processes.stream().allMatch(process -> process.info().command().isEmpty()));
+  }
+
+  private void assertFinishedCampaignIsDescribedTruly() throws Exception {
+    Launcher launcher = fleet.getLauncher();
+    String urls = fleet.getUrls();
+    CampaignStatus status = fleet.listCampaigns().get(0);
+    assertThat(launcher.runCommand("fleet", "cancel", status.id(), "--coordinator", urls).output())
+        .startsWith("nothing to cancel");
+
+    String output = "a & b";
+    launcher
+        .runCommand("check", "--attach", status.id(), "--output", output, "--coordinator", urls)
+        .assertStatus(1);
+    launcher
+        .runCommand("check", "--attach", "0".repeat(12), "--output", output, "--coordinator", urls)
+        .assertStatus(2);
+    JsonNode finding = launcher.readSummary(output).get("findings").get(0);
+    assertThat(finding.get("replay").asText()).contains(" replay 'a & b/findings/");
+    assertThat(directory.resolve(output).resolve("junit.xml"))
+        .content()
+        .contains(" replay 'a &amp; b/findings/")
+        .doesNotContain("crashpoint-output");
+    assertThat(status.progress().findings().get(0))
+        .extracting("message", "seed")
+        .containsExactly(finding.get("message").asText(), finding.get("seed").asText());
   }
 
   @Test

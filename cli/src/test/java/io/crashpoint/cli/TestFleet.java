@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.ledger.CampaignStatus;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -174,6 +175,10 @@ final class TestFleet implements AutoCloseable {
     } catch (IOException unavailable) {
       return -1;
     }
+  }
+
+  List<CampaignStatus> listCampaigns() throws Exception {
+    return client.retryRequest(TIMEOUT, client::listCampaigns);
   }
 
   long countRuns(String outputDirectory) throws IOException {

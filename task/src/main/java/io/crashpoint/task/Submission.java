@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param specification the argument of {@link TaskRunner.Factory#openCampaign}
  * @param artifactHashes what {@code specification} and {@code plan} name; they are already written
  * @param labels describe it in lists, in this order: its jar, configuration and seed
- * @param timeLimit of the search; time in which workers serve only other campaigns does not count
+ * @param timeLimit of the search; only time in which a worker executes one of its tasks counts
  * @param heapBytesPerTask bounds how many of its tasks a worker executes at once
  * @param plan the first state and tasks
  */

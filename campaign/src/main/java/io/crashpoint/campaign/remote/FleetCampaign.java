@@ -117,15 +117,13 @@ public final class FleetCampaign {
     String report =
         removeText(files, TERMINAL_REPORT, outcome.verdict() + ": " + outcome.headline() + "\n");
     Path submitted = Path.of(removeText(files, FINDINGS_PATH, findings.toString()));
+    ReportPaths paths = new ReportPaths(submitted, findings, files.keySet());
+    files.replaceAll(paths::rewriteFile);
     output.writeFiles(files);
     host.markReported(campaignId);
     return new Result(
         ValueType.createEnum(Verdict.values()).parse(outcome.verdict()),
-        report
-            .replace(submitted + "/", findings + "/")
-            .replace(
-                submitted.resolveSibling(OutputDirectory.HTML).toString(),
-                findings.resolveSibling(OutputDirectory.HTML).toString()));
+        paths.rewriteTerminalReport(report));
   }
 
   private static String removeText(Map<String, byte[]> files, String name, String defaultText) {

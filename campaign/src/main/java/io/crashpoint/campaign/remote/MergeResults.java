@@ -45,7 +45,7 @@ final class MergeResults {
         codec.encodeValue(state),
         listed,
         seriesInput,
-        search.isStopped(),
+        search.isStopped() || search.isFinished(),
         StateReports.createProgress(inputs, state),
         outcome);
   }

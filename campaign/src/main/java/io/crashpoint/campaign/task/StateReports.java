@@ -26,6 +26,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a {@link CampaignState} into its progress, or its report. */
 public final class StateReports {
@@ -45,15 +46,21 @@ public final class StateReports {
             .sorted(Comparator.comparing(group -> group.violation().rule().getSeverity()))
             .map(
                 group ->
-                    new FindingProgress(
-                        group.id(),
-                        ValueType.formatName(group.violation().rule().getSeverity()),
-                        group.violation().message(),
-                        group.example().seed(),
-                        group.runCount(),
-                        inputs.isMuted(group.example()),
-                        state.getTriage().findConfirmed(group.id()) != null))
+                    describeFinding(inputs, group, state.getTriage().findConfirmed(group.id())))
             .toList());
+  }
+
+  /** A confirmed finding has the message and the seed that the report gives it. */
+  private static FindingProgress describeFinding(
+      CampaignInputs inputs, FindingGroup group, @Nullable ShrunkFinding confirmed) {
+    return new FindingProgress(
+        group.id(),
+        ValueType.formatName(group.violation().rule().getSeverity()),
+        confirmed == null ? group.violation().message() : confirmed.message(),
+        confirmed == null ? group.example().seed() : confirmed.seed(),
+        group.runCount(),
+        inputs.isMuted(group.example()),
+        confirmed != null);
   }
 
   /** Reads the evidence of each confirmed finding, and then {@code usage}. */

@@ -1,0 +1,68 @@
+package io.crashpoint.campaign.remote;
+
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import io.crashpoint.campaign.OutputDirectory;
+import io.crashpoint.report.ReplayCommands;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Replaces the submitter's output directory in a fleet's reports by that of this client.
+ *
+ * @param fileNames the campaign's files, relative to the output directory
+ */
+record ReportPaths(Path submittedFindings, Path downloadedFindings, Collection<String> fileNames) {
+  String rewriteTerminalReport(String text) {
+    return replaceFindingPaths(text, ReportPaths::formatReplayArguments)
+        .replace(
+            submittedFindings.resolveSibling(OutputDirectory.HTML).toString(),
+            downloadedFindings.resolveSibling(OutputDirectory.HTML).toString());
+  }
+
+  /** The other files have only paths that are relative to the output directory. */
+  byte[] rewriteFile(String name, byte[] content) {
+    if (!name.endsWith(".json") && !name.endsWith(".xml")) {
+      return content;
+    }
+    String text = new String(content, StandardCharsets.UTF_8);
+    if (name.endsWith(".json")) {
+      text = replaceFindingPaths(text, file -> escapeJson(formatReplayArguments(file)));
+      text = replaceFindingPaths(text, file -> "\"config\" : \"" + escapeJson(file.toString()));
+    } else {
+      text = replaceFindingPaths(text, file -> escapeXml(formatReplayArguments(file)));
+    }
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+
+  private String replaceFindingPaths(String text, Function<Path, String> formatter) {
+    String result = text;
+    for (String name : fileNames) {
+      if (name.endsWith(".yaml")) {
+        result =
+            result.replace(
+                formatter.apply(submittedFindings.resolveSibling(name)),
+                formatter.apply(downloadedFindings.resolveSibling(name)));
+      }
+    }
+    return result;
+  }
+
+  /** Returns the part of a replay command between the program and the target's arguments. */
+  private static String formatReplayArguments(Path file) {
+    String program = "crashpoint";
+    return new ReplayCommands(program, null, List.of())
+        .formatFileCommand(file)
+        .substring(program.length());
+  }
+
+  private static String escapeJson(String text) {
+    return new String(JsonStringEncoder.getInstance().quoteAsString(text));
+  }
+
+  private static String escapeXml(String text) {
+    return text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;");
+  }
+}
