@@ -4,6 +4,7 @@ import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.OutputDirectory;
 import io.crashpoint.campaign.local.LocalCampaign;
 import io.crashpoint.campaign.task.TaskCodec;
+import io.crashpoint.launcher.LauncherProcess;
 import io.crashpoint.report.Usage;
 import io.crashpoint.sandbox.TargetBundle;
 import java.io.IOException;

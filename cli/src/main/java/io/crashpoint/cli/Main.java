@@ -1,5 +1,6 @@
 package io.crashpoint.cli;
 
+import io.crashpoint.launcher.LauncherProcess;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.step.ValueType;
 import java.io.IOException;

@@ -44,6 +44,7 @@ class FailureStatusIT {
     "replay a.yaml, 3",
     "validate trace, 3",
     "verify-target, 3",
+    "cluster load, 3",
     "replay --bisect a.yaml, 128"
   })
   void aJvmThatRunsNothingGivesNoVerdict(String arguments, int expectedStatus) {

@@ -1,5 +1,6 @@
 package io.crashpoint.server;
 
+import io.crashpoint.launcher.LauncherProcess;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -28,11 +29,12 @@ public final class Main {
   public static void main(String[] arguments) {
     int status = ERROR_STATUS;
     try {
+      LauncherProcess.exitWithLauncher();
       status = createCommandLine().execute(arguments);
     } catch (Error error) {
       LoggerFactory.getLogger(Main.class).error("crashpoint failed", error);
     }
-    System.exit(status);
+    System.exit(LauncherProcess.encodeStatus(status));
   }
 
   static CommandLine createCommandLine() {
