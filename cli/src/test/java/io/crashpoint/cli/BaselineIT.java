@@ -114,6 +114,9 @@ class BaselineIT {
       assertThat(finding.get("status").asText())
           .as(id)
           .isEqualTo(id.startsWith("wrong-voters") ? "ongoing" : statusWithoutBug);
+      assertThat(Files.exists(directory.resolve("night-3/findings/" + id + ".yaml")))
+          .as("%s stays in the baseline", id)
+          .isNotEqualTo(finding.get("status").asText().equals("fixed"));
     }
     // Another seed may show the remaining bug under a further id, which is then new.
     assertThat(readStatuses(launcher, "night-3", "findings"))
@@ -171,6 +174,34 @@ class BaselineIT {
 
     Files.delete(directory.resolve("saved/unreached.yaml"));
     launcher.runCommand("check", config, "--output", "repaired").assertStatus(0);
+  }
+
+  @Test
+  void unreproducedFindingIsRerunUntilItShowsAgain() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    String id = "double-vote-000000";
+    launcher.writeFile("idle.yaml", IDLE);
+    launcher.writeFile(
+        "first/summary.json",
+        "{\"version\": 1, \"target\": \"raft\", \"findings\": [{\"id\": \"%s\"}]}".formatted(id));
+    launcher.writeFile(
+        "first/findings/" + id + ".yaml", CRASH.formatted(id, "no-such-file", "write"));
+
+    launcher
+        .runCommand("check", "idle.yaml", "--baseline", "first", "--output", "second")
+        .assertStatus(0);
+
+    assertThat(readStatuses(launcher, "second", "earlier_findings"))
+        .isEqualTo(Map.of(id, "not-reproduced"));
+    launcher
+        .runCommand(
+            "check",
+            "idle.yaml",
+            "--baseline",
+            "second",
+            "--library",
+            Launcher.buildMutant("ack-before-log-sync"))
+        .assertStatus(1);
   }
 
   @Test

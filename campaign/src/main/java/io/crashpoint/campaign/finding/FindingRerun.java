@@ -4,6 +4,7 @@ import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.model.Verdict;
+import io.crashpoint.model.Violation;
 import io.crashpoint.report.Check;
 import io.crashpoint.report.EarlierFinding;
 import io.crashpoint.report.FindingStatus;
@@ -143,6 +144,11 @@ public final class FindingRerun {
           FindingStatus.NOT_REPRODUCED, "its scenario ends at the finding " + ownIds.get(0));
     }
     RunOutcome scripted = callWatched(recorded::runUnchanged);
+    Violation violation = scripted.violation();
+    if (violation != null) {
+      throw new IllegalStateException(
+          "only one of two runs of its scenario has a violation: " + violation.message());
+    }
     if (scripted.verdict() != Verdict.PASS) {
       return earlier.withStatus(FindingStatus.NOT_REPRODUCED, scripted.message());
     }

@@ -52,7 +52,8 @@ final class ScenarioVariants {
     while (variantCount
         < (work < MEAN_WORK * maxVariantCount ? maxVariantCount : MIN_VARIANT_COUNT)) {
       Schedule schedule = runWatched(this::drawVariant);
-      Scenario variant = recorded.createScenario(schedule);
+      // Another seed changes what the fault steps reach, as an added fault does.
+      Scenario variant = recorded.createScenario(schedule).withOptionalFaults(index -> true);
       RunOutcome outcome = runWatched(() -> recorded.runScenario(variant));
       variantCount++;
       if (runWatched(() -> condition.test(schedule, outcome))) {

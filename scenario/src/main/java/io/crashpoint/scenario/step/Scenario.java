@@ -3,6 +3,8 @@ package io.crashpoint.scenario.step;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -42,6 +44,19 @@ public record Scenario(
   public Scenario withSeedAndFaults(long otherSeed, List<Fault> otherFaults) {
     return new Scenario(
         otherSeed, settings, library, steps, script, List.copyOf(otherFaults), masks);
+  }
+
+  /** Lets the steps at {@code stepIndexes} inject no fault, which does not change the trace. */
+  public Scenario withOptionalFaults(IntPredicate stepIndexes) {
+    List<Step> marked =
+        IntStream.range(0, steps.size())
+            .mapToObj(
+                index ->
+                    stepIndexes.test(index)
+                        ? steps.get(index).withOptionalFault()
+                        : steps.get(index))
+            .toList();
+    return new Scenario(seed, settings, library, marked, script, faults, masks);
   }
 
   public Scenario withMasks(List<Mask> otherMasks) {

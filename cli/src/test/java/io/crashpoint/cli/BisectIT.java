@@ -1,0 +1,45 @@
+package io.crashpoint.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BisectIT {
+  private static final String HEADER = "finding: {rule: durable-entry-lost}\nscenario_seed: 1\n";
+
+  @TempDir Path directory;
+
+  @Test
+  void aFaultStepThatFindsNoCallDoesNotSkipAGoodCommit() throws IOException {
+    runBisect(HEADER + "steps: [{crash: B}, {crash: {nodes: C, at_call: 500}}]").assertStatus(0);
+  }
+
+  @Test
+  void surplusAddressedFaultsDoNotSkipAGoodCommit() throws IOException {
+    String faults =
+        IntStream.rangeClosed(1, 4)
+            .mapToObj(
+                occurrence ->
+                    "{node: B, phase: follower, role: log/N.log, call: data-sync, occurrence: %d, kind: slow-call}"
+                        .formatted(occurrence))
+            .toList()
+            .toString();
+
+    Launcher.Result result = runBisect(HEADER + "steps: [elect]\naddressed_faults: " + faults);
+
+    ExpectedFailure.expectFailure(
+        "bisect-skips-poorly-shrunk-finding",
+        "variants of its scenario pass",
+        () -> result.assertStatus(0));
+  }
+
+  private Launcher.Result runBisect(String text, Object... options) throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Stream<Object> command =
+        Stream.of("replay", "--bisect", launcher.writeFile("finding.yaml", text));
+    return launcher.runCommand(Stream.concat(command, Stream.of(options)).toArray());
+  }
+}
