@@ -119,6 +119,8 @@ public final class InputReader {
       Build build, CampaignRequest request, String fileName, CampaignConfig config) {
     if (request.home() != null
         && config.target() != null
+        // The JUnit extension names a target after its adapter.
+        && !config.target().equals(build.target().getTarget().getClass().getName())
         && !TargetBundle.isSameTarget(config.target(), build.bundle().name())) {
       throw new ConfigException(
           fileName

@@ -142,11 +142,16 @@ public final class LibraryLines {
         : 0;
   }
 
+  /** No class has another dot in its entry's name, as the file ._Name.class of macOS does. */
+  public static boolean isClassEntry(String entryName) {
+    return entryName.endsWith(".class") && entryName.indexOf('.') == entryName.lastIndexOf('.');
+  }
+
   private static void visitClasses(List<Path> jars, ClassVisitor visitor) throws IOException {
     for (Path jar : jars) {
       try (ZipFile zipFile = new ZipFile(jar.toFile())) {
         for (ZipEntry entry : zipFile.stream().toList()) {
-          if (entry.getName().endsWith(".class") && !entry.getName().startsWith("META-INF/")) {
+          if (isClassEntry(entry.getName()) && !entry.getName().startsWith("META-INF/")) {
             visitor.visitClass(
                 LibraryCoverage.readClass(zipFile.getInputStream(entry).readAllBytes()));
           }
