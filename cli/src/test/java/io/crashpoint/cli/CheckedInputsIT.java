@@ -8,6 +8,8 @@ import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -128,6 +130,35 @@ class CheckedInputsIT {
 
     assertPrintedCommandsViolate();
     assertThat(directory.resolve("out/report.html")).content().doesNotContain("secret");
+  }
+
+  @Test
+  void aCopyOfTheLibraryOnTheModulePathIsNotChecked() {
+    new Launcher(
+            directory,
+            Map.of("JAVA_OPTS", "--add-modules=ALL-MODULE-PATH --module-path=" + correctJar))
+        .runCommand("replay", "crash.yaml", "--library", faultyJar)
+        .assertStatus(1);
+  }
+
+  @Test
+  void aSavedFindingMayNameItsTargetByTheAdapterClassAsJUnitDoes() throws IOException {
+    launcher.writeFile(
+        "saved.yaml",
+        BaselineChainIT.LOG_CRASH
+            + "finding: {id: saved}\ntarget: io.crashpoint.targets.raft.RaftTarget");
+    launcher.writeFile("gate.yaml", BaselineChainIT.IDLE + "saved_findings: saved.yaml");
+
+    launcher.runCommand("check", "gate.yaml", "--target", "./raft").assertStatus(1);
+  }
+
+  @Test
+  void anAppleDoubleFileInTheLibraryIsNoClass() throws IOException {
+    try (FileSystem jar = FileSystems.newFileSystem(faultyJar)) {
+      Files.writeString(jar.getPath("io/crashpoint/raft/._RaftNode.class"), "resource fork");
+    }
+
+    launcher.runCommand("check", "crash.yaml", "--library", faultyJar).assertStatus(1);
   }
 
   @Test

@@ -10,7 +10,10 @@ import io.crashpoint.sandbox.time.ClockCalls;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.workload.Workload;
 import io.crashpoint.trace.Event;
+import java.lang.module.ResolvedModule;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The parent of every target's loader. It exposes the JDK, the adapter API and the replacements, so
@@ -30,6 +33,16 @@ final class ApiClassLoader extends ClassLoader {
           SimulatedRandom.class.getPackageName(),
           HashCodes.class.getPackageName());
 
+  /** The platform loader would take these packages from the application's module path. */
+  private static final Set<String> MODULE_PATH_PACKAGES =
+      ModuleLayer.boot().configuration().modules().stream()
+          .map(ResolvedModule::reference)
+          .filter(
+              module -> module.location().filter(uri -> uri.getScheme().equals("file")).isPresent())
+          .flatMap(module -> ModuleLayer.boot().findModule(module.descriptor().name()).stream())
+          .flatMap(module -> module.getPackages().stream())
+          .collect(Collectors.toSet());
+
   static {
     registerAsParallelCapable();
   }
@@ -39,10 +52,21 @@ final class ApiClassLoader extends ClassLoader {
   }
 
   @Override
+  protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+    return MODULE_PATH_PACKAGES.contains(getPackageName(name))
+        ? findClass(name)
+        : super.loadClass(name, resolve);
+  }
+
+  @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
-    if (!EXPOSED_PACKAGES.contains(name.substring(0, Math.max(0, name.lastIndexOf('.'))))) {
+    if (!EXPOSED_PACKAGES.contains(getPackageName(name))) {
       throw new ClassNotFoundException(name);
     }
     return Class.forName(name, false, ApiClassLoader.class.getClassLoader());
+  }
+
+  private static String getPackageName(String className) {
+    return className.substring(0, Math.max(0, className.lastIndexOf('.')));
   }
 }
