@@ -5,6 +5,15 @@
   <module name="FileLength">
     <property name="max" value="500"/>
   </module>
+  <module name="RegexpMultiline">
+    <property name="id" value="LocaleDigits"/>
+    <property name="format" value="%[-,0-9.$]*[df][^&quot;]*&quot;+\s*\.formatted|(format|printf)\(\s*&quot;[^&quot;]*%[-,0-9.$]*[df]"/>
+    <property name="message" value="%d and %f use the digits of the default locale; use %s, or pass Locale.ROOT"/>
+  </module>
+  <module name="SuppressionSingleFilter">
+    <property name="id" value="LocaleDigits"/>
+    <property name="files" value="/src/test/"/>
+  </module>
   <module name="TreeWalker">
     <module name="AvoidStarImport"/>
     <module name="UnusedImports"/>
