@@ -30,6 +30,8 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -208,6 +210,25 @@ final class FleetTest {
     assertWorkerFault(id, "a heap of 512 MiB");
     startWorker(1, Duration.ofMinutes(1), "-Xmx1200m");
     assertThat(readOutcomes(id)).containsExactly("0");
+  }
+
+  @Test
+  void executesNoTaskWithJarsOfAnotherBuild() throws Exception {
+    startWorker(1, Duration.ofMinutes(1));
+    readExecutorPid();
+    Path jar = directory.resolve("crashpoint-upgrade.jar");
+    try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(jar))) {
+      output.putNextEntry(new ZipEntry("Added.class"));
+      output.write(1);
+    }
+    String classPath = System.getProperty("java.class.path");
+    System.setProperty("java.class.path", classPath + ":" + jar);
+    try {
+      assertWorkerFault(
+          host.submitCampaign(SyntheticCampaign.listTasks("exit once")), "jars have changed");
+    } finally {
+      System.setProperty("java.class.path", classPath);
+    }
   }
 
   private void assertWorkerFault(String id, String message) throws Exception {

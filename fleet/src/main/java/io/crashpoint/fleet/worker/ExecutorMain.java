@@ -8,6 +8,7 @@ import io.crashpoint.ledger.Completion;
 import io.crashpoint.ledger.Lease;
 import io.crashpoint.ledger.TaskKey;
 import io.crashpoint.task.ArtifactStore;
+import io.crashpoint.task.CheckerId;
 import io.crashpoint.task.FailedStep;
 import io.crashpoint.task.MergeInput;
 import io.crashpoint.task.TaskContext;
@@ -90,7 +91,9 @@ public final class ExecutorMain {
             .getVMOption("MaxHeapSize");
     sendMessage(
         new ExecutorMessage.Ready(
-            Long.parseLong(heapSize.getValue()), Runtime.getRuntime().maxMemory()));
+            Long.parseLong(heapSize.getValue()),
+            Runtime.getRuntime().maxMemory(),
+            CheckerId.computeId()));
     takeCpuMillis();
     DataInputStream input = new DataInputStream(System.in);
     Executor pool = Executors.newCachedThreadPool();

@@ -41,7 +41,7 @@ sealed interface ExecutorMessage {
       implements ExecutorMessage {}
 
   /** The executor's first message. {@code heapBytes} is its -Xmx, of which tasks can use less. */
-  record Ready(long heapBytes, long usableHeapBytes) implements ExecutorMessage {}
+  record Ready(long heapBytes, long usableHeapBytes, String checkerId) implements ExecutorMessage {}
 
   /** From the executor: a task has started a step. */
   record Step(TaskKey key, String description) implements ExecutorMessage {}

@@ -26,6 +26,7 @@ final class IsolatedExecutor implements AutoCloseable {
   private final CampaignTransfers transfers;
   private final Path temporaryDirectory;
   private final long heapBytes;
+  private final String checkerId;
 
   /** Fair, so that small tasks do not starve one that needs the whole heap. */
   private final Semaphore heapPermits = new Semaphore(HEAP_PERMIT_COUNT, true);
@@ -43,6 +44,7 @@ final class IsolatedExecutor implements AutoCloseable {
     process = new ExecutorProcess(settings.jvmOptions(), transfers, temporaryDirectory);
     ExecutorMessage.Ready ready = process.waitUntilReady();
     heapBytes = ready.usableHeapBytes();
+    checkerId = ready.checkerId();
     try {
       MemoryBudget.checkHeap(ready.heapBytes());
     } catch (IllegalArgumentException exception) {
@@ -67,7 +69,9 @@ final class IsolatedExecutor implements AutoCloseable {
     long startNanos = System.nanoTime();
     try {
       ExecutorProcess current = getProcess();
-      current.waitUntilReady();
+      if (!current.waitUntilReady().checkerId().equals(checkerId)) {
+        throw new IOException("Crashpoint's jars have changed; restart the worker");
+      }
       current.executeTask(task, settings.runTimeout());
     } catch (IOException | UncheckedIOException exception) {
       task.failTask(Completion.Cause.WORKER, "cannot start the executor JVM: " + exception);
