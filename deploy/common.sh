@@ -1,7 +1,7 @@
 # Shared by the store scripts. load_member CONFIG_DIR INDEX DATA_DIR sets the member's variables.
 set -euo pipefail
 deploy_directory=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
-postgres_bin=${POSTGRES_BIN:-$(printf '%s\n' /usr/lib/postgresql/*/bin | sort -V | tail -n 1)}
+postgres_bin=${POSTGRES_BIN:-$(dirname "$(printf '%s\n' /usr/lib/postgresql/*/bin/psql | sort -V | tail -n 1)")}
 
 exit_with_error() {
   echo "$*" >&2
@@ -26,6 +26,19 @@ choose_etcd_driver() {
   else
     echo etcd
   fi
+}
+
+# choose_server_programs DATA_DIRECTORY: sets postgres_bin to the version that wrote DATA_DIRECTORY,
+# or else to the newest one that has a server. A client package creates a bin directory too.
+choose_server_programs() {
+  local version
+  version=$(grep -sxE '[0-9]+' "$1/PG_VERSION") || version='*'
+  # shellcheck disable=SC2086 # $version may be a pattern.
+  postgres_bin=${POSTGRES_BIN:-$(dirname "$(printf '%s\n' /usr/lib/postgresql/$version/bin/postgres | sort -V | tail -n 1)")}
+  [[ -x $postgres_bin/postgres ]] ||
+    exit_with_error "$postgres_bin/postgres is not installed; on Debian run: apt-get install postgresql"
+  [[ $("$postgres_bin/postgres" --version) == 'postgres (PostgreSQL) '${version}[!0-9]* ]] ||
+    exit_with_error "$1 needs PostgreSQL $version, but $postgres_bin holds another version"
 }
 
 check_data_path() {
@@ -56,7 +69,6 @@ load_member() {
   cp "$1/store.crt" "$1/store.key" "$secrets"
   cd "$data"
   export HOME=$data
-  export ETCDCTL_CACERT=$secrets/store.crt ETCDCTL_CERT=$secrets/store.crt ETCDCTL_KEY=$secrets/store.key
 }
 
 # Writes a template to $secrets, with each @variable@ replaced by that shell variable.
@@ -97,8 +109,23 @@ query_member() {
   run_psql "$(cut -d : -f 1,2 <<<"${members[$1]}")" replication=database "${@:2}" 2>/dev/null
 }
 
+call_https() {
+  curl -s --http1.1 --max-time 3 --cacert "$config_directory/store.crt" --cert "$config_directory/store.crt" \
+    --key "$config_directory/store.key" "$@"
+}
+
 # call_patroni INDEX PATH CURL_ARGUMENT...
 call_patroni() {
-  curl -s --max-time 3 --cacert "$config_directory/store.crt" --cert "$config_directory/store.crt" \
-    --key "$config_directory/store.key" "${@:3}" "https://$(cut -d : -f 1,3 <<<"${members[$1]}")$2"
+  call_https "${@:3}" "https://$(cut -d : -f 1,3 <<<"${members[$1]}")$2"
+}
+
+# call_etcd ADDRESSES ETCDCTL_ARGUMENT...: uses the v3 API.
+call_etcd() {
+  ETCDCTL_API=3 etcdctl --endpoints "https://${1//,/,https://}" --dial-timeout 2s --command-timeout 3s \
+    --cacert "$config_directory/store.crt" --cert "$config_directory/store.crt" --key "$config_directory/store.key" "${@:2}"
+}
+
+# list_other_indexes INDEX
+list_other_indexes() {
+  printf '%s\n' "${!members[@]}" | grep -vx "$1"
 }

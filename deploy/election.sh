@@ -10,6 +10,20 @@ source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
 start_time_sql="extract(epoch FROM pg_postmaster_start_time())::text"
 state_sql="coalesce(substring(pg_read_file('crashpoint.state', 0, 100, true) FROM '^' || $start_time_sql || ' (\\w+)'), 'unconfirmed')"
 
+# Extends a file and syncs the log, so it fails on a full disk and times out on a hung one.
+# shellcheck disable=SC2034 # The scripts that source this one use it.
+commit_probe_sql="CREATE TEMPORARY TABLE commit_probe ON COMMIT DROP AS SELECT 1"
+
+# read_state INDEX: prints confirmed, unconfirmed, forced or forced_alone.
+read_state() {
+  query_member "$1" -c "SELECT $state_sql"
+}
+
+# is_empty INDEX: a member with an empty disk runs no PostgreSQL, so its Patroni answers for it.
+is_empty() {
+  [[ $(call_patroni "$1" /patroni) == *'"role": "uninitialized"'* ]]
+}
+
 # write_state INDEX START_TIME STATE
 write_state() {
   local directory
@@ -37,13 +51,14 @@ read_position() {
 # check_election CANDIDATE_INDEX: succeeds if the candidate has every acknowledged commit. Otherwise
 # prints the reason, and returns 1 if it has lost or 2 if the election is undecided.
 check_election() {
-  local index state position max_missing_count=0 LC_ALL=C
+  local index state position required_log_count=3 LC_ALL=C
   local -a positions=() confirmed_positions=() missing_names=()
   for index in "${!members[@]}"; do
     if read -r state position < <(read_position "$index" "$1"); then
       positions[index]=$position
       if [[ $state == confirmed ]]; then confirmed_positions[index]=$position; fi
-      if [[ $state == forced ]]; then max_missing_count=1; fi
+      if [[ $state == forced ]] && ((required_log_count > 2)); then required_log_count=2; fi
+      if [[ $state == forced_alone ]]; then required_log_count=1; fi
     elif ((index == $1)); then
       echo "member$1 is not a standby that has replayed its log"
       return 2
@@ -53,12 +68,10 @@ check_election() {
     positions=()
     for index in "${!confirmed_positions[@]}"; do positions[index]=${confirmed_positions[index]}; done
   else
-    # A member with an empty disk runs no PostgreSQL, so its Patroni answers for it.
     for index in "${!members[@]}"; do
-      [[ -n ${positions[index]:-} || $(call_patroni "$index" /patroni) == *'"role": "uninitialized"'* ]] ||
-        missing_names+=("member$index")
+      [[ -n ${positions[index]:-} ]] || is_empty "$index" || missing_names+=("member$index")
     done
-    if ((${#missing_names[@]} > max_missing_count)); then
+    if ((${#missing_names[@]} > 1 || (${#missing_names[@]} == 1 && ${#positions[@]} < required_log_count))); then
       echo "member$1 waits for ${missing_names[*]}, which may hold later commits; deploy/force-store-start starts with two members"
       return 2
     fi

@@ -35,10 +35,11 @@ spec:
             httpGet: {path: /health, port: https, scheme: HTTPS}
             periodSeconds: 5
             timeoutSeconds: 5
+          # The port opens after the ledger's migration, which a restart would begin again. Allow a day.
           startupProbe:
             tcpSocket: {port: https}
             periodSeconds: 2
-            failureThreshold: 60
+            failureThreshold: 43200
           livenessProbe:
             tcpSocket: {port: https}
           resources:

@@ -1,10 +1,11 @@
-name: @name@
+name: @name@@name_suffix@
 data-dir: @data@/etcd
 listen-client-urls: https://@address@:@etcd_client_port@
 advertise-client-urls: https://@host@:@etcd_client_port@
 listen-peer-urls: https://@address@:@etcd_peer_port@
 initial-advertise-peer-urls: https://@host@:@etcd_peer_port@
 initial-cluster: @cluster@
+initial-cluster-token: crashpoint@name_suffix@
 initial-cluster-state: @cluster_state@
 enable-v2: @enable_version_two@
 enable-grpc-gateway: true

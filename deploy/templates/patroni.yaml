@@ -25,8 +25,6 @@ bootstrap:
     retry_timeout: 5
     # A primary whose PostgreSQL has crashed hands over instead of restarting from its own disk.
     master_start_timeout: 0
-    synchronous_mode: true
-    synchronous_mode_strict: true
     postgresql:
       use_pg_rewind: true
       parameters:

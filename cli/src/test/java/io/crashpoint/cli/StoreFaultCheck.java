@@ -254,7 +254,7 @@ final class StoreFaultCheck {
   private String copyDisk(int index) throws Exception {
     List<ProcessHandle> processes = listMemberProcesses(index);
     TestFleet.sendSignal("STOP", processes);
-    runShell("cp -a fleet/store-%d old".formatted(index));
+    runShell(TestStore.formatSnapshotCommand("fleet/store-" + index, "old"));
     TestFleet.sendSignal("CONT", processes);
     waitForRecovery();
     return "rm -rf fleet/store-%1$d && mv old fleet/store-%1$d".formatted(index);

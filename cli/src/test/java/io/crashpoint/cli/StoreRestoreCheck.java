@@ -2,15 +2,11 @@ package io.crashpoint.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.ledger.Ledger;
-import io.crashpoint.ledger.database.LedgerException;
-import java.nio.charset.StandardCharsets;
+import io.crashpoint.cli.TestStore.Roles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,12 +21,8 @@ final class StoreRestoreCheck {
   /** Longer than the leader lock and one repetition of Patroni's leader race. */
   private static final Duration START_DELAY = Duration.ofSeconds(45);
 
-  private record Roles(int primary, int synchronous, int asynchronous) {}
-
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private Path directory;
-
-  private final List<String> acknowledgedHashes = new ArrayList<>();
 
   /** Two members hold the last commits. One loses them, and the other starts last. */
   @ParameterizedTest
@@ -43,11 +35,11 @@ final class StoreRestoreCheck {
   })
   void waitsForOnlyMemberWithEveryCommit(String role, String diskCommand) throws Exception {
     try (TestStore store = new TestStore(directory, 3)) {
-      Roles roles = startStore(store);
+      Roles roles = store.startStore();
       int restored = role.equals("primary") ? roles.primary() : roles.synchronous();
       store.copyMember(restored);
       store.killMembers(roles.asynchronous());
-      commitArtifacts(store);
+      store.commitArtifacts();
       store.killMembers(roles.primary(), roles.synchronous());
       store.runShell("DISK=store-" + restored + "; " + diskCommand);
 
@@ -59,48 +51,126 @@ final class StoreRestoreCheck {
       }
       store.startMembers(3 - restored - roles.asynchronous());
       store.waitUntilReady();
-      commitAndAudit(store);
+      store.commitAndAudit();
     }
   }
 
   @Test
   void recoversFromRestartOfAllAndStartsWithTwoOnlyByForce() throws Exception {
     try (TestStore store = new TestStore(directory, 3)) {
-      startStore(store);
+      store.startStore();
       store.killMembers(0, 1, 2);
       store.startMembers(0, 1, 2);
       store.waitUntilReady();
-      commitAndAudit(store);
+      store.commitAndAudit();
 
-      Roles roles = findRoles(store);
+      Roles roles = store.findRoles();
       store.killMembers(0, 1, 2);
       store.runShell("truncate -s 0 patroni-?.log");
       store.startMembers(roles.synchronous(), roles.asynchronous());
       for (int index : List.of(roles.synchronous(), roles.asynchronous())) {
-        Path log = directory.resolve("patroni-" + index + ".log");
-        TestFleet.waitUntil(
-            "member " + index + " waits for the old primary",
-            () -> Files.readString(log).contains("waits for member" + roles.primary() + ","));
+        store.waitForLog(index, "waits for member" + roles.primary() + ",");
       }
       assertThat(store.queryPrimary("SELECT 'a primary'")).isEmpty();
       store.runShell(TestStore.locateScript("force-store-start") + " config/store");
-      commitAndAudit(store);
+      store.commitAndAudit();
+    }
+  }
+
+  @Test
+  void startsFromOneLogOnlyIfDataLossIsAccepted() throws Exception {
+    try (TestStore store = new TestStore(directory, 3)) {
+      Roles roles = store.startStore();
+      // The member rejoins etcd with an id that its empty disk will not derive.
+      store.killMembers(roles.synchronous());
+      store.startMembers(roles.synchronous());
+      store.waitUntilReady();
+      store.killMembers(0, 1, 2);
+      store.runShell("rm -rf store-" + roles.synchronous() + "; truncate -s 0 patroni-?.log");
+      store.startMembers(roles.primary(), roles.synchronous());
+      store.waitForLog(roles.primary(), "waits for member" + roles.asynchronous() + ",");
+
+      String command = TestStore.locateScript("force-store-start") + " config/store";
+      store.runShell(command + " 2>refusal; (($? == 2))");
+      assertThat(directory.resolve("refusal")).content().contains("may lack acknowledged commits");
+      assertThat(store.queryPrimary("SELECT 'a primary'")).isEmpty();
+      store.runShell(command + " --accept-data-loss");
+      store.commitAndAudit();
+    }
+  }
+
+  @Test
+  void startsFromBackupsOfOneMemberAtATime() throws Exception {
+    try (TestStore store = new TestStore(directory, 3)) {
+      Roles roles = store.startStore();
+      for (int index : List.of(roles.asynchronous(), roles.synchronous())) {
+        store.killMembers(index);
+        store.runShell(TestStore.formatSnapshotCommand("store-" + index, "backup-" + index));
+        store.startMembers(index);
+        store.waitUntilReady();
+      }
+      store.killMembers(0, 1, 2);
+      store.runShell(
+          "for backup in backup-?; do rm -r store-${backup#*-} && mv $backup store-${backup#*-}; done");
+      store.startMembers(0, 1, 2);
+      store.waitUntilReady();
+      store.commitAndAudit();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "cp -a postgres copy && rm -r postgres && mv copy postgres, is a file copy of a server",
+    "dd if=/dev/zero of=postgres/global/pg_control count=1 conv=notrunc, has a wrong checksum"
+  })
+  void clonesMemberWithUnusableDirectory(String diskCommand, String expectedCause)
+      throws Exception {
+    try (TestStore store = new TestStore(directory, 3)) {
+      int standby = store.startStore().synchronous();
+      store.killMembers(0, 1, 2);
+      store.runShell("cd store-" + standby + " && " + diskCommand);
+      Path movedDirectory = directory.resolve("store-" + standby + "/postgres.damaged");
+      store.startMembers(standby);
+      store.waitForLog(standby, expectedCause);
+      store.waitForLog(standby, "keeps its data directory");
+      assertThat(movedDirectory).doesNotExist();
+
+      store.startMembers((standby + 1) % 3, (standby + 2) % 3);
+      store.waitUntilReady();
+      assertThat(movedDirectory).exists();
+      store.commitAndAudit();
+    }
+  }
+
+  @Test
+  void keepsDataDirectoryWithoutServerPrograms() throws Exception {
+    try (TestStore store = new TestStore(directory, 3)) {
+      store.runShell(
+          "mkdir -p client-bin store-0/postgres && echo 15 >store-0/postgres/PG_VERSION");
+      store.runShell(
+          "POSTGRES_BIN=$PWD/client-bin timeout 20 "
+              + TestStore.locateScript("run-patroni")
+              + " config/store 0 store-0 &>output; true");
+      assertThat(directory.resolve("store-0/postgres/PG_VERSION")).exists();
+      assertThat(directory.resolve("output"))
+          .content()
+          .contains("client-bin/postgres is not installed");
     }
   }
 
   @Test
   void restartsPatroniWithoutEndingMainProcessOrPostgres() throws Exception {
     try (TestStore store = new TestStore(directory, 3)) {
-      int primary = startStore(store).primary();
+      int primary = store.startStore().primary();
       String startTime = store.queryPrimary("SELECT pg_postmaster_start_time()");
-      ProcessHandle patroni = findPatroni(store, primary).get(0);
+      ProcessHandle patroni = store.findPatroni(primary).get(0);
       ProcessHandle mainProcess = patroni.parent().orElseThrow();
       patroni.destroyForcibly();
       TestFleet.waitUntil(
           "Patroni runs again",
-          () -> findPatroni(store, primary).stream().anyMatch(process -> !process.equals(patroni)));
-      assertThat(findPatroni(store, primary).get(0).parent()).contains(mainProcess);
-      commitAndAudit(store);
+          () -> store.findPatroni(primary).stream().anyMatch(process -> !process.equals(patroni)));
+      assertThat(store.findPatroni(primary).get(0).parent()).contains(mainProcess);
+      store.commitAndAudit();
       assertThat(store.queryPrimary("SELECT pg_postmaster_start_time()")).isEqualTo(startTime);
     }
   }
@@ -127,54 +197,5 @@ final class StoreRestoreCheck {
       assertThat(check.exitValue()).isEqualTo(ExitStatus.UNDECIDED);
       assertThat(fleet.readLog("check")).contains("the ledger was restored from an older copy");
     }
-  }
-
-  private Roles startStore(TestStore store) throws Exception {
-    store.startMembers(0, 1, 2);
-    store.waitUntilReady();
-    commitArtifacts(store);
-    return findRoles(store);
-  }
-
-  private static Roles findRoles(TestStore store) {
-    List<Integer> standbys =
-        store
-            .queryPrimary(
-                "SELECT substr(application_name, 7) FROM pg_stat_replication ORDER BY sync_state DESC")
-            .lines()
-            .map(Integer::valueOf)
-            .toList();
-    return new Roles(3 - standbys.get(0) - standbys.get(1), standbys.get(0), standbys.get(1));
-  }
-
-  private static List<ProcessHandle> findPatroni(TestStore store, int index) {
-    return store.listProcesses(index).stream()
-        .filter(process -> process.info().commandLine().orElse("").endsWith("/patroni.yaml"))
-        .toList();
-  }
-
-  private void commitArtifacts(TestStore store) throws Exception {
-    int expectedCount = acknowledgedHashes.size() + 100;
-    TestFleet.waitUntil(
-        "the store acknowledges commits",
-        () -> {
-          try (Ledger ledger = Ledger.openUrl(store.readUrl())) {
-            while (acknowledgedHashes.size() < expectedCount) {
-              acknowledgedHashes.add(
-                  ledger
-                      .artifacts()
-                      .saveArtifact(UUID.randomUUID().toString().getBytes(StandardCharsets.UTF_8)));
-            }
-            return true;
-          } catch (LedgerException unavailable) {
-            return false;
-          }
-        });
-  }
-
-  private void commitAndAudit(TestStore store) throws Exception {
-    commitArtifacts(store);
-    assertThat(store.queryPrimary("SELECT hash FROM artifact").lines())
-        .containsAll(acknowledgedHashes);
   }
 }

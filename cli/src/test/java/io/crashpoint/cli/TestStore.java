@@ -1,6 +1,10 @@
 package io.crashpoint.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crashpoint.launcher.FreePorts;
+import io.crashpoint.ledger.Ledger;
+import io.crashpoint.ledger.database.LedgerException;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -11,10 +15,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /** Store members on loopback, which a test starts and kills one by one. */
 final class TestStore implements AutoCloseable {
+  record Roles(int primary, int synchronous, int asynchronous) {}
+
+  private final List<String> acknowledgedHashes = new ArrayList<>();
   private final Path directory;
   private final Launcher launcher;
   private final int memberCount;
@@ -86,12 +94,18 @@ final class TestStore implements AutoCloseable {
   /** Copies the directory of a running member to old/. */
   void copyMember(int index) throws Exception {
     List<ProcessHandle> processes = pauseMembers(index);
-    runShell("rm -rf old && cp -a store-" + index + " old");
+    runShell(formatSnapshotCommand("store-" + index, "old"));
     TestFleet.sendSignal("CONT", processes);
   }
 
+  /** Like a volume snapshot, the copy is one that a member cannot tell from its original. */
+  static String formatSnapshotCommand(String source, String destination) {
+    return "rm -rf %2$s && cp -a %1$s %2$s && rm -f %2$s/postgres/crashpoint.identity"
+        .formatted(source, destination);
+  }
+
   /** Repeats until no process is new, because a script may start one while it is being listed. */
-  private List<ProcessHandle> pauseMembers(int... indexes) throws Exception {
+  List<ProcessHandle> pauseMembers(int... indexes) throws Exception {
     List<ProcessHandle> paused = new ArrayList<>();
     while (true) {
       List<ProcessHandle> running = new ArrayList<>();
@@ -125,12 +139,66 @@ final class TestStore implements AutoCloseable {
         .toList();
   }
 
-  void waitUntilReady() throws Exception {
+  Roles startStore() throws Exception {
+    startMembers(0, 1, 2);
+    waitUntilReady();
+    commitArtifacts();
+    return findRoles();
+  }
+
+  Roles findRoles() {
+    List<Integer> standbys =
+        queryPrimary(
+                "SELECT substr(application_name, 7) FROM pg_stat_replication ORDER BY sync_state DESC")
+            .lines()
+            .map(Integer::valueOf)
+            .toList();
+    return new Roles(3 - standbys.get(0) - standbys.get(1), standbys.get(0), standbys.get(1));
+  }
+
+  void commitArtifacts() throws Exception {
+    int expectedCount = acknowledgedHashes.size() + 100;
     TestFleet.waitUntil(
-        "the store is ready",
-        () ->
-            launcher.runProcess(List.of(locateScript("check-store-ready"), "config/store")).status()
-                == 0);
+        "the store acknowledges commits",
+        () -> {
+          try (Ledger ledger = Ledger.openUrl(readUrl())) {
+            while (acknowledgedHashes.size() < expectedCount) {
+              acknowledgedHashes.add(
+                  ledger
+                      .artifacts()
+                      .saveArtifact(UUID.randomUUID().toString().getBytes(StandardCharsets.UTF_8)));
+            }
+            return true;
+          } catch (LedgerException unavailable) {
+            return false;
+          }
+        });
+  }
+
+  void commitAndAudit() throws Exception {
+    commitArtifacts();
+    assertThat(queryPrimary("SELECT hash FROM artifact").lines()).containsAll(acknowledgedHashes);
+  }
+
+  void waitForLog(int index, String expected) throws Exception {
+    Path log = directory.resolve("patroni-" + index + ".log");
+    TestFleet.waitUntil(
+        log + " contains " + expected, () -> Files.readString(log).contains(expected));
+  }
+
+  List<ProcessHandle> findPatroni(int index) {
+    return listProcesses(index).stream()
+        .filter(process -> process.info().commandLine().orElse("").endsWith("/patroni.yaml"))
+        .toList();
+  }
+
+  void waitUntilReady() throws Exception {
+    TestFleet.waitUntil("the store is ready", this::isReady);
+  }
+
+  boolean isReady() {
+    return launcher.runProcess(List.of(locateScript("check-store-ready"), "config/store")).status()
+        == 0;
   }
 
   /** Runs {@code sql} on the primary as the superuser; returns "" if there is no primary. */

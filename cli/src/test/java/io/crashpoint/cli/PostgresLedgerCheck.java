@@ -1,0 +1,185 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crashpoint.ledger.Ledger;
+import io.crashpoint.ledger.database.LedgerException;
+import io.crashpoint.ledger.database.NotDurableException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A ledger on one PostgreSQL server. It needs the packages that .ci/fleet installs. */
+@Execution(ExecutionMode.CONCURRENT)
+final class PostgresLedgerCheck {
+  private static final byte[] CONTENT = {1};
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path directory;
+
+  private TestStore store;
+  private Ledger ledger;
+
+  @BeforeEach
+  void startStore() throws Exception {
+    store = new TestStore(directory, 1);
+    store.startMembers(0);
+    store.waitUntilReady();
+    store.queryPrimary("ALTER DATABASE crashpoint SET client_min_messages = error");
+    openLedger();
+  }
+
+  @AfterEach
+  void stopStore() throws Exception {
+    store.close();
+    ledger.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"synchronous_commit", "fsync", "full_page_writes"})
+  void refusesSettingThatReloadTurnsOff(String name) throws Exception {
+    reloadSetting(name, "off");
+    assertThatThrownBy(() -> ledger.artifacts().saveArtifact(CONTENT))
+        .isInstanceOfAny(LedgerException.class, NotDurableException.class);
+    assertThatThrownBy(() -> ledger.artifacts().saveArtifact(CONTENT))
+        .hasMessageContaining(name + " is 'off'");
+  }
+
+  @Test
+  void failsCommitWhoseWaitForStandbyIsCancelled() throws Exception {
+    Future<?> commit = startUnreplicatedCommit();
+    store.queryPrimary(
+        "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
+    assertThatThrownBy(commit::get)
+        .hasMessageContaining("canceling wait for synchronous replication");
+  }
+
+  @Test
+  void failsCommitWhoseWaitForStandbyIsEndedByReload() throws Exception {
+    Future<?> commit = startUnreplicatedCommit();
+    reloadSetting("synchronous_standby_names", "");
+    assertThatThrownBy(commit::get).hasMessageContaining("has reloaded its configuration");
+  }
+
+  @Test
+  void abortsSilentSessionOnlyOnceItBlocksAnother() throws Exception {
+    try (Connection transferring =
+            DriverManager.getConnection(store.readUrl() + "&ApplicationName=crashpoint");
+        Connection blocking =
+            DriverManager.getConnection(store.readUrl() + "&ApplicationName=other")) {
+      transferring.createStatement().execute("BEGIN");
+      blocking
+          .createStatement()
+          .execute("BEGIN; " + ledger.database().getDialect().exclusiveLock());
+      Future<?> waiter =
+          startCall(() -> ledger.database().runLockedTransaction(transaction -> true));
+      TestFleet.waitUntil(
+          "the blocked transaction ends",
+          () -> {
+            ledger.database().abortStalledTransactions();
+            return waiter.isDone();
+          });
+      assertThat(waiter.get()).isEqualTo(true);
+      assertThat(transferring.isValid(0)).isTrue();
+    }
+  }
+
+  @Test
+  void failsLargeWriteToSilentServer() throws Exception {
+    Future<?> write =
+        startCall(
+            () ->
+                ledger
+                    .database()
+                    .runTransaction(
+                        transaction -> {
+                          int pid =
+                              transaction
+                                  .queryFirst("SELECT pg_backend_pid()", row -> row.getInt(1))
+                                  .orElseThrow();
+                          store.runShell("kill -STOP " + pid);
+                          return transaction.executeUpdate(
+                              "SELECT length(?)", (Object) new byte[64 << 20]);
+                        }));
+    assertThatThrownBy(() -> write.get(2, TimeUnit.MINUTES))
+        .hasCauseInstanceOf(LedgerException.class);
+  }
+
+  /** Runs the commands of docs/fleet-deployment.md. */
+  @Test
+  void restoresDump() throws Exception {
+    String hash = ledger.artifacts().saveArtifact(CONTENT);
+    String assignment =
+        "URL='"
+            + store.readUrl().substring("jdbc:".length())
+            + "&target_session_attrs=read-write'; ";
+    store.runShell(assignment + "pg_dump --format custom --file ledger.dump $URL");
+    String laterHash = ledger.artifacts().saveArtifact(new byte[] {2});
+    store.runShell(
+        assignment
+            + "pg_restore --clean --if-exists --single-transaction --dbname $URL ledger.dump");
+    try (Ledger restored = Ledger.openUrl(store.readUrl())) {
+      assertThat(restored.artifacts().findArtifact(hash)).isPresent();
+      assertThat(restored.artifacts().findArtifact(laterHash)).isEmpty();
+    }
+  }
+
+  /** Retries as a coordinator does: a cold JVM can be too slow for its first connection. */
+  private void openLedger() throws Exception {
+    TestFleet.waitUntil(
+        "the ledger opens",
+        () -> {
+          try {
+            ledger = Ledger.openUrl(store.readUrl());
+            return true;
+          } catch (LedgerException unavailable) {
+            return false;
+          }
+        });
+  }
+
+  private Future<?> startUnreplicatedCommit() throws Exception {
+    reloadSetting("synchronous_standby_names", "absent");
+    ledger.close();
+    openLedger();
+    Future<?> commit = startCall(() -> ledger.artifacts().saveArtifact(CONTENT));
+    TestFleet.waitUntil(
+        "the commit waits",
+        () ->
+            !store
+                .queryPrimary("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+                .isEmpty());
+    return commit;
+  }
+
+  private void reloadSetting(String name, String value) throws Exception {
+    store.queryPrimary("ALTER SYSTEM SET " + name + " = '" + value + "'");
+    store.queryPrimary("SELECT pg_reload_conf()");
+    TestFleet.waitUntil(
+        "the reload ends",
+        () ->
+            store
+                .queryPrimary("SELECT current_setting('" + name + "') = '" + value + "'")
+                .equals("t"));
+  }
+
+  private static Future<?> startCall(Callable<?> call) {
+    FutureTask<?> task = new FutureTask<>(call);
+    new Thread(task).start();
+    return task;
+  }
+}

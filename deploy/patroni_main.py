@@ -1,0 +1,56 @@
+"""Runs Patroni without the decisions that it would base on etcd alone. election.sh makes them from the members' logs."""
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any, Callable
+
+from patroni.__main__ import main
+from patroni.dcs.etcd import Etcd, EtcdClient
+from patroni.dcs.etcd3 import Etcd3, Etcd3Client
+from patroni.ha import Ha
+
+CONFIG_DIRECTORY = Path(__file__).parent
+Method = Callable[..., Any]
+
+
+def wrap_method(owner: type, name: str, wrapper: Method) -> None:
+    """Replaces owner.name by wrapper, whose first argument is the replaced method."""
+    if not hasattr(owner, name):
+        sys.exit(f"this Patroni version is not supported: it has no {owner.__name__}.{name}")
+    method = getattr(owner, name)
+    setattr(owner, name, lambda *arguments, **options: wrapper(method, *arguments, **options))
+
+
+def return_false(*arguments: Any, **options: Any) -> bool:
+    return False
+
+
+def call_without_fallback(call_rpc: Method, client: Etcd3Client, path: str, fields: dict[str, Any],
+                          *arguments: Any, **options: Any) -> Any:
+    """From 3.0.3, the failure branch of the transaction that renews the leader key creates an expired one again."""
+    fields.pop("failure", None)
+    return call_rpc(client, path, fields, *arguments, **options)
+
+
+def read_from_quorum(read: Method, client: EtcdClient, key: str, **options: Any) -> Any:
+    """A standby that read a stale leader key would rewind its log to that of a deposed primary."""
+    return read(client, key, **(options if options.get("wait") else options | {"quorum": True}))
+
+
+def bootstrap_only_empty_store(bootstrap: Method, ha: Ha) -> Any:
+    """Patroni would create a new database whenever this member and etcd are both empty."""
+    if ha.cluster.is_unlocked() and subprocess.call(["bash", CONFIG_DIRECTORY / "check-bootstrap", CONFIG_DIRECTORY]) != 0:
+        return "waiting for a primary to clone, or for all members to report an empty disk"
+    return bootstrap(ha)
+
+
+if __name__ == "__main__":
+    # Only monitor-member creates the leader key, so a primary whose key has expired becomes a standby.
+    wrap_method(Etcd, "_do_attempt_to_acquire_leader", return_false)
+    wrap_method(Etcd3, "_do_attempt_to_acquire_leader", return_false)
+    wrap_method(Etcd3Client, "call_rpc", call_without_fallback)
+    wrap_method(EtcdClient, "read", read_from_quorum)
+    # postgres-wrapper names the synchronous standbys, whatever Patroni's stored configuration says.
+    wrap_method(Ha, "is_synchronous_mode", return_false)
+    wrap_method(Ha, "bootstrap", bootstrap_only_empty_store)
+    main()
