@@ -85,6 +85,18 @@ class IoFaultTest {
   }
 
   @Test
+  void rewriteAfterAFailedSyncExposesNoSyncedByteToGarbage() throws IOException {
+    TestDisk disk = TestDisk.createDurable("append f synced").runScript("append f xyz");
+    failScript(disk, CallKind.SYNC, IoFault.EIO, "fsync f");
+
+    assertThat(disk.runScript("write f 6 xyz").collectListedOutcomes(DiskModel.TORN))
+        .allMatch(outcome -> outcome.startsWith("f=synced"));
+    assertThat(disk.runScript("fsync f; append f c*40").collectListedOutcomes(DiskModel.TORN))
+        .allMatch(outcome -> outcome.startsWith("f=syncedxyz"))
+        .anyMatch(outcome -> outcome.chars().anyMatch(character -> character > 127));
+  }
+
+  @Test
   void laterWriteStoresOnlyTheDiscardedBytesOfItsOwnBlock() throws IOException {
     TestDisk disk = TestDisk.createDurable("append f a*96").runScript("append f b*4100");
     failScript(disk, CallKind.DATA_SYNC, IoFault.ENOSPC, "fdatasync f");

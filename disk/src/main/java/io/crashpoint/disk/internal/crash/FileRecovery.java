@@ -73,7 +73,7 @@ final class FileRecovery {
       while (index + 1 < changes.size() && canMerge(changes.get(index), changes.get(index + 1))) {
         index++;
       }
-      replayWrites(first.start, changes.get(index));
+      replayWrites(first, changes.get(index));
     }
     return content.setSize(size);
   }
@@ -81,6 +81,7 @@ final class FileRecovery {
   private boolean canMerge(Change write, Change next) {
     return next.kind == write.kind
         && next.start == write.end
+        && next.modifiedRange.start() == write.modifiedRange.end()
         && next.transaction == write.transaction
         && isKept(next) == isKept(write);
   }
@@ -99,8 +100,9 @@ final class FileRecovery {
     }
   }
 
-  /** Replays consecutive writes that cover the range from {@code start} to the end of the last. */
-  private void replayWrites(long start, Change last) {
+  /** Replays consecutive writes from {@code first} through {@code last}. */
+  private void replayWrites(Change first, Change last) {
+    long start = first.start;
     boolean canAllocate = plan.canAllocateAfter(last.transaction);
     if (!canAllocate && last.kind == Change.Kind.FILL_HOLE) {
       return;
@@ -123,8 +125,9 @@ final class FileRecovery {
     }
     if (loss.garbageOffset() >= 0 && atomicSize == 1) {
       writeGarbage(
-          Math.max(start, loss.garbageOffset()),
-          Math.min(Math.min(last.end, limit), loss.garbageOffset() + Range.BLOCK_SIZE));
+          Math.max(first.modifiedRange.start(), loss.garbageOffset()),
+          Math.min(
+              Math.min(last.modifiedRange.end(), limit), loss.garbageOffset() + Range.BLOCK_SIZE));
     }
   }
 

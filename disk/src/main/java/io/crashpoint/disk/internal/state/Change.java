@@ -2,6 +2,7 @@ package io.crashpoint.disk.internal.state;
 
 import io.crashpoint.disk.internal.content.Content;
 import io.crashpoint.disk.internal.content.Hashes;
+import io.crashpoint.disk.internal.content.Range;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -24,6 +25,9 @@ public final class Change {
   public final long start;
 
   public final long end;
+
+  /** The part of that range that the program wrote. The rest is only written back with it. */
+  public final Range modifiedRange;
 
   /** The file's content after this change. */
   public final Content result;
@@ -49,6 +53,18 @@ public final class Change {
       long end,
       Content result,
       long transaction) {
+    this(previous, kind, start, end, result, transaction, new Range(start, end));
+  }
+
+  Change(
+      @Nullable Change previous,
+      Kind kind,
+      long start,
+      long end,
+      Content result,
+      long transaction,
+      Range modifiedRange) {
+    this.modifiedRange = modifiedRange;
     this.previous = previous;
     this.kind = kind;
     this.start = start;

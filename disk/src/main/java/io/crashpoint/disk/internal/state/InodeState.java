@@ -54,13 +54,19 @@ public record InodeState(
 
   /** Returns the state after a write to the given range made {@code written} visible. */
   public InodeState addWrite(Content written, long start, long end, long transaction) {
+    return addWrite(written, start, end, transaction, new Range(start, end));
+  }
+
+  private InodeState addWrite(
+      Content written, long start, long end, long transaction, Range modifiedRange) {
     if (damage != null && start <= damage.laterBatchOffset()) {
       return undoDamage(damage)
           .addWrite(
               damage.restoreContent(written).copyRange(written, start, end),
               start,
               end,
-              transaction);
+              transaction,
+              modifiedRange);
     }
     Change.Kind kind = Change.Kind.APPEND;
     if (end <= current.getSize()) {
@@ -74,7 +80,8 @@ public record InodeState(
     long blockStart = Range.alignDown(start, Range.BLOCK_SIZE);
     long blockEnd = Math.min(Range.alignUp(end, Range.BLOCK_SIZE), written.getSize());
     Content result = current.copyRange(written, blockStart, blockEnd);
-    Change change = new Change(lastChange, kind, blockStart, blockEnd, result, transaction);
+    Change change =
+        new Change(lastChange, kind, blockStart, blockEnd, result, transaction, modifiedRange);
     return addChange(change, written);
   }
 
@@ -91,7 +98,8 @@ public record InodeState(
     long blockStart = Range.alignDown(size, Range.BLOCK_SIZE);
     return hasDiscardedBytes()
             && visible.hashRange(blockStart, size) != current.hashRange(blockStart, size)
-        ? truncated.addWrite(truncated.visible, blockStart, size, transaction)
+        ? truncated.addWrite(
+            truncated.visible, blockStart, size, transaction, new Range(size, size))
         : truncated;
   }
 
