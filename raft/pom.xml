@@ -13,9 +13,10 @@
 
   <build>
     <resources>
-      <!-- Reports quote source lines from the jar. -->
+      <!-- Reports quote source lines from the jar. Beside the classes, javac would compile them. -->
       <resource>
         <directory>src/main/java</directory>
+        <targetPath>META-INF/sources</targetPath>
       </resource>
     </resources>
   </build>

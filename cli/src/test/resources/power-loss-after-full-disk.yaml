@@ -125,7 +125,7 @@ steps:
   - heal: all
   - write: 3
   - change_learners: D
-  - fail_state_machine: {nodes: D, at_call: 3, snapshots: true}
+  - fail_state_machine: {nodes: D, at_call: 3, snapshots: true, optional: true}
   - copy_disk: D
   - write: 1
   - stall_disk: {nodes: D, duration: 814ms, executor: 16}

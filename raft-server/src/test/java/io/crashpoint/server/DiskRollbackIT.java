@@ -51,6 +51,7 @@ class DiskRollbackIT extends RollbackFixture {
         "a node logs why it waits",
         () -> (readLog(voters[1]) + readLog(voters[2])).contains("waiting for more voters"));
     startNode(leader, false);
+    startNode(newLeader, false);
     assertValue(voters[0], "saved");
   }
 

@@ -21,7 +21,7 @@ public record Message(
     int minorVersion,
     Body body) {
   /** The revision of the protocol that this library implements. */
-  public static final int MINOR_VERSION = 1;
+  public static final int MINOR_VERSION = 2;
 
   /** The part of a message that depends on its type. */
   public sealed interface Body {}
@@ -37,7 +37,10 @@ public record Message(
       boolean preVote, boolean leadershipTransfer, boolean voterPair, long lastIndex, long lastTerm)
       implements Body {}
 
-  /** Answers a {@link VoteRequest}. */
+  /**
+   * Answers a {@link VoteRequest}. Outside a voter set of two, a lost voter never grants: it
+   * responds only if it otherwise would have, and refuses by silence.
+   */
   public record VoteResponse(boolean preVote, boolean granted) implements Body {}
 
   /**

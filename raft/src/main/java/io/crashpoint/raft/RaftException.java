@@ -12,9 +12,15 @@ public final class RaftException extends RuntimeException {
     UNAVAILABLE,
     /** The request is invalid, conflicts with one in progress, or exceeds a queue limit. */
     REJECTED,
-    /** A voter change or a leadership transfer timed out and was rolled back. */
+    /**
+     * A voter change timed out and was rolled back, or a transfer did before it ordered an
+     * election.
+     */
     ABANDONED,
-    /** The node lost leadership or stopped after it accepted the request. */
+    /**
+     * The node lost leadership or stopped after it accepted the request, or the successor in a
+     * transfer may still start its election.
+     */
     OUTCOME_UNKNOWN
   }
 

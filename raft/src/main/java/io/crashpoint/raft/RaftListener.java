@@ -43,7 +43,7 @@ public interface RaftListener {
 
   /**
    * A peer proved, or the operator declared, that this node's storage is an old copy; the node
-   * abstains from now on.
+   * abstains, also after a restart.
    */
   default void onCatchUpStarted() {}
 
@@ -59,6 +59,9 @@ public interface RaftListener {
    */
   default void onQuorumIncomplete(NodeSet unconfirmedVoters, NodeSet missingVoters) {}
 
-  /** The node stopped because of an I/O error, damaged storage or an unexpected exception. */
+  /**
+   * The node stopped because of an I/O error, damaged storage or an unexpected exception. Its files
+   * are closed, and it makes no further call to the state machine.
+   */
   default void onFailure(Exception cause) {}
 }

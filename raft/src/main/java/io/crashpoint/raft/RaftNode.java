@@ -29,7 +29,7 @@ public interface RaftNode {
 
   /**
    * Starts recovery and returns. A directory that is not formatted means a lost disk: the node
-   * abstains until it has caught up.
+   * abstains until it has caught up. The node fails if another one is using the directory.
    */
   static RaftNode startNode(
       int nodeId,

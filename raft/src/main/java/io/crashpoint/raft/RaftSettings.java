@@ -14,6 +14,8 @@ package io.crashpoint.raft;
  * @param catchUpTimeoutMillis how long a voter change waits for new voters before it is abandoned
  * @param preVote whether a node polls the voters before it increments its term. After a start it
  *     does so in any case, until it has heard from a leader or a quorum
+ * @param maxBacklogBytes the limit of each of: the entries kept behind a snapshot, the entries that
+ *     wait for their commit or for the state machine, and the pending queries
  */
 public record RaftSettings(
     int segmentBytes,
@@ -25,8 +27,11 @@ public record RaftSettings(
     int heartbeatIntervalMillis,
     int electionTimeoutMillis,
     long catchUpTimeoutMillis,
-    boolean preVote) {
+    boolean preVote,
+    long maxBacklogBytes) {
   public static final int MAX_CHUNK_BYTES = 16 << 20;
+
+  private static final long DEFAULT_MAX_BACKLOG_BYTES = 64 << 20;
   public static final RaftSettings DEFAULTS =
       new RaftSettings(8 << 20, 1 << 20, 100_000, 10_000, 256, 16, 100, 1000, 60_000, true);
 
@@ -41,6 +46,48 @@ public record RaftSettings(
     requireRange(
         "electionTimeoutMillis", electionTimeoutMillis, heartbeatIntervalMillis + 1L, 1 << 30);
     requireRange("catchUpTimeoutMillis", catchUpTimeoutMillis, 1, Integer.MAX_VALUE);
+    requireRange("maxBacklogBytes", maxBacklogBytes, 1, 1L << 40);
+  }
+
+  /** Creates settings with the default {@code maxBacklogBytes}. */
+  public RaftSettings(
+      int segmentBytes,
+      int snapshotChunkBytes,
+      long snapshotIntervalEntries,
+      long retainedEntries,
+      int maxBatchEntries,
+      int pipelineDepth,
+      int heartbeatIntervalMillis,
+      int electionTimeoutMillis,
+      long catchUpTimeoutMillis,
+      boolean preVote) {
+    this(
+        segmentBytes,
+        snapshotChunkBytes,
+        snapshotIntervalEntries,
+        retainedEntries,
+        maxBatchEntries,
+        pipelineDepth,
+        heartbeatIntervalMillis,
+        electionTimeoutMillis,
+        catchUpTimeoutMillis,
+        preVote,
+        DEFAULT_MAX_BACKLOG_BYTES);
+  }
+
+  public RaftSettings withMaxBacklogBytes(long maxBacklogBytes) {
+    return new RaftSettings(
+        segmentBytes,
+        snapshotChunkBytes,
+        snapshotIntervalEntries,
+        retainedEntries,
+        maxBatchEntries,
+        pipelineDepth,
+        heartbeatIntervalMillis,
+        electionTimeoutMillis,
+        catchUpTimeoutMillis,
+        preVote,
+        maxBacklogBytes);
   }
 
   public RaftSettings withSnapshotPolicy(long snapshotIntervalEntries, long retainedEntries) {
@@ -54,7 +101,8 @@ public record RaftSettings(
         heartbeatIntervalMillis,
         electionTimeoutMillis,
         catchUpTimeoutMillis,
-        preVote);
+        preVote,
+        maxBacklogBytes);
   }
 
   public RaftSettings withTimeouts(int heartbeatIntervalMillis, int electionTimeoutMillis) {
@@ -68,7 +116,8 @@ public record RaftSettings(
         heartbeatIntervalMillis,
         electionTimeoutMillis,
         catchUpTimeoutMillis,
-        preVote);
+        preVote,
+        maxBacklogBytes);
   }
 
   private static void requireRange(String name, long value, long minimum, long maximum) {

@@ -1,6 +1,7 @@
 /**
- * The public API of the Raft library. Start at {@link io.crashpoint.raft.RaftNode}. Byte arrays
- * passed to or from this API are shared, not copied: neither side may modify them afterwards.
+ * The public API of the Raft library. Start at {@link io.crashpoint.raft.RaftNode}. Commands,
+ * queries and results are copied, so the caller and the state machine may reuse their arrays. The
+ * arrays within a message or a listener's argument are shared and must not be modified.
  */
 @NullMarked
 package io.crashpoint.raft;

@@ -3,6 +3,7 @@ package io.crashpoint.raft;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /** A state machine whose state is the concatenation of its commands. */
 final class AppendingStateMachine implements StateMachine {
@@ -15,7 +16,10 @@ final class AppendingStateMachine implements StateMachine {
   @Override
   public byte[] applyCommand(LogEntry.Command command) {
     state.writeBytes(command.payload());
-    return command.payload();
+    byte[] result = command.payload().clone();
+    // A state machine owns the payload, so this must not reach the log.
+    Arrays.fill(command.payload(), (byte) '?');
+    return result;
   }
 
   @Override

@@ -137,6 +137,7 @@ class ClusterTest {
   @Test
   void transfersLeadershipOrAbandonsTransfer() {
     cluster.stopNode(otherFollowerId);
+    cluster.writeText("d");
     RaftNode leader = cluster.getNode(leaderId);
     assertThat(cluster.awaitFailure(leader.transferLeadership(otherFollowerId)))
         .isEqualTo(RaftException.Reason.ABANDONED);

@@ -41,15 +41,22 @@ class RecoveryTest {
 
   @Test
   void dropsTornLastRecordAndAppendsAfterIt() throws IOException {
+    Path indexFile = dataDirectory.resolve("acknowledged-index");
+    cluster.startNode(0);
+    cluster.writeText("o");
+    byte[] indexBeforeBatch = Files.readAllBytes(indexFile);
+    cluster.writeText("p");
+    cluster.stopNode(0);
+    Files.write(indexFile, indexBeforeBatch);
     Path segment = getLastFile("log");
     byte[] content = Files.readAllBytes(segment);
     Files.write(segment, Arrays.copyOf(content, content.length - 3));
 
-    assertThat(cluster.startNode(0).recoveredState.entries()).hasSize(TEXT.length());
+    assertThat(cluster.startNode(0).recoveredState.entries()).hasSize(TEXT.length() + 3);
     cluster.writeText("z");
     cluster.stopNode(0);
     cluster.startNode(0);
-    cluster.awaitText(0, "abcdefghijklmz");
+    cluster.awaitText(0, TEXT + "oz");
   }
 
   @Test
@@ -61,6 +68,7 @@ class RecoveryTest {
 
   @Test
   void stopsOnDamageToLastBatchThatRecoveryRewrote() throws IOException {
+    Files.delete(dataDirectory.resolve("acknowledged-index"));
     cluster.startNode(0);
     cluster.stopNode(0);
     Path segment = getLastFile("log");
@@ -131,7 +139,8 @@ class RecoveryTest {
     TestFiles.deleteTree(dataDirectory.resolve("snapshot"));
 
     assertThat(cluster.awaitFailure(member.node.takeSnapshot()))
-        .isEqualTo(RaftException.Reason.UNAVAILABLE);
+        .isEqualTo(RaftException.Reason.OUTCOME_UNKNOWN);
+    cluster.awaitResult(member.node.stopNode());
     assertThat(member.failure).isInstanceOf(IOException.class);
   }
 

@@ -1,5 +1,6 @@
 package io.crashpoint.raft;
 
+import static io.crashpoint.raft.TestCluster.isWithin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -159,7 +160,7 @@ class RollbackTest {
       cluster.stopNode(B);
       cluster.startNode(B);
       cluster.writeText("b");
-      waitUntilConfirmed(B);
+      cluster.waitUntilConfirmed(B);
     }
     List<Message> oldMessages = cluster.findMessages(message -> true);
     restoreDisk(B);
@@ -167,7 +168,7 @@ class RollbackTest {
       cluster.deliverMessages(oldMessages);
     }
 
-    waitUntilConfirmed(B);
+    cluster.waitUntilConfirmed(B);
     cluster.stopNode(A);
     cluster.writeText("c");
     cluster.awaitText(B, "abbbc");
@@ -185,14 +186,14 @@ class RollbackTest {
       Arrays.stream(minority).forEach(cluster::stopNode);
       cluster.writeText("b");
       Arrays.stream(minority).forEach(cluster::startNode);
-      Arrays.stream(minority).forEach(this::waitUntilConfirmed);
+      Arrays.stream(minority).forEach(cluster::waitUntilConfirmed);
     }
 
     cluster.awaitText(A, "a" + "b".repeat(voterCount));
   }
 
   @ParameterizedTest
-  @CsvSource({"1,1", "2,2", "3,3", "4,3", "5,4"})
+  @CsvSource({"1,1", "2,2", "3,3", "4,3", "5,5", "6,5", "7,7"})
   void restartOfAllNeedsTheLargerQuorum(int voterCount, int quorumSize) throws IOException {
     startCluster(voterCount);
     IntStream.range(0, voterCount).forEach(cluster::stopNode);
@@ -224,7 +225,7 @@ class RollbackTest {
 
     cluster.writeText("c");
     cluster.awaitText(A, "abc");
-    waitUntilConfirmed(A);
+    cluster.waitUntilConfirmed(A);
   }
 
   @Test
@@ -239,7 +240,7 @@ class RollbackTest {
     cluster.writeText("b");
 
     cluster.awaitText(B, "axb");
-    waitUntilConfirmed(A);
+    cluster.waitUntilConfirmed(A);
   }
 
   /** The others need the vote of A for the outgoing pair, which A's own log no longer names. */
@@ -262,7 +263,7 @@ class RollbackTest {
     cluster.writeText("b");
 
     cluster.awaitText(D, "ab");
-    waitUntilConfirmed(A);
+    cluster.waitUntilConfirmed(A);
   }
 
   @Test
@@ -308,13 +309,8 @@ class RollbackTest {
     assertThat(cluster.getStorageStatus(B)).isEqualTo(StorageStatus.LOST);
   }
 
-  /** A leads, "a" is committed, and every voter is confirmed. */
   private void startCluster(int voterCount) throws IOException {
-    cluster = new TestCluster(directory, TestCluster.SETTINGS, voterCount, voterCount);
-    cluster.runFor(10);
-    cluster.getNode(A).startElection();
-    cluster.writeText("a");
-    cluster.runFor(50);
+    cluster = TestCluster.startServing(directory, TestCluster.SETTINGS, voterCount, voterCount);
   }
 
   private void copyDisk(int nodeId) throws IOException {
@@ -327,10 +323,6 @@ class RollbackTest {
     cluster.startNode(nodeId);
   }
 
-  private void waitUntilConfirmed(int nodeId) {
-    cluster.runUntil(() -> cluster.getStorageStatus(nodeId) == StorageStatus.CONFIRMED);
-  }
-
   private static boolean carriesConfiguration(Message message, Configuration configuration) {
     return message.body() instanceof Message.AppendRequest request
         && request.entries().stream()
@@ -338,11 +330,6 @@ class RollbackTest {
                 entry ->
                     entry instanceof LogEntry.ConfigurationChange change
                         && change.configuration().equals(configuration));
-  }
-
-  private static Predicate<Message> isWithin(int... nodeIds) {
-    NodeSet nodes = NodeSet.of(nodeIds);
-    return message -> nodes.contains(message.senderId()) && nodes.contains(message.receiverId());
   }
 
   private static Predicate<Message> isSentTo(int nodeId) {

@@ -16,7 +16,10 @@ import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -37,6 +40,13 @@ final class TestCluster implements AutoCloseable {
     Role role = Role.FOLLOWER;
     int installCount;
     int catchUpCount;
+
+    /** Runs inside {@link #onFailure} and {@link #onStorageConfirmed}. */
+    Runnable callbackAction = () -> {};
+
+    long logDelayMillis;
+    long snapshotDelayMillis;
+    long applyDelayMillis;
     long durableIndex;
     final List<Long> wonTerms = new ArrayList<>();
     NodeSet missingVoters = NodeSet.EMPTY;
@@ -77,6 +87,12 @@ final class TestCluster implements AutoCloseable {
     @Override
     public void onFailure(Exception cause) {
       failure = cause;
+      callbackAction.run();
+    }
+
+    @Override
+    public void onStorageConfirmed() {
+      callbackAction.run();
     }
   }
 
@@ -135,10 +151,16 @@ final class TestCluster implements AutoCloseable {
             addTask(delayMillis, task);
           }
         };
+    Member member = new Member();
     RaftEnvironment environment =
         new RaftEnvironment(
-            executor, executor, executor, executor, () -> timeMillis, random, this::sendMessage);
-    Member member = new Member();
+            executor,
+            createExecutor(() -> member.logDelayMillis),
+            createExecutor(() -> member.snapshotDelayMillis),
+            createExecutor(() -> member.applyDelayMillis),
+            () -> timeMillis,
+            random,
+            this::sendMessage);
     member.node =
         RaftNode.startNode(
             nodeId,
@@ -153,8 +175,42 @@ final class TestCluster implements AutoCloseable {
     return member;
   }
 
+  /** Returns a serial executor on which each task takes {@code delayMillis}. */
+  private Executor createExecutor(LongSupplier delayMillis) {
+    AtomicLong idleMillis = new AtomicLong();
+    return task -> {
+      idleMillis.set(Math.max(idleMillis.get(), timeMillis) + delayMillis.getAsLong());
+      addTask(idleMillis.get() - timeMillis, task);
+    };
+  }
+
+  /** Node 0 leads, "a" is committed, and every voter is confirmed. */
+  static TestCluster startServing(
+      Path rootDirectory, RaftSettings settings, int voterCount, int nodeCount) throws IOException {
+    TestCluster cluster = new TestCluster(rootDirectory, settings, voterCount, nodeCount);
+    cluster.runFor(10);
+    cluster.getNode(0).startElection();
+    cluster.writeText("a");
+    cluster.runFor(50);
+    return cluster;
+  }
+
+  static Predicate<Message> isWithin(int... nodeIds) {
+    NodeSet nodes = NodeSet.of(nodeIds);
+    return message -> nodes.contains(message.senderId()) && nodes.contains(message.receiverId());
+  }
+
+  void waitUntilConfirmed(int nodeId) {
+    runUntil(() -> getStorageStatus(nodeId) == StorageStatus.CONFIRMED);
+  }
+
   void stopNode(int nodeId) {
     awaitResult(members.remove(nodeId).node.stopNode());
+  }
+
+  /** Exchanges the process that receives the messages of {@code nodeId}, without stopping it. */
+  void replaceMember(int nodeId, Member member) {
+    members.put(nodeId, member);
   }
 
   void setIsolated(int nodeId, boolean isolated) {

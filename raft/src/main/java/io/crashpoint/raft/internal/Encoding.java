@@ -116,12 +116,16 @@ public final class Encoding {
 
   public static int getSize(LogEntry entry) {
     if (entry instanceof LogEntry.Command command) {
-      return ENTRY_HEADER_BYTES + Integer.BYTES + command.payload().length;
+      return getCommandSize(command.payload().length);
     }
     if (entry instanceof LogEntry.ConfigurationChange change) {
       return ENTRY_HEADER_BYTES + getSize(change.configuration());
     }
     return ENTRY_HEADER_BYTES;
+  }
+
+  public static int getCommandSize(int payloadBytes) {
+    return ENTRY_HEADER_BYTES + Integer.BYTES + payloadBytes;
   }
 
   public static void putNodeSet(ByteBuffer buffer, NodeSet nodes) {

@@ -4,6 +4,7 @@ import static io.crashpoint.raft.specification.ProtocolState.NONE;
 
 import io.crashpoint.raft.specification.ProtocolState.Campaign;
 import io.crashpoint.raft.specification.ProtocolState.Disk;
+import io.crashpoint.raft.specification.ProtocolState.Faults;
 import io.crashpoint.raft.specification.ProtocolState.Leadership;
 import io.crashpoint.raft.specification.ProtocolState.Node;
 import io.crashpoint.raft.specification.ProtocolState.Progress;
@@ -12,12 +13,19 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
-/** The steps and invariants of elections, commits and confirmation with one rolled-back disk. */
+/**
+ * The steps and invariants of elections, commits and confirmation with rolled-back disks and lost
+ * nodes.
+ */
 final class ProtocolSpecification {
   /** A part of the protocol that a search can remove. */
   enum Guard {
     /** A quorum that needs an unconfirmed node must meet every majority in two nodes. */
     LARGER_QUORUM,
+    /** It must also meet every majority in more than a minority of the nodes. */
+    MINORITY_ROLLBACK_QUORUM,
+    /** A lost voter completes a quorum only for a candidate to which it has no objection. */
+    CHECKED_ABSTENTION,
     /** Only the commit of an entry that was created after the start confirms a node. */
     CONFIRMATION_ENTRY,
     /** A vote is repeated only to the same incarnation of the candidate. */
@@ -32,7 +40,9 @@ final class ProtocolSpecification {
       int maxTerm,
       int maxCampaignCount,
       int maxLogLength,
-      int maxRestartCount) {}
+      int maxRestartCount,
+      int maxRollbackCount,
+      int maxLossCount) {}
 
   private final Bounds bounds;
   private final Set<Guard> guards;
@@ -83,27 +93,39 @@ final class ProtocolSpecification {
     return null;
   }
 
-  private boolean isQuorum(int members, int confirmedMembers) {
-    int size =
-        guards.contains(Guard.LARGER_QUORUM)
-            ? Math.min(bounds.nodeCount, bounds.nodeCount + 2 - majority)
-            : majority;
-    return Integer.bitCount(confirmedMembers) >= majority || Integer.bitCount(members) >= size;
+  private boolean isQuorum(int members, int confirmedMembers, int lostMembers) {
+    return Integer.bitCount(confirmedMembers) >= majority
+        || (Integer.bitCount(members) >= getLargerQuorumSize()
+            && Integer.bitCount(members & ~lostMembers) >= (bounds.nodeCount == 2 ? 1 : majority));
+  }
+
+  private int getLargerQuorumSize() {
+    if (!guards.contains(Guard.LARGER_QUORUM)) {
+      return majority;
+    }
+    int minority = bounds.nodeCount - majority;
+    int toleratedRollbackCount = guards.contains(Guard.MINORITY_ROLLBACK_QUORUM) ? minority : 1;
+    return Math.max(majority, minority + toleratedRollbackCount + 1);
   }
 
   private void addFaults(ProtocolState state, int id, BiConsumer<String, ProtocolState> steps) {
     Disk disk = state.nodes().get(id).disk();
-    if (state.restartCount() < bounds.maxRestartCount) {
-      steps.accept(
-          "restart",
-          startNode(state, id, disk)
-              .withFaults(state.copy(), state.rollbackCount(), state.restartCount() + 1));
+    Faults faults = state.faults();
+    if (faults.restartCount() < bounds.maxRestartCount) {
+      steps.accept("restart", startNode(state, id, disk).withFaults(faults.withRestart()));
     }
-    if (id == bounds.rollbackNode && state.copy() != null) {
-      steps.accept(
-          "rollBack", startNode(state, id, state.copy()).withFaults(null, 1, state.restartCount()));
-    } else if (id == bounds.rollbackNode && state.rollbackCount() == 0) {
-      steps.accept("copy", state.withFaults(disk, 0, state.restartCount()));
+    // Any node may become lost, whether or not its disk rolled back.
+    if (faults.lossCount() < bounds.maxLossCount) {
+      steps.accept("becomeLost", startNode(state, id, disk).withFaults(faults.withLostNode(id)));
+    }
+    List<Disk> copies = faults.copies();
+    if (id == bounds.rollbackNode + faults.rollbackCount() && !copies.isEmpty()) {
+      Faults next = faults.withCopies(copies.subList(1, copies.size()), faults.rollbackCount() + 1);
+      steps.accept("rollBack", startNode(state, id, copies.get(0)).withFaults(next));
+    } else if (id == bounds.rollbackNode && faults.rollbackCount() == 0) {
+      List<Disk> disks =
+          state.nodes().subList(id, id + bounds.maxRollbackCount).stream().map(Node::disk).toList();
+      steps.accept("copy", state.withFaults(faults.withCopies(disks, 0)));
     }
   }
 
@@ -132,7 +154,14 @@ final class ProtocolSpecification {
               .withCampaign(
                   state.campaigns().size(),
                   new Campaign(
-                      term, id, node.incarnation(), log, true, self, node.confirmed() ? self : 0)));
+                      term,
+                      id,
+                      node.incarnation(),
+                      log,
+                      true,
+                      self,
+                      node.confirmed() ? self : 0,
+                      state.isLost(id) ? self : 0)));
     }
   }
 
@@ -150,7 +179,10 @@ final class ProtocolSpecification {
                 || !guards.contains(Guard.VOTE_PER_INCARNATION));
     boolean newTerm = disk.term() < request.term();
     ProtocolState next = newTerm ? state.endRoles(id) : state;
-    if (isBehind(request.log(), disk.log()) || !(newTerm || disk.votedFor() == NONE || repeated)) {
+    boolean abstaining = state.isLost(id) && bounds.nodeCount > 2;
+    boolean objecting =
+        isBehind(request.log(), disk.log()) || !(newTerm || disk.votedFor() == NONE || repeated);
+    if (objecting && (!abstaining || guards.contains(Guard.CHECKED_ABSTENTION))) {
       if (newTerm) {
         Disk raised = new Disk(request.term(), NONE, disk.log());
         steps.accept(
@@ -159,10 +191,17 @@ final class ProtocolSpecification {
       }
       return;
     }
-    Disk voted = new Disk(request.term(), request.candidate(), disk.log());
+    int earlierVote = newTerm ? NONE : disk.votedFor();
+    Disk voted =
+        new Disk(request.term(), abstaining ? earlierVote : request.candidate(), disk.log());
     next =
         next.withNode(
-            id, new Node(voted, node.incarnation(), node.confirmed(), request.incarnation()));
+            id,
+            new Node(
+                voted,
+                node.incarnation(),
+                node.confirmed(),
+                abstaining ? NONE : request.incarnation()));
     for (int receiver = 0; receiver < next.campaigns().size(); receiver++) {
       Campaign old = next.campaigns().get(receiver);
       if (old.active()
@@ -179,7 +218,8 @@ final class ProtocolSpecification {
                     old.log(),
                     true,
                     old.voters() | 1 << id,
-                    old.confirmedVoters() | (node.confirmed() ? 1 << id : 0)));
+                    old.confirmedVoters() | (node.confirmed() ? 1 << id : 0),
+                    state.isLost(id) ? old.lostVoters() | 1 << id : old.lostVoters() & ~(1 << id)));
       }
     }
     steps.accept("vote", next);
@@ -196,16 +236,18 @@ final class ProtocolSpecification {
 
   private void addElection(
       ProtocolState state, Campaign campaign, BiConsumer<String, ProtocolState> steps) {
-    if (campaign.active() && isQuorum(campaign.voters(), campaign.confirmedVoters())) {
+    if (campaign.active()
+        && isQuorum(campaign.voters(), campaign.confirmedVoters(), campaign.lostVoters())) {
       int id = campaign.candidate();
       String log = campaign.log() + campaign.term();
       List<Progress> progress =
           IntStream.range(0, bounds.nodeCount)
-              .mapToObj(peer -> new Progress(0, false, NONE, 0))
+              .mapToObj(peer -> new Progress(0, false, false, NONE, 0))
               .toList();
       Leadership leadership =
           new Leadership(campaign.term(), id, log, 0, true, progress)
-              .withProgress(id, new Progress(0, false, campaign.incarnation(), log.length()));
+              .withProgress(
+                  id, new Progress(0, false, false, campaign.incarnation(), log.length()));
       int index = state.leaderships().size();
       steps.accept(
           "win",
@@ -231,13 +273,16 @@ final class ProtocolSpecification {
     for (int length = leadership.commitIndex() + 1; length <= log.length(); length++) {
       int holders = 0;
       int confirmedHolders = 0;
+      int lostHolders = 0;
       for (int id = 0; id < bounds.nodeCount; id++) {
         Progress progress = leadership.progress().get(id);
         holders |= progress.matchIndex() >= length ? 1 << id : 0;
         confirmedHolders |= progress.confirmed() ? holders & 1 << id : 0;
+        lostHolders |= progress.lost() ? 1 << id : 0;
       }
       String prefix = log.substring(0, length);
-      if (getLastTerm(prefix) == leadership.term() && isQuorum(holders, confirmedHolders)) {
+      if (getLastTerm(prefix) == leadership.term()
+          && isQuorum(holders, confirmedHolders, lostHolders)) {
         steps.accept(
             "commit",
             state
@@ -288,11 +333,13 @@ final class ProtocolSpecification {
             ? new Progress(
                 Math.max(old.matchIndex(), length),
                 node.confirmed(),
+                state.isLost(id),
                 old.incarnation(),
                 old.confirmationIndex())
             : new Progress(
                 length,
                 node.confirmed(),
+                state.isLost(id),
                 node.incarnation(),
                 node.confirmed() ? 0 : leadership.log().length() + 1);
     return leadership.active()
@@ -317,10 +364,15 @@ final class ProtocolSpecification {
                 && node.disk().log().equals(leadership.log())
                 && countOtherNodesInTerm(state, id, leadership.term()) >= majority;
     if (confirmed) {
+      Disk disk = node.disk();
+      if (state.isLost(id) && disk.votedFor() == NONE) {
+        disk = new Disk(disk.term(), leadership.leader(), disk.log());
+      }
       steps.accept(
           "confirm",
-          state.withNode(
-              id, new Node(node.disk(), node.incarnation(), true, node.votedIncarnation())));
+          state
+              .withNode(id, new Node(disk, node.incarnation(), true, node.votedIncarnation()))
+              .withFaults(state.faults().withoutLostNode(id)));
     }
   }
 

@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
  * One state of the abstract protocol. A log is a string with the term of each entry as a digit, and
  * a set of nodes is a bit mask.
  *
- * @param copy the disk that a rollback restores; null before the copy and after the rollback
  * @param committed the longest committed log
  * @param committedTerms for each entry of {@code committed}, the lowest term that committed it
  */
@@ -18,14 +17,36 @@ record ProtocolState(
     List<Node> nodes,
     List<Campaign> campaigns,
     List<Leadership> leaderships,
-    Disk copy,
-    int rollbackCount,
-    int restartCount,
+    Faults faults,
     String committed,
     String committedTerms) {
   static final int NONE = -1;
 
   record Disk(int term, int votedFor, String log) {}
+
+  /**
+   * The faults so far.
+   *
+   * @param copies the disks that rollbacks have yet to restore, all copied at one moment
+   */
+  record Faults(
+      List<Disk> copies, int rollbackCount, int restartCount, int lossCount, int lostNodes) {
+    Faults withCopies(List<Disk> newCopies, int newRollbackCount) {
+      return new Faults(newCopies, newRollbackCount, restartCount, lossCount, lostNodes);
+    }
+
+    Faults withRestart() {
+      return new Faults(copies, rollbackCount, restartCount + 1, lossCount, lostNodes);
+    }
+
+    Faults withLostNode(int id) {
+      return new Faults(copies, rollbackCount, restartCount, lossCount + 1, lostNodes | 1 << id);
+    }
+
+    Faults withoutLostNode(int id) {
+      return new Faults(copies, rollbackCount, restartCount, lossCount, lostNodes & ~(1 << id));
+    }
+  }
 
   /** {@code votedIncarnation} is the candidate's incarnation, which is kept only in memory. */
   record Node(Disk disk, int incarnation, boolean confirmed, int votedIncarnation) {}
@@ -38,14 +59,16 @@ record ProtocolState(
       String log,
       boolean active,
       int voters,
-      int confirmedVoters) {}
+      int confirmedVoters,
+      int lostVoters) {}
 
   /**
    * A leader's view of one node.
    *
    * @param confirmationIndex the first entry created after the leader saw {@code incarnation}
    */
-  record Progress(int matchIndex, boolean confirmed, int incarnation, int confirmationIndex) {}
+  record Progress(
+      int matchIndex, boolean confirmed, boolean lost, int incarnation, int confirmationIndex) {}
 
   /** Its append requests stay deliverable after it has ended. */
   record Leadership(
@@ -63,7 +86,7 @@ record ProtocolState(
   /** Node 0 leads term 1 with an empty log, and every node is confirmed. */
   static ProtocolState createInitial(int nodeCount) {
     Node node = new Node(new Disk(1, 0, ""), 0, true, 0);
-    Progress progress = new Progress(0, true, 0, 0);
+    Progress progress = new Progress(0, true, false, 0, 0);
     return new ProtocolState(
         IntStream.range(0, nodeCount).mapToObj(id -> node).toList(),
         List.of(),
@@ -75,9 +98,7 @@ record ProtocolState(
                 0,
                 true,
                 IntStream.range(0, nodeCount).mapToObj(id -> progress).toList())),
-        null,
-        0,
-        0,
+        new Faults(List.of(), 0, 0, 0, 0),
         "",
         "");
   }
@@ -104,16 +125,12 @@ record ProtocolState(
     return with(nodes, campaigns, replaceElement(leaderships, index, leadership));
   }
 
-  ProtocolState withFaults(Disk newCopy, int newRollbackCount, int newRestartCount) {
-    return new ProtocolState(
-        nodes,
-        campaigns,
-        leaderships,
-        newCopy,
-        newRollbackCount,
-        newRestartCount,
-        committed,
-        committedTerms);
+  boolean isLost(int id) {
+    return (faults.lostNodes & 1 << id) != 0;
+  }
+
+  ProtocolState withFaults(Faults newFaults) {
+    return new ProtocolState(nodes, campaigns, leaderships, newFaults, committed, committedTerms);
   }
 
   ProtocolState withCommit(String log, int term) {
@@ -126,9 +143,7 @@ record ProtocolState(
         nodes,
         campaigns,
         leaderships,
-        copy,
-        rollbackCount,
-        restartCount,
+        faults,
         log.length() > committed.length() ? log : committed,
         new String(terms));
   }
@@ -138,7 +153,7 @@ record ProtocolState(
     UnaryOperator<Campaign> endCampaign =
         old ->
             old.candidate == id
-                ? new Campaign(old.term, id, old.incarnation, old.log, false, 0, 0)
+                ? new Campaign(old.term, id, old.incarnation, old.log, false, 0, 0, 0)
                 : old;
     UnaryOperator<Leadership> endLeadership =
         old ->
@@ -154,13 +169,6 @@ record ProtocolState(
   private ProtocolState with(
       List<Node> newNodes, List<Campaign> newCampaigns, List<Leadership> newLeaderships) {
     return new ProtocolState(
-        newNodes,
-        newCampaigns,
-        newLeaderships,
-        copy,
-        rollbackCount,
-        restartCount,
-        committed,
-        committedTerms);
+        newNodes, newCampaigns, newLeaderships, faults, committed, committedTerms);
   }
 }

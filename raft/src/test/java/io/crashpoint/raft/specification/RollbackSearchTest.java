@@ -20,7 +20,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Searches every state of {@link ProtocolSpecification} within bounds. {@code
- * -Dcrashpoint.rollbackSearch=NODES,ROLLBACK_NODE,TERMS,CAMPAIGNS,ENTRIES,RESTARTS} sets others.
+ * -Dcrashpoint.rollbackSearch=NODES,ROLLBACK_NODE,TERMS,CAMPAIGNS,ENTRIES,RESTARTS,ROLLBACKS,LOSSES}
+ * sets others.
  */
 class RollbackSearchTest {
   private record Path(Path parent, String step, ProtocolState state) {}
@@ -32,7 +33,8 @@ class RollbackSearchTest {
     return Arrays.stream(
         System.getProperty(
                 "crashpoint.rollbackSearch",
-                "2,0,3,2,2,1 2,1,3,2,2,1 3,0,2,2,2,0 3,1,2,2,2,0 5,1,2,1,1,0")
+                "2,0,3,2,2,1,1,0 2,1,3,2,2,1,1,0 3,0,2,2,2,0,1,0 3,1,2,2,2,0,1,0 5,1,2,1,1,0,1,0 "
+                    + "2,1,2,2,2,0,1,1 3,0,2,2,1,0,1,1 3,1,2,2,1,0,1,1")
             .split(" "));
   }
 
@@ -50,10 +52,12 @@ class RollbackSearchTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "LARGER_QUORUM|3,1,2,1,1,0|a leader lacks a committed entry",
-        "CONFIRMATION_ENTRY|5,1,2,1,1,0|a leader lacks a committed entry",
-        "VOTE_PER_INCARNATION|3,1,2,2,1,0|a term was won twice",
-        "RESPONSE_INCARNATION|3,1,2,2,1,0|a term was won twice"
+        "MINORITY_ROLLBACK_QUORUM|5,1,2,1,1,0,2,0|a leader lacks a committed entry",
+        "CHECKED_ABSTENTION|3,1,2,1,1,0,1,1|a leader lacks a committed entry",
+        "LARGER_QUORUM|3,1,2,1,1,0,1,0|a leader lacks a committed entry",
+        "CONFIRMATION_ENTRY|5,1,2,1,1,0,1,0|a leader lacks a committed entry",
+        "VOTE_PER_INCARNATION|3,1,2,2,1,0,1,0|a term was won twice",
+        "RESPONSE_INCARNATION|3,1,2,2,1,0,1,0|a term was won twice"
       })
   void findsACounterexampleWithoutOneGuard(Guard guard, String bounds, String invariant) {
     Result result = searchStates(bounds, EnumSet.complementOf(EnumSet.of(guard)));
@@ -64,7 +68,9 @@ class RollbackSearchTest {
 
   private static Result searchStates(String boundsText, Set<Guard> guards) {
     int[] values = Arrays.stream(boundsText.split(",")).mapToInt(Integer::parseInt).toArray();
-    var bounds = new Bounds(values[0], values[1], values[2], values[3], values[4], values[5]);
+    var bounds =
+        new Bounds(
+            values[0], values[1], values[2], values[3], values[4], values[5], values[6], values[7]);
     var specification = new ProtocolSpecification(bounds, guards);
     Set<ProtocolState> visited = new HashSet<>();
     Set<String> reachedSteps = new TreeSet<>();

@@ -20,6 +20,9 @@ import java.util.zip.ZipFile;
 final class SourceLookup {
   private static final int MAX_FRAME_COUNT = 3;
 
+  /** Where a jar keeps sources that javac must not find on the class path. */
+  private static final String SOURCE_DIRECTORY = "META-INF/sources/";
+
   private final LoadedTarget target;
   private final List<Path> jars;
   private final Map<String, List<String>> linesByFile = new HashMap<>();
@@ -55,6 +58,9 @@ final class SourceLookup {
     for (Path jar : jars) {
       try (ZipFile zipFile = new ZipFile(jar.toFile())) {
         ZipEntry entry = zipFile.getEntry(entryName);
+        if (entry == null) {
+          entry = zipFile.getEntry(SOURCE_DIRECTORY + entryName);
+        }
         if (entry != null) {
           byte[] content = zipFile.getInputStream(entry).readAllBytes();
           return new String(content, StandardCharsets.UTF_8).lines().toList();

@@ -4,6 +4,7 @@ import io.crashpoint.raft.LogEntry;
 import io.crashpoint.raft.RaftException;
 import io.crashpoint.raft.SnapshotMetadata;
 import io.crashpoint.raft.StateMachine;
+import io.crashpoint.raft.internal.Encoding;
 import io.crashpoint.raft.internal.TaskQueue;
 import io.crashpoint.raft.internal.storage.SnapshotReader;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -31,6 +33,7 @@ final class Applier {
   private final Deque<CompletableFuture<byte[]>> runningQueries = new ArrayDeque<>();
   private long queuedIndex;
   private long appliedIndex;
+  private long queuedBytes;
 
   Applier(NodeContext context, RaftLog log, StateMachine stateMachine) {
     this.context = context;
@@ -42,6 +45,11 @@ final class Applier {
   /** Returns the index that the state machine reaches once its queue is drained. */
   long getQueuedIndex() {
     return queuedIndex;
+  }
+
+  /** Returns the size of the committed entries that wait for the state machine. */
+  long getQueuedBytes() {
+    return queuedBytes;
   }
 
   long getAppliedIndex() {
@@ -74,6 +82,7 @@ final class Applier {
           Math.min(log.getCommitIndex(), queuedIndex + context.settings().maxBatchEntries());
       List<LogEntry> batch = log.copyEntries(queuedIndex + 1, lastIndex);
       queuedIndex = lastIndex;
+      queuedBytes += countBytes(batch);
       queue.submitSteps(() -> applyBatch(batch));
     }
   }
@@ -82,7 +91,7 @@ final class Applier {
     runningQueries.addLast(future);
     queue.submitSteps(
         () -> {
-          byte[] result = stateMachine.executeQuery(query);
+          byte[] result = copyResult(stateMachine.executeQuery(query));
           context.executors().runOnProtocol(() -> runningQueries.removeFirst().complete(result));
         });
   }
@@ -127,16 +136,36 @@ final class Applier {
     for (int position = 0; position < results.length; position++) {
       LogEntry entry = batch.get(position);
       if (entry instanceof LogEntry.Command command) {
-        results[position] = stateMachine.applyCommand(command);
+        // The log still sends and writes its own array, and the state machine may modify this one.
+        byte[] payload = command.payload().clone();
+        results[position] =
+            copyResult(
+                stateMachine.applyCommand(
+                    new LogEntry.Command(command.index(), command.term(), payload)));
       } else {
         stateMachine.skipEntry(entry);
         results[position] = NO_RESULT;
       }
     }
-    context.executors().runOnProtocol(() -> finishBatch(batch.get(0).index(), results));
+    context.executors().runOnProtocol(() -> finishBatch(batch, results));
   }
 
-  private void finishBatch(long firstIndex, byte[][] results) {
+  /** The state machine may reuse or modify {@code result} before the caller has read it. */
+  private static byte[] copyResult(byte[] result) {
+    return Objects.requireNonNullElse(result, NO_RESULT).clone();
+  }
+
+  private static long countBytes(List<LogEntry> batch) {
+    long byteCount = 0;
+    for (LogEntry entry : batch) {
+      byteCount += Encoding.getSize(entry);
+    }
+    return byteCount;
+  }
+
+  private void finishBatch(List<LogEntry> batch, byte[][] results) {
+    long firstIndex = batch.get(0).index();
+    queuedBytes -= countBytes(batch);
     appliedIndex = firstIndex + results.length - 1;
     while (!proposals.isEmpty() && proposals.getFirst().index() <= appliedIndex) {
       Proposal proposal = proposals.removeFirst();

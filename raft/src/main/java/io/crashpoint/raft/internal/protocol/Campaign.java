@@ -12,6 +12,9 @@ import java.util.function.IntPredicate;
 
 /** One round of pre-votes (9.6) or votes (3.4). */
 final class Campaign {
+  /** A lost voter of an earlier minor version responds without checking the candidate. */
+  private static final int CHECKED_ABSTENTION_MINOR_VERSION = 2;
+
   private final Replica replica;
   private final boolean preVote;
   private final Map<Integer, StorageStatus> supporters = new TreeMap<>();
@@ -39,13 +42,13 @@ final class Campaign {
     }
   }
 
-  /**
-   * A lost voter abstains, yet completes the larger quorum: it is the one node that rolled back, so
-   * the others did not.
-   */
-  void recordResponse(int voterId, StorageStatus status, Message.VoteResponse response) {
+  /** A lost voter that has no objection abstains, which completes only the larger quorum. */
+  void recordResponse(Message message, Message.VoteResponse response) {
+    int voterId = message.senderId();
+    StorageStatus status = message.senderStatus();
     boolean abstained =
         status == StorageStatus.LOST
+            && message.minorVersion() >= CHECKED_ABSTENTION_MINOR_VERSION
             && !Quorum.isInVoterPair(replica.log().getConfiguration(), voterId);
     if ((response.granted() || abstained) && response.preVote() == preVote) {
       supporters.put(voterId, status);

@@ -9,6 +9,8 @@ final class Follower {
   private final HardStateTracker hardState;
   private final RaftLog log;
   private final Outbox outbox;
+  private final Applier applier;
+  private final long maxBacklogBytes;
   private final long term;
   private final int leaderId;
 
@@ -23,6 +25,8 @@ final class Follower {
     hardState = replica.hardState();
     log = replica.log();
     outbox = replica.outbox();
+    applier = replica.applier();
+    maxBacklogBytes = replica.getSettings().maxBacklogBytes();
     term = hardState.getTerm();
   }
 
@@ -104,8 +108,11 @@ final class Follower {
     return Math.min(matchIndex, log.getDurableIndex());
   }
 
+  /** While the state machine lags, no progress is reported, which closes the leader's window. */
   private void sendAcknowledgement() {
-    acknowledgedIndex = getDurableMatchIndex();
+    if (applier.getQueuedBytes() <= maxBacklogBytes) {
+      acknowledgedIndex = getDurableMatchIndex();
+    }
     outbox.sendMessage(leaderId, new Message.AppendAccepted(acknowledgedIndex, readRound));
   }
 }

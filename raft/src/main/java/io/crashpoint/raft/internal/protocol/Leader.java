@@ -37,6 +37,15 @@ final class Leader {
   private @Nullable Transfer transfer;
   private boolean stopped;
 
+  /**
+   * Whether the successor of {@link #transfer} was sent an order, which is valid for the whole
+   * term.
+   */
+  private boolean electionOrdered;
+
+  private long lastSeenCommitIndex = -1;
+  private long commitProgressMillis;
+
   Leader(Replica replica, Runnable stepDownAction) {
     this.replica = replica;
     this.stepDownAction = stepDownAction;
@@ -97,6 +106,11 @@ final class Leader {
           future, "command of " + command.length + " bytes exceeds " + LogEntry.MAX_COMMAND_BYTES);
     } else if (replica.applier().getProposalCount() >= MAX_PENDING_REQUESTS) {
       rejectRequest(future, MAX_PENDING_REQUESTS + " proposals are pending");
+    } else if (getPendingBytes() >= context.settings().maxBacklogBytes()) {
+      rejectRequest(
+          future, "pending proposals of " + getPendingBytes() + " bytes reach maxBacklogBytes");
+    } else if (!admitCommand(command.length)) {
+      rejectRequest(future, "the entries kept for a lagging member reach maxBacklogBytes");
     } else {
       long index = log.getLastIndex() + 1;
       replica.applier().addProposal(index, future);
@@ -107,6 +121,9 @@ final class Leader {
   void executeQuery(byte[] query, CompletableFuture<byte[]> future) {
     if (reads.getSize() >= MAX_PENDING_REQUESTS) {
       rejectRequest(future, MAX_PENDING_REQUESTS + " reads are pending");
+    } else if (reads.getQueryBytes() >= context.settings().maxBacklogBytes()) {
+      rejectRequest(
+          future, "pending reads of " + reads.getQueryBytes() + " bytes reach maxBacklogBytes");
     } else {
       reads.addRead(query, future);
       advanceReads();
@@ -129,6 +146,7 @@ final class Leader {
     } else {
       long deadlineMillis = context.getTimeMillis() + context.settings().electionTimeoutMillis();
       transfer = new Transfer(successorId, deadlineMillis, future);
+      electionOrdered = false;
       orderElectionIfReady(successorId);
     }
   }
@@ -200,7 +218,7 @@ final class Leader {
   /** The leader's first entry is to itself what the entry after a restart is to a peer. */
   private void confirmMembers() {
     if (hasCommittedInTerm() && log.getDurableIndex() >= firstIndexOfTerm) {
-      replica.hardState().confirmStorage(context.nodeId());
+      replica.hardState().confirmStorage(context.nodeId(), log.getCommitIndex());
     }
     peers.forEach(PeerReplicator::sendConfirmationIfDue);
   }
@@ -257,6 +275,7 @@ final class Leader {
         && peer != null
         && getConfirmedMatchIndex(peerId) == log.getLastIndex()) {
       replica.outbox().sendMessage(peerId, new Message.TimeoutNow());
+      electionOrdered = true;
     }
   }
 
@@ -313,12 +332,18 @@ final class Leader {
       stepDownAction.run();
       return;
     }
+    if (isOwnDiskLagging()) {
+      stepDownAction.run();
+      return;
+    }
     if (transfer != null && context.getTimeMillis() >= transfer.deadlineMillis()) {
       transfer
           .future()
           .completeExceptionally(
               new RaftException(
-                  RaftException.Reason.ABANDONED,
+                  electionOrdered
+                      ? RaftException.Reason.OUTCOME_UNKNOWN
+                      : RaftException.Reason.ABANDONED,
                   context.nodeId(),
                   "node "
                       + transfer.successorId()
@@ -329,6 +354,37 @@ final class Leader {
     removeFormerMembers();
     scheduleHeartbeatTimer();
     advanceState();
+  }
+
+  private long getPendingBytes() {
+    return replica.applier().getQueuedBytes()
+        + log.countBytes(log.getCommitIndex(), log.getLastIndex());
+  }
+
+  private boolean admitCommand(int commandBytes) {
+    if (!peers.stream().allMatch(PeerReplicator::checkBacklog)) {
+      return false;
+    }
+    peers.forEach(peer -> peer.chargeCommand(commandBytes));
+    return true;
+  }
+
+  /**
+   * The followers can commit without this node's disk, but it can then neither compact nor send a
+   * snapshot.
+   */
+  private boolean isOwnDiskLagging() {
+    if (log.getCommitIndex() > lastSeenCommitIndex || log.getCommitIndex() == log.getLastIndex()) {
+      lastSeenCommitIndex = log.getCommitIndex();
+      commitProgressMillis = context.getTimeMillis();
+    }
+    for (PeerReplicator peer : peers) {
+      if (peer.isReadStalled(commitProgressMillis)) {
+        return true;
+      }
+    }
+    return log.countBytes(log.getDurableIndex(), log.getCommitIndex())
+        > 2 * context.settings().maxBacklogBytes();
   }
 
   private boolean isReachable(int nodeId) {

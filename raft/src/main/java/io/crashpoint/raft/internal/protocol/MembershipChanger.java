@@ -101,7 +101,8 @@ final class MembershipChanger {
               "voters " + target.voters() + " did not catch up within catchUpTimeoutMillis"));
       return null;
     }
-    if (current.equals(target)) {
+    // A deposed leader's configuration may be outdated, so even a change of nothing needs a commit.
+    if (current.equals(target) && replica.log().getCommitIndex() > pending.catchUpIndex) {
       change = null;
       pending.future.complete(current);
       return null;

@@ -5,6 +5,7 @@ import io.crashpoint.raft.Message;
 import io.crashpoint.raft.NodeSet;
 import io.crashpoint.raft.StorageStamp;
 import io.crashpoint.raft.StorageStatus;
+import io.crashpoint.raft.internal.CatchUpThrottle;
 import io.crashpoint.raft.internal.Encoding;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -21,6 +22,7 @@ final class PeerReplicator {
   private final RaftLog log;
   private final LongSupplier readRound;
   private final int peerId;
+  private final CatchUpThrottle throttle;
 
   /** A ring of the last index of each unacknowledged batch. */
   private final long[] batchEnds;
@@ -53,6 +55,9 @@ final class PeerReplicator {
     this.nextIndex = nextIndex;
     this.readRound = readRound;
     log = replica.log();
+    throttle =
+        new CatchUpThrottle(
+            replica.context()::getTimeMillis, replica.getSettings().electionTimeoutMillis());
     batchEnds = new long[replica.getSettings().pipelineDepth()];
     contactMillis = replica.context().getTimeMillis();
     storageId = getPeerStamp().storageId();
@@ -127,6 +132,13 @@ final class PeerReplicator {
 
   void handleAccepted(Message.AppendAccepted response) {
     recordContact(response.readRound());
+    if (response.matchIndex() > matchIndex && maxCatchUpLag > 0) {
+      // Half of the peer's rate, so that its lag shrinks.
+      throttle.recordProgress(log.countBytes(matchIndex, response.matchIndex()) / 2);
+    } else if (snapshotSender != null
+        && response.matchIndex() >= snapshotSender.getSnapshotIndex()) {
+      throttle.recordProgress(0);
+    }
     if (response.matchIndex() > log.getLastIndex()) {
       throw new IllegalStateException(
           "node "
@@ -174,6 +186,11 @@ final class PeerReplicator {
       // The peer dropped its partial file. The next transfer takes the newest snapshot.
       startProbing(nextIndex);
     } else {
+      double fraction = snapshotSender.recordReceivedOffset(request.nextOffset());
+      if (fraction > 0) {
+        throttle.recordProgress(
+            (long) Math.ceil(fraction * replica.getSettings().maxBacklogBytes() / 2));
+      }
       snapshotSender.sendChunkAt(request.nextOffset());
     }
   }
@@ -234,6 +251,42 @@ final class PeerReplicator {
       maxCatchUpLag = 0;
     }
     return maxCatchUpLag == 0 ? Long.MAX_VALUE : matchIndex;
+  }
+
+  /**
+   * Returns whether the log may grow. Once the entries that are kept for this peer reach {@code
+   * maxBacklogBytes}, it grows only as the peer advances. A peer that has stalled loses them
+   * instead.
+   */
+  boolean checkBacklog() {
+    if (!isBacklogFull()) {
+      return true;
+    }
+    if (!throttle.isStalled()) {
+      return throttle.hasCredit();
+    }
+    if (snapshotSender != null) {
+      startProbing(nextIndex);
+    }
+    maxCatchUpLag = 0;
+    return true;
+  }
+
+  /** See {@link SnapshotSender#isReadStalled}. */
+  boolean isReadStalled(long sinceMillis) {
+    return snapshotSender != null && snapshotSender.isReadStalled(sinceMillis);
+  }
+
+  void chargeCommand(int commandBytes) {
+    if (isBacklogFull()) {
+      throttle.chargeBytes(Encoding.getCommandSize(commandBytes));
+    }
+  }
+
+  private boolean isBacklogFull() {
+    long keptIndex = Math.min(getCompactionLimit(), getCatchUpLimit());
+    return log.countBytes(keptIndex, log.getSnapshotIndex())
+        >= replica.getSettings().maxBacklogBytes();
   }
 
   private StorageStamp getPeerStamp() {

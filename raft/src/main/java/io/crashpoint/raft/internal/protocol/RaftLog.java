@@ -68,6 +68,13 @@ final class RaftLog {
     return entries.getEntry(index);
   }
 
+  /**
+   * Returns the size of the retained entries after {@code afterIndex} through {@code lastIndex}.
+   */
+  long countBytes(long afterIndex, long lastIndex) {
+    return entries.countBytes(afterIndex, lastIndex);
+  }
+
   List<LogEntry> copyEntries(long firstIndex, long lastIndex) {
     return entries.copyEntries(firstIndex, lastIndex);
   }

@@ -15,6 +15,7 @@ final class ReadQueue {
   private final Applier applier;
   private final Deque<Read> reads = new ArrayDeque<>();
   private long round;
+  private long queryBytes;
 
   ReadQueue(Applier applier) {
     this.applier = applier;
@@ -28,7 +29,12 @@ final class ReadQueue {
     return reads.size();
   }
 
+  long getQueryBytes() {
+    return queryBytes;
+  }
+
   void addRead(byte[] query, CompletableFuture<byte[]> future) {
+    queryBytes += query.length;
     reads.addLast(new Read(round + 1, query, future));
   }
 
@@ -36,6 +42,7 @@ final class ReadQueue {
   void executeReads(long confirmedRound) {
     while (!reads.isEmpty() && reads.getFirst().round() <= confirmedRound) {
       Read read = reads.removeFirst();
+      queryBytes -= read.query().length;
       applier.executeQuery(read.query(), read.future());
     }
   }

@@ -73,6 +73,10 @@ final class SnapshotInstaller {
     if (skipIfContained(follower, metadata)) {
       return;
     }
+    if (currentTransfer != null && currentTransfer.writing) {
+      // A disk that hangs must not collect a chunk of each newer snapshot in its queue.
+      return;
+    }
     if (chunk.offset() == 0
         && (currentTransfer == null || currentTransfer.metadata.index() < metadata.index())) {
       discardTransfer();
@@ -81,9 +85,6 @@ final class SnapshotInstaller {
     Transfer transfer = currentTransfer;
     if (transfer == null || transfer.metadata.index() != metadata.index()) {
       follower.requestChunk(metadata.index(), 0);
-      return;
-    }
-    if (transfer.writing) {
       return;
     }
     if (chunk.offset() != transfer.nextOffset) {

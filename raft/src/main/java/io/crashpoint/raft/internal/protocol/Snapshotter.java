@@ -80,6 +80,17 @@ final class Snapshotter {
     applier.captureSnapshot(source -> submitBlock(source, writer, onSynced));
   }
 
+  /**
+   * Keeps {@code retainedEntries} behind a snapshot, as far as they fit {@code maxBacklogBytes}.
+   */
+  private long findCompactionIndex(long snapshotIndex) {
+    long index = snapshotIndex - context.settings().retainedEntries();
+    while (log.countBytes(index, snapshotIndex) > context.settings().maxBacklogBytes()) {
+      index = Math.max(index, log.getBaseIndex()) + 1;
+    }
+    return index;
+  }
+
   /** Each block is a job of its own, so that transfers to peers continue in between. */
   private void submitBlock(
       StateMachine.SnapshotSource source, SnapshotWriter writer, Runnable onSynced) {
@@ -119,7 +130,7 @@ final class Snapshotter {
   private void finishSnapshot(SnapshotMetadata metadata) {
     saving = false;
     context.listener().onSnapshotSaved(metadata);
-    long compactionIndex = metadata.index() - context.settings().retainedEntries();
+    long compactionIndex = findCompactionIndex(metadata.index());
     log.compactHistory(metadata, Math.min(compactionIndex, compactionLimit.getAsLong()));
     store.deleteSnapshotsBefore(metadata.index());
     startSnapshotIfDue();

@@ -42,11 +42,6 @@ final class VoterChangeRouter {
               context.nodeId(),
               "another membership change is in progress"));
     } else if (Quorum.canLead(voters, context.nodeId())) {
-      if (Quorum.isOnlyVoter(voters, context.nodeId())
-          && !voters.equals(replica.log().getConfiguration().voters())) {
-        // A removed node may still echo a lost disk's stamp, and nobody can confirm an only voter.
-        replica.hardState().supersedeLostDisks();
-      }
       leader.changeMembership(current -> replaceVoters(current, voters), future);
     } else {
       forwardedChange = new ForwardedChange(voters.getNodeId(0), future);

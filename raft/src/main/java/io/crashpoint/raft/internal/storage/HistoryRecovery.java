@@ -1,9 +1,9 @@
 package io.crashpoint.raft.internal.storage;
 
-import io.crashpoint.raft.LogEntry;
+import io.crashpoint.raft.RaftSettings;
+import io.crashpoint.raft.StartMode;
 import io.crashpoint.raft.internal.TaskQueue;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +22,9 @@ final class HistoryRecovery {
   private final WriteAheadLog log;
   private final HardState hardState;
   private final List<Segment> segments = new ArrayList<>();
-  private final List<LogEntry> entries = new ArrayList<>();
-  private byte[] lastSegmentContent = new byte[0];
+  private final StartMode startMode;
+  private final RecoveredEntries entries;
+  private boolean tailDamaged;
   private @Nullable SnapshotReader snapshot;
 
   HistoryRecovery(
@@ -31,12 +32,16 @@ final class HistoryRecovery {
       Path logDirectory,
       WriteAheadLog log,
       SnapshotStore store,
-      HardState hardState) {
+      HardState hardState,
+      StartMode startMode,
+      RaftSettings settings) {
     this.store = store;
     this.queue = queue;
     this.logDirectory = logDirectory;
     this.log = log;
     this.hardState = hardState;
+    this.startMode = startMode;
+    entries = new RecoveredEntries(settings);
   }
 
   void recoverHistory(SnapshotStore snapshots, Consumer<StoredHistory> onRecovered) {
@@ -51,10 +56,9 @@ final class HistoryRecovery {
       return;
     }
     Path path = paths.get(position);
-    long previousTerm = entries.isEmpty() ? -1 : entries.get(entries.size() - 1).term();
-    lastSegmentContent = Files.readAllBytes(path);
-    Segment segment = SegmentFormat.decodeSegment(path, lastSegmentContent, entries);
-    if (position < paths.size() - 1 && segment.getSize() != lastSegmentContent.length) {
+    long previousTerm = entries.getLastTerm();
+    Segment segment = readSegment(path);
+    if (position < paths.size() - 1 && tailDamaged) {
       throw new CorruptStorageException(
           path,
           "the record at offset " + segment.getSize() + " is damaged and later segments exist");
@@ -78,8 +82,22 @@ final class HistoryRecovery {
     queue.insertSteps(() -> readSegments(paths, position + 1));
   }
 
+  private Segment readSegment(Path path) throws IOException {
+    try (SegmentReader file = log.openSegment(path)) {
+      Segment segment =
+          SegmentFormat.decodeSegment(
+              path, file, entry -> entries.addEntry(entry, getSnapshotIndex()));
+      tailDamaged = segment.getSize() != file.getSize();
+      return segment;
+    }
+  }
+
+  private long getSnapshotIndex() {
+    return snapshot == null ? 0 : snapshot.getMetadata().index();
+  }
+
   private void reconcileHistory(Consumer<StoredHistory> onRecovered) throws IOException {
-    long snapshotIndex = snapshot == null ? 0 : snapshot.getMetadata().index();
+    long snapshotIndex = getSnapshotIndex();
     long snapshotTerm = snapshot == null ? 0 : snapshot.getMetadata().term();
     StoredHistory storedLog = getStoredLog();
     if (storedLog != null && storedLog.baseIndex() > snapshotIndex) {
@@ -90,13 +108,18 @@ final class HistoryRecovery {
               + " and the snapshot ends at index "
               + snapshotIndex);
     }
+    long acknowledgedIndex = readAcknowledgedIndex();
     log.adoptSegments(segments);
     if (storedLog != null
         && storedLog.getLastIndex() >= snapshotIndex
         && storedLog.getTerm(snapshotIndex) == snapshotTerm) {
       verifyAgainstHardState(storedLog);
+      if (tailDamaged && acknowledgedIndex == AcknowledgedIndexFile.UNREADABLE) {
+        throw new CorruptStorageException(
+            logDirectory, "both the last batch and the acknowledged index are damaged");
+      }
       queue.insertSteps(
-          () -> log.rewriteLastSegment(lastSegmentContent), () -> onRecovered.accept(storedLog));
+          () -> log.repairLastSegment(acknowledgedIndex), () -> onRecovered.accept(storedLog));
     } else {
       StoredHistory history = new StoredHistory(snapshot, snapshotIndex, snapshotTerm, List.of());
       verifyAgainstHardState(history);
@@ -111,13 +134,27 @@ final class HistoryRecovery {
   /** Returns null if there is no segment, as during a reset or on a replaced disk. */
   private @Nullable StoredHistory getStoredLog() throws CorruptStorageException {
     if (!segments.isEmpty()) {
-      Segment first = segments.get(0);
-      return new StoredHistory(snapshot, first.getBaseIndex(), first.getBaseTerm(), entries);
+      return entries.createHistory(snapshot, segments.get(0));
     }
     if (snapshot == null && !hardState.stamp().catchingUp()) {
       throw new CorruptStorageException(logDirectory, "there is no segment and no snapshot");
     }
     return null;
+  }
+
+  /** A restored node owes no entry, and its files may have been copied at different moments. */
+  private long readAcknowledgedIndex() throws IOException {
+    long index = log.readAcknowledgedIndex();
+    long lastIndex = segments.isEmpty() ? 0 : segments.get(segments.size() - 1).getLastIndex();
+    if (index > Math.max(lastIndex, getSnapshotIndex()) && startMode != StartMode.RESTORED) {
+      throw new CorruptStorageException(
+          logDirectory,
+          "the intact records end at index "
+              + lastIndex
+              + ", before the acknowledged index "
+              + index);
+    }
+    return index;
   }
 
   private void verifyAgainstHardState(StoredHistory history) throws CorruptStorageException {

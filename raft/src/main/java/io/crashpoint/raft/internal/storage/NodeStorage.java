@@ -1,6 +1,8 @@
 package io.crashpoint.raft.internal.storage;
 
 import io.crashpoint.raft.NodeSet;
+import io.crashpoint.raft.RaftSettings;
+import io.crashpoint.raft.StartMode;
 import io.crashpoint.raft.internal.StopSignal;
 import io.crashpoint.raft.internal.TaskQueue;
 import java.io.IOException;
@@ -13,7 +15,10 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** A node's data directory: {@code hard-state}, {@code log/} and {@code snapshot/}. */
+/**
+ * A node's data directory: {@code lock}, {@code hard-state}, {@code acknowledged-index}, {@code
+ * log/} and {@code snapshot/}.
+ */
 public final class NodeStorage {
   private final StorageFiles files = new StorageFiles();
   private final int nodeId;
@@ -36,7 +41,13 @@ public final class NodeStorage {
     logDirectory = dataDirectory.resolve("log");
     snapshotDirectory = dataDirectory.resolve("snapshot");
     hardStateFile = new HardStateFile(files, logQueue, dataDirectory);
-    log = new WriteAheadLog(files, logQueue, logDirectory, segmentBytes);
+    log =
+        new WriteAheadLog(
+            files,
+            logQueue,
+            logDirectory,
+            segmentBytes,
+            new AcknowledgedIndexFile(files, logQueue, dataDirectory));
     snapshots = new SnapshotStore(files, snapshotQueue, snapshotDirectory);
   }
 
@@ -50,18 +61,22 @@ public final class NodeStorage {
     List<Exception> failures = new ArrayList<>();
     TaskQueue queue = new TaskQueue(tasks::addLast, new StopSignal(failures::add));
     NodeStorage storage = new NodeStorage(nodeId, directory, 1, queue, queue);
-    storage.createDirectories();
-    if (storage.hardStateFile.isPresent() || storage.hasHistory()) {
-      throw new FileAlreadyExistsException(directory.toString(), null, "holds a node's files");
+    try {
+      storage.createDirectories();
+      storage.lockDirectory();
+      if (storage.hardStateFile.isPresent() || storage.hasHistory()) {
+        throw new FileAlreadyExistsException(directory.toString(), null, "holds a node's files");
+      }
+      queue.submitSteps(storage::syncParentDirectory, storage::prepareDirectories);
+      storage.log.resetLog(0, 0, () -> {});
+      storage.hardStateFile.saveState(
+          HardState.createInitial(nodeId, initialVoters, false), state -> {});
+      while (!tasks.isEmpty()) {
+        tasks.removeFirst().run();
+      }
+    } finally {
+      storage.closeFiles();
     }
-    queue.submitSteps(storage::syncParentDirectory, storage::prepareDirectories);
-    storage.log.resetLog(0, 0, () -> {});
-    storage.hardStateFile.saveState(
-        HardState.createInitial(nodeId, initialVoters, false), state -> {});
-    while (!tasks.isEmpty()) {
-      tasks.removeFirst().run();
-    }
-    storage.closeFiles();
     if (!failures.isEmpty()) {
       throw new IOException("cannot format " + directory, failures.get(0));
     }
@@ -83,19 +98,28 @@ public final class NodeStorage {
   public void recoverHardState(Consumer<HardState> onRecovered) {
     logQueue.submitSteps(
         this::createDirectories,
+        this::lockDirectory,
         this::prepareDirectories,
         () -> onRecovered.accept(readHardState()));
   }
 
   /** The second stage of recovery. */
-  public void recoverHistory(HardState hardState, Consumer<StoredHistory> onRecovered) {
-    new HistoryRecovery(logQueue, logDirectory, log, snapshots, hardState)
+  public void recoverHistory(
+      HardState hardState,
+      StartMode startMode,
+      RaftSettings settings,
+      Consumer<StoredHistory> onRecovered) {
+    new HistoryRecovery(logQueue, logDirectory, log, snapshots, hardState, startMode, settings)
         .recoverHistory(snapshots, onRecovered);
   }
 
   /** Closes every open file. No step may be running. */
   public void closeFiles() throws IOException {
     files.closeAllChannels();
+  }
+
+  private void lockDirectory() throws IOException {
+    files.lockDirectory(dataDirectory);
   }
 
   private void createDirectories() throws IOException {
@@ -129,8 +153,8 @@ public final class NodeStorage {
   }
 
   private boolean hasHistory() throws IOException {
-    return !StorageFiles.listFiles(logDirectory, "").isEmpty()
-        || !StorageFiles.listFiles(snapshotDirectory, "").isEmpty();
+    return !StorageFiles.listFiles(logDirectory, WriteAheadLog.SEGMENT_SUFFIX).isEmpty()
+        || !StorageFiles.listFiles(snapshotDirectory, SnapshotStore.SNAPSHOT_SUFFIX).isEmpty();
   }
 
   private HardState readHardState() throws IOException {

@@ -18,6 +18,9 @@ final class Segment {
   /** The size with which the file got its name. No crash can tear these bytes. */
   private int sealedSize;
 
+  /** Where the last batch that recovery read begins. All bytes before it were synced. */
+  private int lastBatchOffset;
+
   /** Describes an empty segment that follows the entry at {@code baseIndex}. */
   Segment(Path path, long baseIndex, long baseTerm) {
     this.path = path;
@@ -51,6 +54,19 @@ final class Segment {
 
   void setSealedSize(int sealedSize) {
     this.sealedSize = sealedSize;
+  }
+
+  void setLastBatchOffset(int lastBatchOffset) {
+    this.lastBatchOffset = lastBatchOffset;
+  }
+
+  /**
+   * Returns how many recovered bytes are known to be durable, if the log is through {@code
+   * syncedIndex}.
+   */
+  int getSyncedSize(long syncedIndex) {
+    int syncedCount = (int) Math.max(0, Math.min(entryCount, syncedIndex - baseIndex));
+    return Math.max(endOffsets[syncedCount], Math.max(sealedSize, lastBatchOffset));
   }
 
   /** A segment takes at least one entry, however small {@code segmentBytes} is. */

@@ -2,11 +2,13 @@ package io.crashpoint.raft.internal.storage;
 
 import io.crashpoint.raft.LogEntry;
 import io.crashpoint.raft.internal.Encoding;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The bytes of a log segment: a header, then one record for each entry.
@@ -30,6 +32,9 @@ final class SegmentFormat {
   private static final int ENTRY_SIZE_FIELD = 2 * Integer.BYTES;
   private static final int ENTRY_FIELD = 3 * Integer.BYTES;
   private static final int RECORD_OVERHEAD_BYTES = ENTRY_FIELD + Integer.BYTES;
+
+  /** Bounds the memory that a damaged size field can claim. */
+  private static final int MAX_ENTRY_BYTES = Encoding.getCommandSize(LogEntry.MAX_COMMAND_BYTES);
 
   private SegmentFormat() {}
 
@@ -55,25 +60,29 @@ final class SegmentFormat {
   }
 
   /**
-   * Adds the entries in {@code content} to {@code entries}. The returned segment is shorter than
-   * {@code content} if the file ends in a torn batch.
+   * Passes the entries in {@code file} to {@code entries}. The returned segment is shorter than
+   * {@code file} if that ends in a torn batch.
    */
-  static Segment decodeSegment(Path path, byte[] content, List<LogEntry> entries)
-      throws CorruptStorageException {
+  static Segment decodeSegment(Path path, SegmentReader file, Consumer<LogEntry> entries)
+      throws IOException {
     try {
-      ByteBuffer header = Encoding.verifyChecksum(Arrays.copyOf(content, HEADER_BYTES));
+      byte[] headerBytes = new byte[HEADER_BYTES];
+      int length = Math.min(HEADER_BYTES, file.getSize());
+      file.getBytes(0, length).get(headerBytes, 0, length);
+      ByteBuffer header = Encoding.verifyChecksum(headerBytes);
       Encoding.verifyFormat(header, MAGIC, VERSION);
       Segment segment = new Segment(path, Encoding.getCounter(header), Encoding.getCounter(header));
       segment.setSealedSize(header.getInt());
-      ByteBuffer file = ByteBuffer.wrap(content);
       while (isRecordIntact(file, segment.getSize())) {
         int entryBytes = file.getInt(segment.getSize() + ENTRY_SIZE_FIELD);
-        LogEntry entry = Encoding.getEntry(file.slice(segment.getSize() + ENTRY_FIELD, entryBytes));
+        LogEntry entry =
+            Encoding.getEntry(file.getBytes(segment.getSize() + ENTRY_FIELD, entryBytes));
         if (entry.index() != segment.getLastIndex() + 1) {
           throw new CorruptStorageException(
               path, "entry " + entry.index() + " follows entry " + segment.getLastIndex());
         }
-        entries.add(entry);
+        entries.accept(entry);
+        segment.setLastBatchOffset(file.getInt(segment.getSize() + SYNCED_OFFSET_FIELD));
         segment.addRecord(RECORD_OVERHEAD_BYTES + entryBytes);
       }
       if (segment.getSize() < segment.getSealedSize() || wasSynced(file, segment.getSize())) {
@@ -86,21 +95,44 @@ final class SegmentFormat {
     }
   }
 
-  private static boolean isRecordIntact(ByteBuffer file, int offset) {
-    int availableBytes = file.limit() - offset - RECORD_OVERHEAD_BYTES;
+  /**
+   * Returns about one window of the records of {@code segment} from {@code offset}. They are
+   * verified again, because the kernel may have dropped the pages of a failed sync since they were
+   * decoded.
+   */
+  static ByteBuffer readRecords(SegmentReader file, Segment segment, int offset)
+      throws IOException {
+    ByteArrayOutputStream records = new ByteArrayOutputStream();
+    int endOffset = Math.min(segment.getSize(), offset + SegmentReader.WINDOW_BYTES);
+    for (int start = offset; start < endOffset; start = offset + records.size()) {
+      if (!isRecordIntact(file, start)) {
+        throw new IOException(
+            segment.getPath() + ": the record at offset " + start + " has changed");
+      }
+      ByteBuffer record =
+          file.getBytes(start, RECORD_OVERHEAD_BYTES + file.getInt(start + ENTRY_SIZE_FIELD));
+      records.write(record.array(), record.arrayOffset(), record.limit());
+    }
+    return ByteBuffer.wrap(records.toByteArray());
+  }
+
+  private static boolean isRecordIntact(SegmentReader file, int offset) throws IOException {
+    int availableBytes = file.getSize() - offset - RECORD_OVERHEAD_BYTES;
     if (availableBytes < 0 || file.getInt(offset) != offset) {
       return false;
     }
     int entryBytes = file.getInt(offset + ENTRY_SIZE_FIELD);
-    return entryBytes >= 0
-        && entryBytes <= availableBytes
-        && file.getInt(offset + ENTRY_FIELD + entryBytes)
-            == Encoding.computeChecksum(file, offset, ENTRY_FIELD + entryBytes);
+    if (entryBytes < 0 || entryBytes > Math.min(availableBytes, MAX_ENTRY_BYTES)) {
+      return false;
+    }
+    ByteBuffer record = file.getBytes(offset, RECORD_OVERHEAD_BYTES + entryBytes);
+    return record.getInt(ENTRY_FIELD + entryBytes)
+        == Encoding.computeChecksum(record, 0, ENTRY_FIELD + entryBytes);
   }
 
   /** Returns whether a later record proves that the byte at {@code badOffset} was durable. */
-  private static boolean wasSynced(ByteBuffer file, int badOffset) {
-    for (int offset = badOffset + 1; offset < file.limit(); offset++) {
+  private static boolean wasSynced(SegmentReader file, int badOffset) throws IOException {
+    for (int offset = badOffset + 1; offset < file.getSize(); offset++) {
       if (isRecordIntact(file, offset) && file.getInt(offset + SYNCED_OFFSET_FIELD) > badOffset) {
         return true;
       }

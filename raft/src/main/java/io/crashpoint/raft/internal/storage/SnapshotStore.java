@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * durable. Recovery uses the file with the highest index, so deletions need no sync.
  */
 public final class SnapshotStore {
-  private static final String SNAPSHOT_SUFFIX = ".snapshot";
+  static final String SNAPSHOT_SUFFIX = ".snapshot";
 
   private final StorageFiles files;
   private final TaskQueue queue;

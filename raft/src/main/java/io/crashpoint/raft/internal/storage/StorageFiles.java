@@ -4,6 +4,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
@@ -24,6 +25,7 @@ final class StorageFiles {
   static final String TEMPORARY_SUFFIX = ".tmp";
 
   private static final int INDEX_DIGITS = 19;
+  private static final String LOCK_FILE_NAME = "lock";
 
   private final List<FileChannel> openChannels = Collections.synchronizedList(new ArrayList<>());
 
@@ -91,6 +93,28 @@ final class StorageFiles {
     return channel;
   }
 
+  /**
+   * Excludes every other node from {@code directory} until {@link #closeAllChannels}. A process
+   * loses a POSIX lock when it closes any descriptor of the file. So a second node in this JVM must
+   * not open the lock file, and fails before that, on the JVM's record of a lock on the directory
+   * itself.
+   */
+  void lockDirectory(Path directory) throws IOException {
+    try {
+      if (openChannel(directory, StandardOpenOption.READ).tryLock(0, Long.MAX_VALUE, true) == null
+          || openChannel(
+                      directory.resolve(LOCK_FILE_NAME),
+                      StandardOpenOption.CREATE,
+                      StandardOpenOption.WRITE)
+                  .tryLock()
+              == null) {
+        throw new IOException(directory + " is in use by a node in another process");
+      }
+    } catch (OverlappingFileLockException e) {
+      throw new IOException(directory + " is in use by another node in this process", e);
+    }
+  }
+
   void closeChannel(@Nullable FileChannel channel) throws IOException {
     if (channel != null) {
       openChannels.remove(channel);
@@ -98,9 +122,18 @@ final class StorageFiles {
     }
   }
 
+  /** Closes in reverse order, so the locks are released last, and also if another close fails. */
   void closeAllChannels() throws IOException {
+    IOException failure = null;
     while (!openChannels.isEmpty()) {
-      closeChannel(openChannels.get(0));
+      try {
+        closeChannel(openChannels.get(openChannels.size() - 1));
+      } catch (IOException e) {
+        failure = e;
+      }
+    }
+    if (failure != null) {
+      throw failure;
     }
   }
 }

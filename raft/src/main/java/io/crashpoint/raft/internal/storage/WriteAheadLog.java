@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A batch is synced before the next is written, so only the last batch can be torn.
+ *   <li>The {@link AcknowledgedIndexFile} is raised after a batch's sync, and lowered before a
+ *       removal.
  *   <li>A segment is created as a {@link TemporaryFile}, after its predecessor was synced.
  *   <li>Compaction deletes from the front; truncation and reset delete from the back. The directory
  *       is synced after each deletion, because unsynced deletions may persist in any order.
@@ -28,17 +30,28 @@ import org.jspecify.annotations.Nullable;
  * <p>Public methods queue a job. All fields are confined to the log executor.
  */
 public final class WriteAheadLog {
+  private interface RecordSink {
+    void writeRecords(ByteBuffer records, int offset) throws IOException;
+  }
+
   static final String SEGMENT_SUFFIX = ".log";
 
   private final StorageFiles files;
   private final TaskQueue queue;
   private final Path directory;
   private final int segmentBytes;
+  private final AcknowledgedIndexFile acknowledgedIndex;
   private final Deque<Segment> segments = new ArrayDeque<>();
   private @Nullable FileChannel lastChannel;
   private ByteBuffer batchBuffer = ByteBuffer.allocate(0);
 
-  WriteAheadLog(StorageFiles files, TaskQueue queue, Path directory, int segmentBytes) {
+  WriteAheadLog(
+      StorageFiles files,
+      TaskQueue queue,
+      Path directory,
+      int segmentBytes,
+      AcknowledgedIndexFile acknowledgedIndex) {
+    this.acknowledgedIndex = acknowledgedIndex;
     this.files = files;
     this.queue = queue;
     this.directory = directory;
@@ -47,12 +60,16 @@ public final class WriteAheadLog {
 
   /** Appends {@code entries}, which follow an entry of {@code previousTerm}, and syncs them. */
   public void appendEntries(List<LogEntry> entries, long previousTerm, Runnable onDurable) {
-    queue.submitSteps(() -> writeBatch(entries, previousTerm), onDurable::run);
+    queue.submitSteps(
+        () -> writeBatch(entries, previousTerm), this::acknowledgeEntries, onDurable::run);
   }
 
   /** Removes the entries after {@code lastIndex}. */
   public void truncateSuffix(long lastIndex) {
-    queue.submitSteps(() -> deleteSegmentsAfter(lastIndex), () -> shortenLastSegment(lastIndex));
+    queue.submitSteps(
+        () -> acknowledgedIndex.replaceIndex(lastIndex),
+        () -> deleteSegmentsAfter(lastIndex),
+        () -> shortenLastSegment(lastIndex));
   }
 
   /** Deletes the segments that end at or before {@code index}, except the last one. */
@@ -65,22 +82,68 @@ public final class WriteAheadLog {
     queue.submitSteps(() -> replaceSegments(baseIndex, baseTerm), onDurable::run);
   }
 
+  /** See {@link AcknowledgedIndexFile#readIndex}. */
+  long readAcknowledgedIndex() throws IOException {
+    return acknowledgedIndex.readIndex();
+  }
+
+  SegmentReader openSegment(Path path) throws IOException {
+    return new SegmentReader(files, path);
+  }
+
   /** Takes over the segments that recovery read. */
   void adoptSegments(List<Segment> recoveredSegments) {
     segments.addAll(recoveredSegments);
   }
 
   void replaceSegments(long baseIndex, long baseTerm) {
-    queue.insertSteps(() -> deleteSegmentsAfter(-1), () -> createSegment(baseIndex, baseTerm));
+    queue.insertSteps(
+        () -> acknowledgedIndex.replaceIndex(0),
+        () -> deleteSegmentsAfter(-1),
+        () -> createSegment(baseIndex, baseTerm));
   }
 
   /**
-   * Replaces the last segment with a synced copy of its intact records. A sync would not do: after
-   * a failed sync the kernel still serves the lost pages and reports the next sync as successful.
-   * Rewriting them in place could tear records that were acknowledged.
+   * Cuts a torn batch off the last segment, and makes its intact records durable. A sync would not
+   * do: after a failed sync the kernel still serves the lost pages and reports the next sync as
+   * successful. So the records after {@code savedIndex} are written again. Without that index they
+   * may have been acknowledged, and a write in place could tear them, so the segment is copied.
    */
-  void rewriteLastSegment(byte[] content) throws IOException {
-    publishSegment(segments.getLast(), content);
+  void repairLastSegment(long savedIndex) {
+    Segment segment = segments.getLast();
+    long syncedIndex =
+        savedIndex == AcknowledgedIndexFile.UNREADABLE ? segment.getLastIndex() : savedIndex;
+    TaskQueue.Step repair =
+        savedIndex == AcknowledgedIndexFile.ABSENT
+            ? () -> publishSegment(segment)
+            : () -> rewriteRecordsAfter(segment, syncedIndex);
+    queue.insertSteps(repair, this::acknowledgeEntries);
+  }
+
+  private void rewriteRecordsAfter(Segment segment, long syncedIndex) throws IOException {
+    copyRecords(
+        segment,
+        segment.getSyncedSize(syncedIndex),
+        (records, offset) -> StorageFiles.writeFully(getLastChannel(), records, offset));
+    getLastChannel().truncate(segment.getSize());
+    queue.insertSteps(this::syncLastSegment);
+  }
+
+  private void copyRecords(Segment segment, int startOffset, RecordSink sink) throws IOException {
+    if (startOffset == segment.getSize()) {
+      return;
+    }
+    try (SegmentReader file = openSegment(segment.getPath())) {
+      for (int offset = startOffset; offset < segment.getSize(); ) {
+        ByteBuffer records = SegmentFormat.readRecords(file, segment, offset);
+        sink.writeRecords(records, offset);
+        offset += records.limit();
+      }
+    }
+  }
+
+  private void acknowledgeEntries() throws IOException {
+    acknowledgedIndex.saveIndex(segments.getLast().getLastIndex());
   }
 
   private void writeBatch(List<LogEntry> entries, long previousTerm) throws IOException {
@@ -123,15 +186,16 @@ public final class WriteAheadLog {
     Path path = directory.resolve(StorageFiles.formatFileName(baseIndex + 1, SEGMENT_SUFFIX));
     Segment segment = new Segment(path, baseIndex, baseTerm);
     segments.addLast(segment);
-    publishSegment(segment, new byte[SegmentFormat.HEADER_BYTES]);
+    publishSegment(segment);
   }
 
-  /** Writes the records of {@code segment} from {@code content}, under a new header. */
-  private void publishSegment(Segment segment, byte[] content) throws IOException {
+  /** Creates or replaces the file of {@code segment}, with its records under a new header. */
+  private void publishSegment(Segment segment) throws IOException {
     segment.setSealedSize(segment.getSize());
-    ByteBuffer buffer = ByteBuffer.wrap(content, 0, segment.getSize());
     TemporaryFile file = new TemporaryFile(files, segment.getPath());
-    file.appendBytes(buffer.put(SegmentFormat.encodeHeader(segment)).rewind());
+    file.appendBytes(SegmentFormat.encodeHeader(segment));
+    copyRecords(
+        segment, SegmentFormat.HEADER_BYTES, (records, offset) -> file.appendBytes(records));
     queue.insertSteps(file::syncContent, file::renameToTarget, this::syncDirectory);
   }
 
@@ -148,7 +212,7 @@ public final class WriteAheadLog {
     segment.removeRecordsAfter(lastIndex);
     if (segment.getSize() < segment.getSealedSize()) {
       closeLastChannel();
-      publishSegment(segment, Files.readAllBytes(segment.getPath()));
+      publishSegment(segment);
     } else {
       getLastChannel().truncate(segment.getSize());
       queue.insertSteps(this::syncLastSegment);

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crashpoint.raft.LogEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -64,7 +66,13 @@ class SegmentFormatTest {
 
   private static List<LogEntry> decodeEntries(byte[] content) throws IOException {
     List<LogEntry> entries = new ArrayList<>();
-    SegmentFormat.decodeSegment(PATH, content, entries);
+    Path path =
+        Files.write(Files.createTempFile("segment", ".log"), content, StandardOpenOption.APPEND);
+    try (SegmentReader file = new SegmentReader(new StorageFiles(), path)) {
+      SegmentFormat.decodeSegment(path, file, entries::add);
+    } finally {
+      Files.delete(path);
+    }
     return entries;
   }
 

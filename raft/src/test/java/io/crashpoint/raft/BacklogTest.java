@@ -1,0 +1,170 @@
+package io.crashpoint.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The limits in bytes that a slow disk, link or state machine must not exceed. */
+class BacklogTest {
+  private static final int A = 0;
+  private static final int B = 1;
+  private static final int C = 2;
+  private static final int ENTRY_BYTES = 22;
+  private static final int BACKLOG_ENTRY_COUNT = 20;
+  private static final int SNAPSHOT_INTERVAL_ENTRIES = 10;
+  private static final RaftSettings UNLIMITED_SETTINGS =
+      TestCluster.SETTINGS.withSnapshotPolicy(SNAPSHOT_INTERVAL_ENTRIES, 0);
+  private static final RaftSettings SETTINGS =
+      UNLIMITED_SETTINGS.withMaxBacklogBytes(BACKLOG_ENTRY_COUNT * ENTRY_BYTES);
+
+  @TempDir Path directory;
+  private TestCluster cluster;
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void leaderCompactsAndServesWhileTransferHangs() throws IOException {
+    startWithLaggingFollower(SETTINGS).snapshotDelayMillis = 5000;
+
+    assertThat(proposeCommands(100)).isZero();
+
+    assertThat(countSegments(A)).isLessThan(10);
+  }
+
+  @Test
+  void slowTransferPacesProposalsAndIsNotRepeated() throws IOException {
+    TestCluster.Member follower = startWithLaggingFollower(SETTINGS);
+    follower.snapshotDelayMillis = 150;
+
+    assertThat(proposeCommands(50)).as("refused once the backlog is full").isPositive();
+    assertThat(proposeCommands(50)).as("refused during the transfer").isBetween(25L, 49L);
+
+    cluster.runFor(3000);
+    cluster.awaitText(C, cluster.getMember(A).stateMachine.getText());
+    assertThat(follower.installCount).isOne();
+    assertThat(proposeCommands(10)).isZero();
+  }
+
+  @Test
+  void slowInstallIsNotRepeated() throws IOException {
+    TestCluster.Member follower = startWithLaggingFollower(UNLIMITED_SETTINGS);
+    follower.snapshotDelayMillis = 150;
+
+    assertThat(proposeCommands(300)).isZero();
+
+    cluster.awaitText(C, cluster.getMember(A).stateMachine.getText());
+    assertThat(follower.installCount).isOne();
+  }
+
+  @Test
+  void leaderLimitsPendingProposalsAndQueries() throws IOException {
+    cluster = TestCluster.startServing(directory, SETTINGS, 3, 3);
+    RaftNode leader = cluster.getNode(A);
+    byte[] request = new byte[BACKLOG_ENTRY_COUNT * ENTRY_BYTES];
+    List<CompletableFuture<byte[]>> admitted =
+        List.of(leader.proposeCommand(request), leader.executeQuery(request));
+
+    assertThat(cluster.awaitFailure(leader.proposeCommand(request)))
+        .isEqualTo(RaftException.Reason.REJECTED);
+    assertThat(cluster.awaitFailure(leader.executeQuery(request)))
+        .isEqualTo(RaftException.Reason.REJECTED);
+
+    admitted.forEach(cluster::awaitResult);
+    cluster.awaitResult(leader.proposeCommand(request));
+    cluster.awaitResult(leader.executeQuery(request));
+  }
+
+  @Test
+  void followerWithSlowStateMachineStopsReceiving() throws IOException {
+    cluster = TestCluster.startServing(directory, SETTINGS.withSnapshotPolicy(0, 0), 3, 3);
+    cluster.getMember(C).applyDelayMillis = 2000;
+    cluster.writeText("b");
+    cluster.runFor(30);
+    cluster.getMember(C).applyDelayMillis = 0;
+
+    assertThat(proposeCommands(60)).isZero();
+
+    assertThat(cluster.getMember(C).durableIndex).isLessThan(2 * BACKLOG_ENTRY_COUNT);
+    cluster.awaitText(C, "ab" + "x".repeat(60));
+  }
+
+  @Test
+  void leaderThatCannotReadTheSnapshotForItsQuorumStepsDown() throws IOException {
+    startWithLaggingFollower(SETTINGS);
+    cluster.runFor(1);
+    TestCluster.Member leader = cluster.getMember(A);
+    leader.logDelayMillis = 4000;
+    leader.snapshotDelayMillis = 4000;
+
+    CompletableFuture<byte[]> write = leader.node.proposeCommand(new byte[] {'x'});
+    cluster.runFor(2000);
+
+    assertThat(write).isCompletedExceptionally();
+    assertThat(cluster.findLeader()).isEqualTo(B);
+    leader.logDelayMillis = 0;
+    leader.snapshotDelayMillis = 0;
+  }
+
+  @Test
+  void leaderWithHungDiskStepsDown() throws IOException {
+    cluster = TestCluster.startServing(directory, SETTINGS, 3, 3);
+    cluster.getMember(A).logDelayMillis = 1000;
+
+    proposeCommands(100);
+
+    assertThat(cluster.awaitLeader()).isNotEqualTo(A);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoveryLoadsNoCompactedEntries(boolean limitedByBytes) throws IOException {
+    int retainedCount = limitedByBytes ? 1000 : BACKLOG_ENTRY_COUNT;
+    long backlogBytes = limitedByBytes ? SETTINGS.maxBacklogBytes() : 1 << 20;
+    RaftSettings settings =
+        new RaftSettings(1 << 20, 7, 0, retainedCount, 4, 2, 10, 100, 1000, true, backlogBytes);
+    cluster = TestCluster.startServing(directory, settings, 1, 2);
+    cluster.writeText("x".repeat(50));
+    long snapshotIndex = cluster.awaitResult(cluster.getNode(A).takeSnapshot()).index();
+    cluster.awaitResult(cluster.getNode(A).addLearner(B));
+    cluster.runUntil(() -> cluster.getMember(B).installCount == 1);
+    cluster.stopNode(A);
+
+    assertThat(cluster.startNode(A).recoveredState.baseIndex())
+        .isEqualTo(snapshotIndex - BACKLOG_ENTRY_COUNT);
+  }
+
+  /** Returns C, which needs a snapshot of several chunks. */
+  private TestCluster.Member startWithLaggingFollower(RaftSettings settings) throws IOException {
+    cluster = TestCluster.startServing(directory, settings, 3, 3);
+    cluster.setIsolated(C, true);
+    cluster.writeText("b".repeat(50));
+    cluster.setIsolated(C, false);
+    return cluster.getMember(C);
+  }
+
+  /** Proposes one command to A each 10 ms, and returns how many failed. */
+  private long proposeCommands(int commandCount) {
+    List<CompletableFuture<byte[]>> writes = new ArrayList<>();
+    while (writes.size() < commandCount) {
+      writes.add(cluster.getNode(A).proposeCommand(new byte[] {'x'}));
+      cluster.runFor(10);
+    }
+    return writes.stream().filter(CompletableFuture::isCompletedExceptionally).count();
+  }
+
+  private int countSegments(int nodeId) throws IOException {
+    return TestFiles.listTree(cluster.getDirectory(nodeId).resolve("log")).size() - 1;
+  }
+}

@@ -1,0 +1,129 @@
+package io.crashpoint.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.raft.internal.storage.CorruptStorageException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Recovery tells damage to the last acknowledged batch from a torn write. */
+class LastBatchRecoveryTest {
+  private static final int A = 0;
+  private static final RaftSettings SETTINGS =
+      new RaftSettings(8 << 20, 7, 0, 0, 4, 2, 10, 100, 1000, true);
+
+  private Path segment;
+  private Path indexFile;
+  private int batchOffset;
+  private byte[] indexBeforeBatch;
+
+  @TempDir Path directory;
+  private TestCluster cluster;
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void writeAndStop() throws IOException {
+    cluster = TestCluster.startServing(directory, SETTINGS, 1, 1);
+    segment = cluster.getDirectory(A).resolve("log/0000000000000000001.log");
+    indexFile = cluster.getDirectory(A).resolve("acknowledged-index");
+    batchOffset = (int) Files.size(segment);
+    indexBeforeBatch = Files.readAllBytes(indexFile);
+    cluster.writeText("b");
+    cluster.stopNode(A);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsOnDamageAtEachByteOfAcknowledgedBatches(boolean truncated) throws IOException {
+    cluster.startNode(A);
+    RaftNode leader = cluster.getNode(cluster.awaitLeader());
+    // The commands that arrive during a write share the last batch.
+    IntStream.range(0, 3)
+        .mapToObj(count -> leader.proposeCommand(new byte[] {'c'}))
+        .toList()
+        .forEach(cluster::awaitResult);
+    cluster.stopNode(A);
+    byte[] content = Files.readAllBytes(segment);
+
+    for (int offset = batchOffset; offset < content.length; offset++) {
+      Files.write(segment, truncated ? Arrays.copyOf(content, offset) : content);
+      if (!truncated) {
+        TestFiles.flipBit(segment, offset);
+      }
+      assertThat(cluster.startNode(A).failure)
+          .as("offset %d", offset)
+          .isInstanceOf(CorruptStorageException.class);
+    }
+  }
+
+  @Test
+  void stopsOnDamageToBothBatchAndIndex() throws IOException {
+    TestFiles.flipBit(segment, batchOffset);
+    TestFiles.flipBit(indexFile, 10);
+
+    assertThat(cluster.startNode(A).failure).isInstanceOf(CorruptStorageException.class);
+  }
+
+  @Test
+  void recoversFromTornIndex() throws IOException {
+    TestFiles.flipBit(indexFile, 10);
+
+    cluster.startNode(A);
+
+    cluster.awaitText(A, "ab");
+  }
+
+  @Test
+  void restoredNodeAcceptsIndexThatWasCopiedAfterTheLog() throws IOException {
+    Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), batchOffset));
+
+    assertThat(cluster.startNode(A, StartMode.RESTORED).recoveredState.catchingUp()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairsUnacknowledgedBatchWithoutCopyingTheSegment(boolean torn) throws IOException {
+    Files.write(indexFile, indexBeforeBatch);
+    if (torn) {
+      TestFiles.flipBit(segment, batchOffset);
+    }
+    Path link = Files.createLink(directory.resolve("link"), segment);
+
+    cluster.startNode(A);
+
+    cluster.writeText("c");
+    cluster.awaitText(A, torn ? "ac" : "abc");
+    assertThat(Files.isSameFile(link, segment)).isTrue();
+  }
+
+  @Test
+  void copiesSegmentOfSeveralWindowsIfIndexIsAbsent() throws IOException {
+    cluster.startNode(A);
+    for (int commandBytes : new int[] {700_000, 700_000, 1_500_000, 1}) {
+      cluster.awaitResult(
+          cluster.getNode(cluster.awaitLeader()).proposeCommand(new byte[commandBytes]));
+    }
+    String text = cluster.getMember(A).stateMachine.getText();
+    cluster.stopNode(A);
+    Files.delete(indexFile);
+
+    cluster.startNode(A);
+    cluster.stopNode(A);
+    cluster.startNode(A);
+
+    cluster.awaitText(A, text);
+  }
+}
