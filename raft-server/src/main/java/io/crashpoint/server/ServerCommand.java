@@ -65,7 +65,8 @@ final class ServerCommand implements Callable<Integer> {
 
   @Option(
       names = "--restored",
-      description = "The node's directory is an older copy: abstain until it has caught up.")
+      description =
+          "The node's directory is an older copy: count it as lost until it has caught up.")
   private boolean restored;
 
   @Option(

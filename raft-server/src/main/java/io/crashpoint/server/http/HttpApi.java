@@ -82,7 +82,8 @@ public final class HttpApi {
       throw new ApiException(400, "the URL has an invalid percent-encoding");
     }
     if (path.startsWith(KEY_PREFIX)) {
-      return keys.handleRequest(request, path.substring(KEY_PREFIX.length()), parameters);
+      return keys.handleRequest(request, path.substring(KEY_PREFIX.length()), parameters)
+          .exceptionallyCompose(HttpApi::describeOverload);
     }
     rejectParameters(parameters);
     return switch (request.method() + " " + path) {
@@ -95,6 +96,15 @@ public final class HttpApi {
               "unknown endpoint; expected GET, PUT or DELETE /v1/keys/KEY, GET /v1/status,"
                   + " PUT /v1/voters or POST /v1/snapshot");
     };
+  }
+
+  /** The library rejects a request for a key only because a backlog is full. */
+  private static CompletableFuture<ApiResponse> describeOverload(Throwable failure) {
+    return unwrapFailure(failure) instanceof RaftException exception
+            && exception.getReason() == RaftException.Reason.REJECTED
+        ? CompletableFuture.completedFuture(
+            ApiResponse.createError(503, exception.getMessage() + "; retry"))
+        : CompletableFuture.failedFuture(failure);
   }
 
   static void rejectParameters(Map<String, List<String>> parameters) {
