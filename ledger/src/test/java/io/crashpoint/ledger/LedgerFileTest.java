@@ -1,6 +1,7 @@
 package io.crashpoint.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.File;
 import java.io.IOException;
@@ -44,6 +45,24 @@ final class LedgerFileTest {
     }
     try (Ledger copy = Ledger.openUrl(Ledger.createSqliteUrl(copyDirectory))) {
       assertThat(copy.artifacts().findArtifact(hash)).isPresent();
+    }
+  }
+
+  @Test
+  void rollsBackAfterFailedQuery() {
+    try (Ledger ledger = Ledger.openUrl(Ledger.createSqliteUrl(directory))) {
+      String hash = ledger.artifacts().saveArtifact(new byte[] {1});
+      assertThatThrownBy(
+              () ->
+                  ledger
+                      .database()
+                      .runTransaction(
+                          transaction -> {
+                            transaction.executeUpdate("DELETE FROM artifact");
+                            return transaction.queryRows("SELECT 1 FROM absent", row -> 1);
+                          }))
+          .hasMessageContaining("no such table");
+      assertThat(ledger.artifacts().findArtifact(hash)).isPresent();
     }
   }
 

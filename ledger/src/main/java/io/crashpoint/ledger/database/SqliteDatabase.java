@@ -81,7 +81,8 @@ final class SqliteDatabase implements Database {
         return value;
       } catch (SQLException | RuntimeException | Error failure) {
         try {
-          transaction.executeUpdate("ROLLBACK");
+          // The failed transaction would first repeat the statement that it still defers.
+          new Transaction(connection, false).executeUpdate("ROLLBACK");
         } catch (SQLException alreadyRolledBack) {
           failure.addSuppressed(alreadyRolledBack);
         }
