@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -61,10 +62,30 @@ final class IneffectiveKeys {
       Option.findOption(entry.key()).ifPresent(option -> checkOption(config, option, entry));
     }
     checkProfiles(config.profiles(), entries);
+    if (config.isSweep()) {
+      config.profiles().forEach(profile -> checkSweepChoices(profile, fileName));
+    }
     // A finding file is a record of a run, not a request.
     if (config.finding().isEmpty()) {
       config.profiles().forEach(profile -> checkFaultEffects(profile, fileName));
     }
+  }
+
+  /** All runs of a sweep's profile have one scenario, and so one value of each setting. */
+  private static void checkSweepChoices(Profile profile, String fileName) {
+    Map<String, List<?>> choicesByKey = new TreeMap<>();
+    profile.libraryChoices().forEach((name, values) -> choicesByKey.put("library." + name, values));
+    Setting.listSettings().stream()
+        .filter(profile.choices()::containsKey)
+        .forEach(setting -> choicesByKey.put(setting.getKey(), profile.getChoices(setting)));
+    choicesByKey.forEach(
+        (key, values) -> {
+          if (Set.copyOf(values).size() > 1) {
+            throw new ConfigException(
+                "%s: profile '%s': a sweep would use only one value of %s; write a profile for each value"
+                    .formatted(fileName, profile.name(), key));
+          }
+        });
   }
 
   private static void checkFaultEffects(Profile profile, String fileName) {
@@ -94,6 +115,12 @@ final class IneffectiveKeys {
 
   /** Checks that each of {@code entries} takes effect in one of {@code profiles}. */
   static void checkProfiles(List<Profile> profiles, List<YamlValue> entries) {
+    for (YamlValue entry : entries) {
+      if (entry.key().equals("scripted_steps")
+          && profiles.stream().allMatch(profile -> profile.steps() == null)) {
+        throw entry.createError("has no effect without steps");
+      }
+    }
     if (profiles.stream().anyMatch(profile -> profile.steps() == null)) {
       return;
     }
@@ -136,6 +163,19 @@ final class IneffectiveKeys {
         && config.isSweep()
         && config.getValue(Option.STRATEGY) != Strategy.EXHAUSTIVE) {
       throw entry.createError("has no effect beside sweep, which is always exhaustive");
+    }
+    if (option == Option.MIN_RUNS && config.options().containsKey(Option.RUNS)) {
+      throw entry.createError("has no effect beside runs; delete one of them");
+    }
+    if ((option == Option.SWARM_PERCENT || option == Option.ENLARGED_PERCENT)
+        && !config.getValue(option).equals(0L)) {
+      if (config.isSweep()) {
+        throw entry.createError("has no effect beside sweep");
+      }
+      if (config.profiles().stream()
+          .noneMatch(profile -> profile.isGenerated() || profile.isFullSize())) {
+        throw entry.createError("has no effect without a generated profile");
+      }
     }
     if (SEARCH_OPTIONS.contains(option) && config.getStrategy() != Strategy.RECOVERED_STATE) {
       throw entry.createError(

@@ -1,6 +1,7 @@
 package io.crashpoint.scenario.config;
 
 import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Script;
 import io.crashpoint.scenario.step.Setting;
@@ -64,6 +65,17 @@ public record Profile(
   /** Returns whether each seed has its own steps, and no addressed fault depends on them. */
   public boolean isGenerated() {
     return steps == null && scenarioSeed == null && faults.isEmpty();
+  }
+
+  /** Returns whether the file sets the count of faults of {@code kind} to 0. */
+  public boolean isFaultDisabled(FaultKind kind) {
+    Setting<Long> count =
+        switch (kind) {
+          case POWER_LOSS, PROCESS_KILL -> Setting.CRASHES;
+          case EIO, ENOSPC, SHORT_WRITE -> Setting.IO_ERRORS;
+          case SLOW_CALL -> Setting.SLOW_CALLS;
+        };
+    return choices.containsKey(count) && Collections.max(getChoices(count)) == 0;
   }
 
   public boolean isFullSize() {

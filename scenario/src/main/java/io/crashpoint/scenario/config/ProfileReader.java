@@ -27,6 +27,12 @@ final class ProfileReader {
           "scenario_seed");
   private static final long MAX_CHUNK_COUNT = 100_000;
 
+  /**
+   * What a link must transmit in a heartbeat interval: the smallest chunk, and the headers of a few
+   * messages.
+   */
+  private static final long MIN_BYTES_PER_HEARTBEAT = 256;
+
   private SettingChoices choices = SettingChoices.EMPTY;
   private final SortedMap<String, List<String>> libraryChoices = new TreeMap<>();
   private String name = Profile.DEFAULT.name();
@@ -123,6 +129,9 @@ final class ProfileReader {
       throw source.createError(
           "clock.election_timeout must be at least 10 times network.delay and disk.latency, or no library can keep a leader");
     }
+    if (steps == null) {
+      checkBandwidth(profile, source);
+    }
     if (!masks.isEmpty() && (steps == null || scenarioSeed == null)) {
       throw source.createError(
           "masks belong to one scenario, so they need steps and scenario_seed; a campaign masks its frequent findings by itself");
@@ -143,6 +152,39 @@ final class ProfileReader {
         faults.stream().map(reader::readFault).toList(),
         masks,
         scenarioSeed);
+  }
+
+  /** The generator reduces the sizes that it draws, so only given sizes can be too large. */
+  private static void checkBandwidth(Profile profile, YamlValue source) {
+    double bytesPerMilli =
+        profile.getChoices(Setting.BANDWIDTH).stream()
+                .filter(value -> value > 0)
+                .min(Long::compare)
+                .orElse(Long.MAX_VALUE)
+            / 1e3;
+    if (bytesPerMilli * Collections.min(profile.getChoices(Setting.HEARTBEAT_INTERVAL)).toMillis()
+        < MIN_BYTES_PER_HEARTBEAT) {
+      throw source.createError(
+          "network.bandwidth must transmit "
+              + MIN_BYTES_PER_HEARTBEAT
+              + " bytes in a clock.heartbeat_interval, or no library can keep a leader");
+    }
+    for (Setting<Long> size : List.of(Setting.SNAPSHOT_CHUNK_BYTES, Setting.VALUE_BYTES)) {
+      long byteCount = Collections.max(profile.getChoices(size));
+      if (size == Setting.SNAPSHOT_CHUNK_BYTES) {
+        byteCount =
+            Math.min(byteCount, Collections.max(profile.getChoices(Setting.SNAPSHOT_BYTES)));
+      }
+      if (profile.choices().containsKey(size)
+          && 2.0 * byteCount
+              > bytesPerMilli
+                  * Collections.min(profile.getChoices(Setting.ELECTION_TIMEOUT)).toMillis()) {
+        throw source.createError(
+            "network.bandwidth must transmit "
+                + size.getKey()
+                + " in half of clock.election_timeout, or no library can keep a leader");
+      }
+    }
   }
 
   /** Makes the steps those of a recorded run, of which none is scripted unless the file says so. */

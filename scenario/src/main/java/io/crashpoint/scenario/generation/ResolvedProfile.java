@@ -101,6 +101,7 @@ record ResolvedProfile(
     }
     SortedMap<String, List<String>> libraryChoices =
         new LibrarySettings(target).resolveChoices(profile);
+    checkLoadSettings(profile, target, libraryChoices);
     String identity =
         List.of(
                 choices.values(),
@@ -123,6 +124,26 @@ record ResolvedProfile(
         libraryChoices,
         target,
         (int) Digests.combine(0, identity.hashCode()) & 0xffff);
+  }
+
+  private static void checkLoadSettings(
+      Profile profile, Target target, SortedMap<String, List<String>> libraryChoices) {
+    if (profile.steps() != null
+        || !profile.choices().containsKey(Setting.LOAD_PERCENT)
+        || Collections.max(profile.getChoices(Setting.LOAD_PERCENT)) == 0) {
+      return;
+    }
+    target
+        .getLoadSettings()
+        .forEach(
+            (name, value) -> {
+              if (LibrarySettings.isGiven(profile, name)
+                  && !Objects.requireNonNull(libraryChoices.get(name)).contains(value)) {
+                throw new ConfigException(
+                    "profile '%s': traffic.load_percent has no effect, because the target claims progress under load only with library setting '%s' at %s"
+                        .formatted(profile.name(), name, value));
+              }
+            });
   }
 
   /** Returns whether a run of this profile may have a positive value of {@code setting}. */
@@ -152,10 +173,15 @@ record ResolvedProfile(
     for (Setting<Long> setting : SettingChange.SHARED_SETTINGS) {
       // The run's timeouts allow for chunks that are somewhat smaller than its own.
       long minimum = setting == Setting.SNAPSHOT_CHUNK_BYTES ? settings.getLong(setting) / 4 : 0;
+      // The run's own chunks are the only ones that are known to suit its bandwidth.
+      long maximum =
+          setting == Setting.SNAPSHOT_CHUNK_BYTES && settings.getLong(Setting.BANDWIDTH) > 0
+              ? settings.getLong(setting)
+              : Long.MAX_VALUE;
       changeable.put(
           setting.getKey(),
           profile.getChoices(setting).stream()
-              .filter(value -> value >= minimum)
+              .filter(value -> value >= minimum && value <= maximum)
               .map(setting.getType()::format)
               .toList());
     }

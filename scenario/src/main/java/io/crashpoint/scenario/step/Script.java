@@ -1,5 +1,7 @@
 package io.crashpoint.scenario.step;
 
+import java.util.List;
+
 /**
  * The part of a scenario that a user wrote. A scripted step is retried until it does what it says;
  * a generated step is attempted once.
@@ -8,7 +10,14 @@ package io.crashpoint.scenario.step;
  * @param strict whether a scripted step that does not complete makes the run inconclusive. It is
  *     false once a search has added a fault or the shrinker has removed steps, and has no effect on
  *     the trace.
+ * @param optionalFaults the profile's addressed faults, once a search has added a fault that may
+ *     make them unreachable
  */
-public record Script(int stepCount, boolean strict) {
+public record Script(int stepCount, boolean strict, List<Fault> optionalFaults) {
   public static final Script NONE = new Script(0, false);
+
+  /** Creates a script without optional faults. */
+  public Script(int stepCount, boolean strict) {
+    this(stepCount, strict, List.of());
+  }
 }

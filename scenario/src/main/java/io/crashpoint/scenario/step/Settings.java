@@ -2,6 +2,7 @@ package io.crashpoint.scenario.step;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.target.NodeSettings;
+import io.crashpoint.target.SizeLimits;
 import java.time.Duration;
 import java.util.SortedMap;
 import java.util.function.Function;
@@ -14,6 +15,8 @@ public final class Settings {
 
   /** The smallest snapshot of a full-size run. */
   public static final long FULL_SIZE_SNAPSHOT_BYTES = 20_000_000;
+
+  private static final int MAX_CHUNK_BYTES = 1 << 28;
 
   private final Object[] values;
 
@@ -103,7 +106,17 @@ public final class Settings {
    * none of which takes longer to transmit.
    */
   public Settings withSnapshotBytes(long snapshotBytes) {
-    long chunkBytes = Math.min(1 << 28, Math.max(64, snapshotBytes / getSnapshotChunkCount() + 1));
+    return withSnapshotBytes(snapshotBytes, SizeLimits.UNDECLARED);
+  }
+
+  /** Does the same, but with more chunks where one would exceed {@code limits}. */
+  public Settings withSnapshotBytes(long snapshotBytes, SizeLimits limits) {
+    long maxChunkBytes =
+        limits.maxChunkBytes() == 0
+            ? MAX_CHUNK_BYTES
+            : Math.min(MAX_CHUNK_BYTES, limits.maxChunkBytes());
+    long chunkBytes =
+        Math.min(maxChunkBytes, Math.max(64, snapshotBytes / getSnapshotChunkCount() + 1));
     long growth = (chunkBytes - 1) / getLong(Setting.SNAPSHOT_CHUNK_BYTES) + 1;
     return withValue(Setting.SNAPSHOT_BYTES, snapshotBytes)
         .withValue(Setting.SNAPSHOT_CHUNK_BYTES, chunkBytes)

@@ -55,7 +55,7 @@ class SeedTokenTest {
   void keepsTheFormatOfItsVersion() {
     assertThat(TOKEN)
         .hasToString(
-            "s375uvBbQkA_n__________wEAAQkB0gkBAQIB8ccCCKwCAQQCoJwBgICAgCACAAIBAAIAxwL76g");
+            "s475uvBbQkA_n__________wEAAQkB0gkBAQIB8ccCCKwCAQQCoJwBgICAgCACAAIBAAIAxwL76g");
   }
 
   @ParameterizedTest
