@@ -163,6 +163,7 @@ final class ReplayCommand implements Callable<Integer> {
           token == null
               ? build.createScenario(config)
               : factory.createScenario(factory.getSchedule(token));
+
       boolean sameBuild =
           token == null
               ? config.finding().getOrDefault("build", buildId).equals(buildId)
@@ -175,15 +176,10 @@ final class ReplayCommand implements Callable<Integer> {
                 "note: this was recorded with another build of the target, so the trace may differ"
                     + buildHint);
       }
-      if (snapshotBytes != null) {
-        scenario =
-            scenario.withSettings(
-                scenario
-                    .settings()
-                    .withSnapshotBytes(
-                        Main.parseOption(
-                            "--snapshot-bytes", snapshotBytes, Setting.SNAPSHOT_BYTES.getType())));
-      }
+      long chunkCount = scenario.settings().getSnapshotChunkCount();
+      scenario = resizeSnapshots(scenario, build);
+      String inconclusiveReason =
+          checkFidelity(config, build, chunkCount, scenario.settings().getSnapshotChunkCount());
       if (printScenario) {
         specification
             .commandLine()
@@ -199,6 +195,10 @@ final class ReplayCommand implements Callable<Integer> {
             .forEach(specification.commandLine().getErr()::println);
       }
       Evidence evidence = runScenario(build, scenario);
+      RunOutcome outcome =
+          inconclusiveReason == null
+              ? evidence.outcome()
+              : evidence.outcome().rejectPass(inconclusiveReason);
       if (log) {
         evidence.log().formatLines().forEach(specification.commandLine().getErr()::println);
       }
@@ -212,8 +212,8 @@ final class ReplayCommand implements Callable<Integer> {
           .getOut()
           .println(
               json
-                  ? formatJson(build, evidence, sameBuild, later)
-                  : formatText(build, evidence, command, later));
+                  ? formatJson(build, evidence, outcome, sameBuild, later)
+                  : formatText(build, evidence, outcome, command, later));
       if (isFile
           && !json
           && !config.finding().isEmpty()
@@ -224,8 +224,40 @@ final class ReplayCommand implements Callable<Integer> {
             .println(
                 "note: the finding did not recur in this one run; check --baseline or saved_findings also tries the neighbouring crash points");
       }
-      return ExitStatus.convertVerdict(evidence.outcome().verdict());
+      return ExitStatus.convertVerdict(outcome.verdict());
     }
+  }
+
+  private Scenario resizeSnapshots(Scenario scenario, Build build) {
+    if (snapshotBytes == null) {
+      return scenario;
+    }
+    long byteCount =
+        Main.parseOption("--snapshot-bytes", snapshotBytes, Setting.SNAPSHOT_BYTES.getType());
+    return scenario.withSettings(
+        scenario
+            .settings()
+            .withSnapshotBytes(byteCount, build.target().getTarget().getSizeLimits()));
+  }
+
+  /**
+   * Returns why a run without a violation says nothing about the finding of {@code config}, or
+   * null.
+   */
+  private @Nullable String checkFidelity(
+      CampaignConfig config, Build build, long recordedChunkCount, long chunkCount) {
+    if (chunkCount > recordedChunkCount) {
+      String change =
+          "the largest chunk size raises the chunks of a snapshot from %d to %d"
+              .formatted(recordedChunkCount, chunkCount);
+      specification.commandLine().getErr().println("note: " + change);
+      return config.finding().isEmpty() ? null : change;
+    }
+    return snapshotBytes == null
+            && configFile == null
+            && build.id().equals(config.finding().get("build"))
+        ? "the finding did not recur on the build on which it was found, so its file is edited or of another release"
+        : null;
   }
 
   private Build loadBuild(CampaignConfig config, String buildHint) {
@@ -259,8 +291,11 @@ final class ReplayCommand implements Callable<Integer> {
   }
 
   private static String formatJson(
-      Build build, Evidence evidence, boolean sameBuild, List<Violation> later) {
-    RunOutcome outcome = evidence.outcome();
+      Build build,
+      Evidence evidence,
+      RunOutcome outcome,
+      boolean sameBuild,
+      List<Violation> later) {
     Violation violation = outcome.violation();
     ObjectNode result =
         JsonNodeFactory.instance
@@ -298,8 +333,7 @@ final class ReplayCommand implements Callable<Integer> {
   }
 
   private static String formatText(
-      Build build, Evidence evidence, String command, List<Violation> later) {
-    RunOutcome outcome = evidence.outcome();
+      Build build, Evidence evidence, RunOutcome outcome, String command, List<Violation> later) {
     return (outcome.violation() == null
             ? ""
             : ViolationText.formatViolation(evidence, build.findCauses(evidence), command) + "\n")

@@ -34,16 +34,7 @@ class NightIT {
 
   @Test
   void smallRunsAreRepeatedAtFullSize() throws IOException {
-    // A task of eight runs need not have one that can be enlarged, unless its settings suit that.
-    String config =
-        """
-        runs: 40
-        search: {enlarged_percent: 10}
-        cluster: {voters: 3}
-        snapshot: {interval: 0}
-        faults: {reconfigurations: 0, cycle_percent: 0}
-        """;
-    JsonNode summary = checkCampaign(config, "out");
+    JsonNode summary = checkCampaign("runs: 40\nsearch: {enlarged_percent: 10}", "out");
     assertThat(summary.at("/runs/full_size").asInt()).isBetween(3, 4);
   }
 

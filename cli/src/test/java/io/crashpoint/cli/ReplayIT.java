@@ -3,6 +3,7 @@ package io.crashpoint.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.crashpoint.scenario.config.ConfigReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -128,6 +129,36 @@ class ReplayIT {
             ".snapshot: 0 bytes long",
             "unsynced  write data/snapshot/",
             "(SnapshotWriter.java:");
+  }
+
+  @Test
+  void findingThatDoesNotRecurOnItsOwnBuildIsNoPass() throws IOException {
+    String build = ConfigReader.read(getFindingFile()).finding().get("build");
+    Path file =
+        launcher.writeFile("edited.yaml", "finding: {build: '" + build + "'}\nsteps: [settle]");
+
+    assertThat(launcher.runCommand("replay", file, "--library", mutant).assertStatus(3).output())
+        .startsWith("inconclusive: the finding did not recur");
+  }
+
+  @Test
+  void findingWithAnotherNumberOfChunksIsNoPass() throws IOException {
+    Path file =
+        launcher.writeFile(
+            "one-chunk.yaml",
+            "finding: {id: a}\nsnapshot: {bytes: 1KB, chunk_bytes: 4KB}\nsteps: [settle]");
+
+    launcher.runCommand("replay", file, "--snapshot-bytes", "8MB").assertStatus(0);
+    assertThat(
+            launcher
+                .runCommand("replay", file, "--snapshot-bytes", "20MB")
+                .assertStatus(3)
+                .output())
+        .contains("chunks of a snapshot from 1 to 2");
+  }
+
+  private static Path getFindingFile() {
+    return directory.resolve(OUTPUT + "/findings/" + finding.get("id").asText() + ".yaml");
   }
 
   @Test

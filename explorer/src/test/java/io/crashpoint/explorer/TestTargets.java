@@ -26,13 +26,13 @@ import java.util.spi.ToolProvider;
 
 /** The Raft library, alone or with a storage bug beside it. */
 public final class TestTargets {
-  public static final LoadedTarget CORRECT =
-      LoadedTarget.load(
-          new TargetBundle(
-              "raft",
-              List.of(locateJar(RaftTarget.class)),
-              List.of(locateJar(RaftNode.class)),
-              List.of()));
+  public static final TargetBundle BUNDLE =
+      new TargetBundle(
+          "raft",
+          List.of(locateJar(RaftTarget.class)),
+          List.of(locateJar(RaftNode.class)),
+          List.of());
+  public static final LoadedTarget CORRECT = LoadedTarget.load(BUNDLE);
 
   /** Storage code that runs at each start of a node. */
   public interface StartHook {

@@ -27,4 +27,21 @@ public record RunOutcome(
     long traceDigest,
     boolean fullSize,
     int unreachedFaultCount,
-    RunStatistics statistics) {}
+    RunStatistics statistics) {
+  /** Returns this outcome, but inconclusive for {@code reason} if it is a pass. */
+  public RunOutcome rejectPass(String reason) {
+    return verdict != Verdict.PASS
+        ? this
+        : new RunOutcome(
+            Verdict.INCONCLUSIVE,
+            violation,
+            laterViolations,
+            failureSite,
+            failureStack,
+            reason,
+            traceDigest,
+            fullSize,
+            unreachedFaultCount,
+            statistics);
+  }
+}

@@ -1,6 +1,7 @@
 package io.crashpoint.target;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.target.workload.Workload;
 import io.crashpoint.target.workload.WorkloadDriver;
@@ -20,7 +21,7 @@ class WorkloadDriverTest {
   @TempDir Path directory;
   private final List<Throwable> failures = new ArrayList<>();
 
-  /** Sums the first bytes of its commands, and fails on a negative one. */
+  /** Sums the first bytes of its commands, and fails on one that is not positive. */
   private static final class Sum implements Workload, WorkloadState {
     private long index;
     private int total;
@@ -42,6 +43,9 @@ class WorkloadDriverTest {
 
     @Override
     public void applyCommand(long commandIndex, byte[] command) throws IOException {
+      if (command[0] == 0) {
+        throw new AssertionError("zero");
+      }
       if (command[0] < 0) {
         throw new IOException("negative");
       }
@@ -95,6 +99,15 @@ class WorkloadDriverTest {
 
     assertThat(failures).singleElement().isInstanceOf(IOException.class);
     assertThat(state.index).isZero();
+  }
+
+  @Test
+  void errorIsReportedBeforeTheLibraryCanCatchIt() throws IOException {
+    KeyValueStateMachine stateMachine = createStateMachine(new Sum());
+
+    assertThatThrownBy(() -> applyCommand(stateMachine, 1, 0)).hasMessage("zero");
+
+    assertThat(failures).singleElement().isInstanceOf(AssertionError.class);
   }
 
   private KeyValueStateMachine createStateMachine(Sum state) throws IOException {

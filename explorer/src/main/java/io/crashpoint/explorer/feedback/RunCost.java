@@ -31,16 +31,23 @@ public final class RunCost {
 
   /** Returns whether the run can become full-size, with a bounded number of snapshots. */
   public static boolean isEnlargeable(Scenario scenario, RunStatistics statistics) {
+    // With fewer than three voters, none can fall behind and need an install.
+    return isEnlargeable(scenario)
+        && statistics.countSavedVoters() >= 3
+        && statistics.getEventCount() <= MAX_EVENT_COUNT
+        && statistics.getSavedSnapshotCount() + statistics.getInstallCount()
+            <= MAX_ENLARGED_SNAPSHOT_COUNT;
+  }
+
+  /** Returns whether the settings and steps of {@code scenario} permit that. */
+  public static boolean isEnlargeable(Scenario scenario) {
     Settings settings = scenario.settings();
     return isPlain(scenario)
-        && statistics.getEventCount() <= MAX_EVENT_COUNT
         && settings.getInt(Setting.VOTERS) >= 3
         && settings.getDiskModel() != DiskModel.CORRUPT
         && settings.getLong(Setting.SNAPSHOT_INTERVAL) == 0
         && scenario.steps().stream().noneMatch(Step.Reconfigure.class::isInstance)
         && settings.getLong(Setting.VALUE_BYTES) <= MAX_ENLARGED_VALUE_BYTES
-        && settings.getSnapshotChunkCount() <= MAX_ENLARGED_CHUNK_COUNT
-        && statistics.getSavedSnapshotCount() + statistics.getInstallCount()
-            <= MAX_ENLARGED_SNAPSHOT_COUNT;
+        && settings.getSnapshotChunkCount() <= MAX_ENLARGED_CHUNK_COUNT;
   }
 }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -169,6 +170,9 @@ public final class CampaignTotals {
     if (finished && config.isSweep()) {
       shortfalls.addAll(sweep.listShortfalls(config));
     }
+    if (shortfalls.isEmpty()) {
+      shortfalls.addAll(listMissingScenarios(config));
+    }
     shortfalls.addAll(deferredViolations.listShortfalls());
     double freshShare = 1 - (double) guidedCount / Math.max(1, completedCount);
     shortfalls.addAll(
@@ -176,6 +180,15 @@ public final class CampaignTotals {
             config,
             index -> freshShare * getProfileRunCount(index),
             situation -> exemptSituations.contains(situation) ? 1 : getReachCount(situation)));
+  }
+
+  private List<String> listMissingScenarios(CampaignConfig config) {
+    return IntStream.range(0, config.profiles().size())
+        .filter(index -> getProfileRunCount(index) == 0)
+        .mapToObj(config.profiles()::get)
+        .filter(profile -> profile.steps() != null || profile.scenarioSeed() != null)
+        .map(profile -> "the scenario of profile '" + profile.name() + "' was never run")
+        .toList();
   }
 
   /** Returns the reasons why the campaign does not count as fully run; empty if it does. */

@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Probes the crashes of one run, and collects the new state keys and violations that they show. */
 public final class ProbeEvaluator {
@@ -43,6 +44,7 @@ public final class ProbeEvaluator {
   private final RandomStream random;
   private final boolean positional;
   private final long secondCrashBudget;
+  private final Consumer<ProbedCrash> probeListener;
   private final Set<CallAddress> probedAddresses = new HashSet<>();
   private final Set<Integer> probedSiteIndexes = new LinkedHashSet<>();
   private final List<CorpusCandidate> corpusCandidates = new ArrayList<>();
@@ -52,6 +54,7 @@ public final class ProbeEvaluator {
   /**
    * {@code secondCrashBudget} is the number of recoveries that may follow a crash in a recovery, or
    * twice as many for new contexts. If {@code positional}, a state key includes its node and step.
+   * {@code probeListener} receives each crash before it is probed.
    */
   public ProbeEvaluator(
       Prober prober,
@@ -60,7 +63,9 @@ public final class ProbeEvaluator {
       KnownFeatures stateKeys,
       RandomStream random,
       boolean positional,
-      long secondCrashBudget) {
+      long secondCrashBudget,
+      Consumer<ProbedCrash> probeListener) {
+    this.probeListener = probeListener;
     this.positional = positional;
     this.prober = prober;
     this.random = random;
@@ -73,11 +78,12 @@ public final class ProbeEvaluator {
 
   /** Returns whether the probe showed a new state key or violation. */
   public boolean probeCrash(CapturedCrashPoint crashPoint, FaultEffect effect) {
+    probeListener.accept(new ProbedCrash(crashPoint, effect));
     probedAddresses.add(crashPoint.address());
     probedSiteIndexes.add(crashPoint.storageSiteIndex());
     Prober.Probe probe = prober.probeCrash(crashPoint, effect);
     if (!probe.findingId().isEmpty()) {
-      return !isMasked(probe, crashPoint, crashPoint.disk(), effect)
+      return !isMasked(probe, crashPoint, effect)
           && addViolation(new UnconfirmedViolation(probe.findingId(), crashPoint, effect, null));
     }
     probeSecondCrashes(crashPoint, effect, probe);
@@ -124,10 +130,12 @@ public final class ProbeEvaluator {
           && random.nextInt(Math.min(count + 1, MAX_SECOND_CRASH_INTERVAL)) == 0
           && contexts.reportFeature(context)) {
         long previousCount = prober.getRecoveryCount();
+        CapturedCrashPoint secondPoint = crashPoint.withRecoveryPoint(point);
         for (FaultEffect crash :
             drawCrashes(point.disk(), count == 0 ? REVEALING_CRASH_COUNT : 1, count == 0)) {
-          Prober.Probe second = prober.probeCrash(crashPoint, point.disk(), crash);
-          if (!second.findingId().isEmpty() && !isMasked(second, crashPoint, point.disk(), crash)) {
+          probeListener.accept(new ProbedCrash(crashPoint, effect).withSecondCrash(point, crash));
+          Prober.Probe second = prober.probeCrash(secondPoint, crash);
+          if (!second.findingId().isEmpty() && !isMasked(second, secondPoint, crash)) {
             addViolation(
                 new UnconfirmedViolation(
                     second.findingId(),
@@ -159,10 +167,9 @@ public final class ProbeEvaluator {
   }
 
   /** A confirmation costs several runs, so that of a frequent finding is left to unmasked runs. */
-  private boolean isMasked(
-      Prober.Probe violating, CapturedCrashPoint point, DiskState disk, FaultEffect crash) {
+  private boolean isMasked(Prober.Probe violating, CapturedCrashPoint point, FaultEffect crash) {
     return stateKeys.getCount(Feature.createFinding(violating.findingId())) > 0
-        && prober.isMasked(point, disk, crash);
+        && prober.isMasked(point, crash);
   }
 
   private boolean addViolation(UnconfirmedViolation found) {

@@ -2,15 +2,39 @@ package io.crashpoint.explorer.probe;
 
 import io.crashpoint.scenario.seed.Branch;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Mask;
+import io.crashpoint.simulator.node.IsolatedNode;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
 import java.util.ArrayList;
 import java.util.List;
 
 /** A crash with {@code effect} at {@code crashPoint}, whose recovery a probe executes. */
-public record ProbedCrash(CapturedCrashPoint crashPoint, FaultEffect effect) {
+public record ProbedCrash(
+    CapturedCrashPoint crashPoint, FaultEffect effect, List<Fault> laterFaults) {
+  public ProbedCrash(CapturedCrashPoint crashPoint, FaultEffect effect) {
+    this(crashPoint, effect, List.of());
+  }
+
+  /** Adds {@code crash} at {@code point} of the recovery, if that point has an address. */
+  ProbedCrash withSecondCrash(IsolatedNode.RecoveryPoint point, FaultEffect crash) {
+    CallAddress call = point.nextCall();
+    if (call == null) {
+      return this;
+    }
+    CallAddress address =
+        new CallAddress(
+            call.node(),
+            crashPoint.address().incarnation() + 1,
+            call.phase(),
+            call.role(),
+            call.call(),
+            call.occurrence());
+    return new ProbedCrash(crashPoint, effect, List.of(new Fault(address, crash)));
+  }
+
   /**
    * Returns {@code planned} with the {@code chosenFaults} that precede the crash, the crash, and
    * steps in which the node recovers before the run ends or replaces its disk. The probe had no
@@ -26,6 +50,7 @@ public record ProbedCrash(CapturedCrashPoint crashPoint, FaultEffect effect) {
         .withAddedFaults(chosenFaults.subList(0, crashPoint.chosenFaultCount()))
         .withFault(
             new Fault(crashPoint.address(), effect),
-            new Branch(crashPoint.stepIndex() + 1, crashPoint.address().node(), 0));
+            new Branch(crashPoint.stepIndex() + 1, crashPoint.address().node(), 0))
+        .withAddedFaults(laterFaults);
   }
 }

@@ -5,82 +5,111 @@ import io.crashpoint.disk.FileSummary;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.device.DiskState;
-import io.crashpoint.explorer.RecoveryAnswer;
-import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.node.IsolatedNode;
 import io.crashpoint.simulator.run.NodeSetup;
-import io.crashpoint.trace.Event;
 import io.crashpoint.trace.RecoveredState;
-import io.crashpoint.triage.finding.FindingId;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the second crashes after one first crash by recovery alone, where it can. The cluster
- * runs only those whose recovery ends otherwise than that of the first crash and of each earlier
- * second one.
+ * need not run a crash whose recovery keeps the node's promises, and ends as that of the first
+ * crash or of an earlier second one.
  */
 final class SecondCrashFilter {
-  private record Disk(FaultKind kind, long fingerprint) {}
-
-  /** What the rest of a run depends on. A failure or a violation ends the run. */
-  private sealed interface Outcome {}
-
-  private record Failed(Event.FailureKind kind, String site) implements Outcome {}
-
-  private record Violated(String findingId, RecoveryAnswer answer) implements Outcome {}
-
-  /** {@code contentHash} covers the names and the bytes of the {@code files} that recovery left. */
-  private record Recovered(RecoveredState state, List<FileSummary> files, long contentHash)
-      implements Outcome {}
+  /**
+   * What the rest of a run depends on. {@code contentHash} covers the names and the bytes of the
+   * {@code files} that recovery left.
+   */
+  private record Outcome(RecoveredState state, List<FileSummary> files, long contentHash) {}
 
   private final Scenario scenario;
-  private final Set<Disk> disks = new HashSet<>();
-  private final Set<Outcome> outcomes = new HashSet<>();
+
+  /** The value is empty if the recovery failed. */
+  private final Map<CrashKey.Disk, Optional<Outcome>> outcomesByDisk = new HashMap<>();
+
+  private final Set<CrashKey> crashes = new HashSet<>();
+  private final Set<Outcome> testedOutcomes = new HashSet<>();
+  private boolean isolationValid;
 
   SecondCrashFilter(Scenario scenario) {
     this.scenario = scenario;
   }
 
   /**
-   * Returns whether a recovery has a new outcome after {@code effect} on {@code disk}, for the
-   * promises at {@code point}.
+   * Adds {@code crash}, which {@code point} follows. Unless its recovery alone gives {@code
+   * clusterState}, no other recovery alone replaces a run.
    */
-  boolean addCrash(CapturedCrashPoint point, DiskState disk, FaultEffect effect) {
-    DiskImage image =
-        disk.createImage(scenario.settings().getDiskModel(effect.kind()), effect.loss());
-    return disks.add(new Disk(effect.kind(), image.getFingerprint()))
-        && outcomes.add(recoverImage(point, image));
+  void addFirstCrash(
+      CapturedCrashPoint point, InjectedFault crash, @Nullable RecoveredState clusterState) {
+    DiskImage image = createImage(crash.disk(), crash.effect());
+    findOutcome(point, crash.effect(), image)
+        .filter(outcome -> outcome.state().equals(clusterState))
+        .ifPresent(testedOutcomes::add);
+    isolationValid = !testedOutcomes.isEmpty();
+  }
+
+  /** Returns whether the cluster must run the crash with {@code effect} at {@code point}. */
+  boolean addSecondCrash(CapturedCrashPoint point, FaultEffect effect) {
+    DiskImage image = createImage(point.disk(), effect);
+    if (!crashes.add(CrashKey.create(effect.kind(), image, point.obligation()))) {
+      return false;
+    }
+    return !isolationValid
+        || findOutcome(point, effect, image)
+            .filter(
+                outcome ->
+                    point.validator().checkRecovery(point.obligation(), outcome.state()).violation()
+                        == null)
+            .map(testedOutcomes::add)
+            .orElse(true);
   }
 
   long getRecoveryCount() {
-    return disks.size();
+    return outcomesByDisk.size();
   }
 
-  private static Outcome recoverImage(CapturedCrashPoint point, DiskImage image) {
+  private DiskImage createImage(DiskState disk, FaultEffect effect) {
+    return disk.createImage(scenario.settings().getDiskModel(effect.kind()), effect.loss());
+  }
+
+  private Optional<Outcome> findOutcome(
+      CapturedCrashPoint point, FaultEffect effect, DiskImage image) {
+    return outcomesByDisk.computeIfAbsent(
+        new CrashKey.Disk(effect.kind(), image.getFingerprint()),
+        disk -> recoverImage(point, effect, image));
+  }
+
+  private static Optional<Outcome> recoverImage(
+      CapturedCrashPoint point, FaultEffect effect, DiskImage image) {
     NodeSetup setup = point.nextSetup();
     IsolatedNode.Recovery recovery =
         IsolatedNode.probeRecovery(
-            setup.target(), setup.scenario(), point.address().node(), image, point.roles(), true);
+            setup.target(),
+            setup.scenario(),
+            point.address().node(),
+            image,
+            point.roles(),
+            point.time().addDowntime(effect),
+            /* capturePoints= */ true);
     RecoveredState state = recovery.state();
     if (state == null) {
-      return new Failed(Objects.requireNonNull(recovery.failure()).kind(), recovery.failureSite());
+      return Optional.empty();
     }
-    RecoveryCheck check = point.validator().checkRecovery(point.obligation(), state);
     DiskState finalDisk = recovery.points().get(recovery.points().size() - 1).disk();
-    return check.violation() == null
-        ? new Recovered(
+    return Optional.of(
+        new Outcome(
             state,
             finalDisk.listFiles(),
-            finalDisk.createImage(DiskModel.LINUX, Loss.NONE).getFingerprint())
-        : new Violated(
-            FindingId.compute(check.violation(), ""),
-            ExhaustiveStrategy.createAnswer(state, check));
+            finalDisk.createImage(DiskModel.LINUX, Loss.NONE).getFingerprint()));
   }
 }

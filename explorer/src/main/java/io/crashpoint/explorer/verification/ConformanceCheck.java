@@ -2,6 +2,7 @@ package io.crashpoint.explorer.verification;
 
 import static io.crashpoint.explorer.verification.ExpectedEvent.expectEvent;
 import static io.crashpoint.explorer.verification.ExpectedEvent.expectMessage;
+import static io.crashpoint.explorer.verification.ExpectedEvent.expectMessageFields;
 import static io.crashpoint.explorer.verification.ExpectedEvent.expectRecovery;
 
 import io.crashpoint.model.Rule;
@@ -9,6 +10,7 @@ import io.crashpoint.model.Violation;
 import io.crashpoint.target.Capability;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
 import io.crashpoint.trace.Message.Kind;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
@@ -38,12 +40,19 @@ record ConformanceCheck(
           expectEvent(Event.VoteDurable.class, "report it when the term and vote are durable"),
           expectMessage(Kind.VOTE_REQUEST),
           expectMessage(Kind.VOTE_RESPONSE),
+          expectMessageFields(
+              message ->
+                  message.kind() == Kind.VOTE_RESPONSE && message.success() && message.term() > 0,
+              "VOTE_RESPONSE with success and a term"),
           expectEvent(Event.BecameLeader.class, "report it before the leader's first message")
               .withLevel(ClaimLevel.LEADERS),
           expectEvent(Event.EntryAppended.class, "report each entry that the log gains"),
           expectEvent(Event.LogDurable.class, "report it when a sync of the log returns"),
           expectMessage(Kind.APPEND_REQUEST),
           expectMessage(Kind.APPEND_RESPONSE, Kind.FETCH_REQUEST),
+          expectMessageFields(
+              ConformanceCheck::isAcknowledgement,
+              "successful APPEND_RESPONSE, or FETCH_REQUEST, with an index"),
           expectEvent(Event.Committed.class, "report it before the entries are applied"),
           expectEvent(
               Event.Applied.class, "pass each command to KeyValueStateMachine.applyCommand"),
@@ -119,6 +128,12 @@ record ConformanceCheck(
                   Event.ConfigurationChanged.class,
                   "report it when the membership in force changes")));
     }
+    checks.addAll(listCapabilityChecks(capabilities));
+    return checks;
+  }
+
+  private static List<ConformanceCheck> listCapabilityChecks(Set<Capability> capabilities) {
+    List<ConformanceCheck> checks = new ArrayList<>();
     if (capabilities.contains(Capability.LINEARIZABLE_READS)) {
       checks.add(
           createCheck(
@@ -140,7 +155,30 @@ record ConformanceCheck(
                       "implement TargetNode.transferLeadership, or do not declare LEADERSHIP_TRANSFER")
                   .withLevel(ClaimLevel.LEADERS)));
     }
+    if (capabilities.contains(Capability.CLEAN_STOP)) {
+      checks.add(
+          createCheck(
+              "clean stop",
+              false,
+              "steps: [{elect: A}, {write: 3}, {stop: B}]",
+              expectEvent(
+                  Event.Crashed.class,
+                  "implement TargetNode.stopNode, or do not declare CLEAN_STOP")));
+    }
+    if (capabilities.contains(Capability.LEARNERS)) {
+      checks.add(
+          createCheck(
+              "learners",
+              false,
+              "steps: [{elect: A}, {write: 3}, {change_learners: D}, {change_learners: none}]"));
+    }
     return checks;
+  }
+
+  private static boolean isAcknowledgement(Message message) {
+    return message.index() > 0
+        && (message.kind() == Kind.FETCH_REQUEST
+            || (message.kind() == Kind.APPEND_RESPONSE && message.success()));
   }
 
   /** Returns the voters of the configuration entry that {@code event} reports, if any. */
@@ -167,6 +205,10 @@ record ConformanceCheck(
     }
     List<ExpectedEvent> required =
         expectedEvents.stream().filter(item -> level.includes(item.level())).toList();
+    if (problem == null && required.isEmpty() && !expectedEvents.isEmpty()) {
+      return new CheckResult(
+          name, CheckResult.Status.UNCOVERED, "no event shows it at claim level " + level);
+    }
     for (ExpectedEvent expected : required) {
       if (run.events().stream().map(RecordedRun.NodeEvent::event).noneMatch(expected.matcher())) {
         return optional && problem == null && expected.equals(required.get(0))

@@ -2,6 +2,7 @@ package io.crashpoint.explorer.verification;
 
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
 import io.crashpoint.trace.Message.Kind;
 import io.crashpoint.trace.RecoveredState;
 import java.util.List;
@@ -28,12 +29,16 @@ record ExpectedEvent(Predicate<Event> matcher, String remedy, ClaimLevel level) 
 
   static ExpectedEvent expectMessage(Kind... kinds) {
     List<Kind> accepted = List.of(kinds);
+    return expectMessageFields(
+        message -> accepted.contains(message.kind()),
+        "message of kind " + accepted.stream().map(Kind::name).collect(Collectors.joining(" or ")));
+  }
+
+  /** Expects a sent message that {@code matcher} accepts, and that {@code description} names. */
+  static ExpectedEvent expectMessageFields(Predicate<Message> matcher, String description) {
     return new ExpectedEvent(
-        event ->
-            event instanceof Event.MessageSent sent && accepted.contains(sent.message().kind()),
-        "no message of kind "
-            + accepted.stream().map(Kind::name).collect(Collectors.joining(" or "))
-            + "; decode it in the call of NodeEnvironment.sendMessage",
+        event -> event instanceof Event.MessageSent sent && matcher.test(sent.message()),
+        "no " + description + "; decode it in the call of NodeEnvironment.sendMessage",
         ClaimLevel.MESSAGES);
   }
 

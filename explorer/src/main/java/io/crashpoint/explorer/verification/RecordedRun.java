@@ -40,7 +40,7 @@ record RecordedRun(RunOutcome outcome, List<NodeEvent> events, List<Restart> res
     }
   }
 
-  record Restart(int node, DiskImage image, RecoveredState state) {}
+  record Restart(int node, DiskImage image, RecoveredState state, long timeMicros) {}
 
   static RecordedRun recordScenario(LoadedTarget target, Scenario scenario, String description) {
     return WatchedTask.callWatched(description, () -> recordScenario(target, scenario));
@@ -69,7 +69,8 @@ record RecordedRun(RunOutcome outcome, List<NodeEvent> events, List<Restart> res
                   long timeMicros, int node, int incarnation, long sequence, Event event) {
                 events.add(new NodeEvent(node, event));
                 if (event instanceof Event.Recovered recovered && images.containsKey(node)) {
-                  restarts.add(new Restart(node, images.remove(node), recovered.state()));
+                  restarts.add(
+                      new Restart(node, images.remove(node), recovered.state(), timeMicros));
                 }
               }
             });

@@ -15,6 +15,7 @@ import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.fault.FileRoles;
 import io.crashpoint.simulator.node.IsolatedNode;
+import io.crashpoint.simulator.run.NodeTime;
 import io.crashpoint.target.Target;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.NodeSet;
@@ -27,7 +28,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 public final class TargetVerifier {
   /** The generated scenarios that the check of determinism runs twice, unless told otherwise. */
   public static final int DEFAULT_RUN_COUNT = 20;
+
+  private static final int PARALLEL_RUN_COUNT = 4;
 
   private static final String RECOVERY_SCRIPT =
       "steps: [{write: 5}, {snapshot: {nodes: all, optional: true}}, {write: 3}, {crash: {nodes: all, kind: process-kill}}, {restart: all}]";
@@ -214,7 +221,9 @@ public final class TargetVerifier {
                         scenario,
                         restart.node(),
                         restart.image(),
-                        new FileRoles(fresh.getTarget())));
+                        new FileRoles(fresh.getTarget()),
+                        new NodeTime(restart.timeMicros(), 0),
+                        /* capturePoints= */ false));
         if (!restart.state().equals(probe.state())) {
           return "node "
               + NodeSet.formatNode(restart.node())
@@ -231,7 +240,7 @@ public final class TargetVerifier {
 
   /**
    * The second pass has fresh static fields and the reverse order, so state kept between runs
-   * shows.
+   * shows. The third has parallel runs, as a campaign has.
    */
   private @Nullable String findNondeterminism(int runCount) {
     ScenarioFactory factory =
@@ -243,27 +252,60 @@ public final class TargetVerifier {
       }
       for (int seed = runCount - 1; seed >= 0; seed--) {
         Schedule schedule = Schedule.createFresh(0, seed);
-        Object[] first =
-            firstPass.get(seed).stream().map(RecordedRun.NodeEvent::withoutReason).toArray();
-        Object[] second =
-            recordSchedule(fresh, factory, schedule).events().stream()
-                .map(RecordedRun.NodeEvent::withoutReason)
-                .toArray();
-        int index = Arrays.mismatch(first, second);
-        if (index >= 0) {
-          return "two runs of seed "
-              + factory.formatSeed(schedule)
-              + " differ at event "
-              + index
-              + ": "
-              + formatEvent(first, index)
-              + " against "
-              + formatEvent(second, index)
+        String difference =
+            findDifference(
+                factory.formatSeed(schedule),
+                firstPass.get(seed),
+                recordSchedule(fresh, factory, schedule).events());
+        if (difference != null) {
+          return difference
               + "; look for a mutable static field, or a clock or random source in an unmodified class";
         }
       }
+      lastScenarioText = null; // One run alone does not show what the third pass finds.
+      return findParallelDifference(factory, firstPass);
     }
-    return null;
+  }
+
+  private @Nullable String findParallelDifference(
+      ScenarioFactory factory, List<List<RecordedRun.NodeEvent>> eventsBySeed) {
+    ExecutorService threads = Executors.newFixedThreadPool(PARALLEL_RUN_COUNT);
+    try {
+      List<CompletableFuture<Optional<String>>> differences = new ArrayList<>();
+      for (int index = 0; index < eventsBySeed.size(); index++) {
+        Schedule schedule = Schedule.createFresh(0, index);
+        String seed = factory.formatSeed(schedule);
+        List<RecordedRun.NodeEvent> expected = eventsBySeed.get(index);
+        differences.add(
+            CompletableFuture.supplyAsync(
+                    () ->
+                        RecordedRun.recordScenario(
+                            target, factory.createScenario(schedule), "the run of seed " + seed),
+                    threads)
+                .thenApply(
+                    run -> Optional.ofNullable(findDifference(seed, expected, run.events()))));
+      }
+      CompletableFuture.allOf(differences.toArray(CompletableFuture<?>[]::new)).join();
+      return differences.stream()
+          .map(CompletableFuture::join)
+          .flatMap(Optional::stream)
+          .findFirst()
+          .map(difference -> difference + "; look for a static field that parallel runs share")
+          .orElse(null);
+    } finally {
+      threads.shutdown();
+    }
+  }
+
+  private static @Nullable String findDifference(
+      String seed, List<RecordedRun.NodeEvent> expected, List<RecordedRun.NodeEvent> actual) {
+    Object[] first = expected.stream().map(RecordedRun.NodeEvent::withoutReason).toArray();
+    Object[] second = actual.stream().map(RecordedRun.NodeEvent::withoutReason).toArray();
+    int index = Arrays.mismatch(first, second);
+    return index < 0
+        ? null
+        : "two runs of seed %s differ at event %d: %s against %s"
+            .formatted(seed, index, formatEvent(first, index), formatEvent(second, index));
   }
 
   private RecordedRun recordScript(String script) {

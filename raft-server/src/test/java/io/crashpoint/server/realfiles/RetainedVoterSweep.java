@@ -20,6 +20,7 @@ import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.FileRoles;
 import io.crashpoint.simulator.node.IsolatedNode;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.simulator.run.NodeTime;
 import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.NodeObserver;
 import io.crashpoint.targets.raft.KeyValueAdapter;
@@ -84,6 +85,7 @@ class RetainedVoterSweep {
   private static List<Boundary> listBoundaries(LoadedTarget target, int profileIndex) {
     Scenario scenario = MirroredRun.createScenario(target, profileIndex);
     Map<CallAddress, DiskImage> images = new LinkedHashMap<>();
+    Map<CallAddress, NodeTime> times = new LinkedHashMap<>();
     Simulation.runScenario(
         target,
         scenario,
@@ -94,6 +96,7 @@ class RetainedVoterSweep {
             if (address.node() == MirroredRun.NODE_B
                 && address.phase() == Phase.INSTALL
                 && address.call().isMutation()) {
+              times.put(address, point.time());
               images.put(
                   address, point.disk().captureState().createImage(DiskModel.PROCESS, Loss.NONE));
             }
@@ -105,7 +108,9 @@ class RetainedVoterSweep {
     images.forEach(
         (address, image) -> {
           RecoveredState state =
-              IsolatedNode.probeRecovery(target, scenario, address.node(), image, roles).state();
+              IsolatedNode.probeRecovery(
+                      target, scenario, address.node(), image, roles, times.get(address), false)
+                  .state();
           boundaries.add(new Boundary(profileIndex, address, image, state));
         });
     return boundaries;

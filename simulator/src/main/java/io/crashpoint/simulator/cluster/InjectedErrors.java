@@ -8,10 +8,11 @@ import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.Target;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The errors that were injected into one incarnation, and the failures that they excuse.
@@ -26,11 +27,12 @@ final class InjectedErrors {
   /** A library may pass on only the text of an error, so the message identifies it. */
   private static final Pattern INJECTED_MESSAGES =
       Pattern.compile(
-          "Input/output error|No space left on device|Too many open files|"
+          "Input/output error|No space left on device|Too many open files|sync failed|"
               + FailureCause.STATE_MACHINE_ERROR);
 
   /** An error in a return value has no message, so the library describes it in its own words. */
-  private static final Pattern STORAGE_TERMS = Pattern.compile("(?i)IOException|disk|space");
+  private static final Pattern STORAGE_TERMS =
+      Pattern.compile("(?i)IOException|\\b(disks?|space|diskspace)\\b");
 
   private final RunContext context;
   private final Set<String> failedFileNames = new HashSet<>();
@@ -38,8 +40,8 @@ final class InjectedErrors {
   /** The time of the latest failed call, or -1. */
   private long failedCallMicros = -1;
 
-  /** The file of a short write whose remainder has not been written. */
-  private @Nullable String shortWritePath;
+  /** The short writes whose remainders have not been written. */
+  private final List<StorageCall> shortWrites = new ArrayList<>();
 
   /** The time of the latest failed call or short write. */
   private long errorMicros;
@@ -63,18 +65,24 @@ final class InjectedErrors {
     failedFileNames.add(path.equals(".") ? "/" : path.substring(path.lastIndexOf('/') + 1));
   }
 
-  void recordShortWrite(String path) {
+  void recordShortWrite(StorageCall write) {
     errorMicros = context.queue().getNowMicros();
-    shortWritePath = path;
+    shortWrites.add(write);
   }
 
   /** Records {@code call}, before any error that is injected into it. */
   void recordCall(StorageCall call) {
     if (call.kind() == CallKind.SYNC || call.kind() == CallKind.DATA_SYNC) {
       syncMicros = context.queue().getNowMicros();
-    } else if (call.kind() == CallKind.WRITE && call.path().equals(shortWritePath)) {
-      shortWritePath = null;
+    } else if (call.kind() == CallKind.WRITE && !shortWrites.isEmpty()) {
+      shortWrites.removeIf(shortWrite -> isRetry(call, shortWrite));
     }
+  }
+
+  /** A retry writes the remainder or the whole range again, so it has the same end. */
+  private static boolean isRetry(StorageCall write, StorageCall shortWrite) {
+    return write.path().equals(shortWrite.path())
+        && write.offset() + write.length() == shortWrite.offset() + shortWrite.length();
   }
 
   void recordApply() {
@@ -88,7 +96,7 @@ final class InjectedErrors {
 
   /** Returns whether a call failed, or a short write is incomplete. */
   boolean hasError() {
-    return failedCallMicros >= 0 || shortWritePath != null;
+    return failedCallMicros >= 0 || !shortWrites.isEmpty();
   }
 
   /**
@@ -110,7 +118,11 @@ final class InjectedErrors {
     return INJECTED_MESSAGES.matcher(messages).find()
         || (disk.hasErrorWithoutException()
             && (STORAGE_TERMS.matcher(messages).find()
-                || failedFileNames.stream().anyMatch(messages::contains)));
+                || failedFileNames.stream().anyMatch(name -> containsWord(messages, name))));
+  }
+
+  private static boolean containsWord(String text, String word) {
+    return Pattern.compile("(?<!\\w)" + Pattern.quote(word) + "(?!\\w)").matcher(text).find();
   }
 
   /**

@@ -4,7 +4,6 @@ import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.network.Network;
 import io.crashpoint.simulator.network.Packet;
-import io.crashpoint.simulator.network.RetryThrottle;
 import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
@@ -14,7 +13,7 @@ import io.crashpoint.trace.Message;
 
 /** Connects one node to the network, and converts payloads between the builds of an upgrade. */
 final class NodeTransport {
-  private final RunContext context;
+
   private final Network network;
   private final Recorder recorder;
   private final ClusterNode node;
@@ -22,7 +21,7 @@ final class NodeTransport {
   private final boolean encoded;
 
   NodeTransport(RunContext context, Network network, Recorder recorder, ClusterNode node) {
-    this.context = context;
+
     this.network = network;
     this.recorder = recorder;
     this.node = node;
@@ -35,11 +34,11 @@ final class NodeTransport {
     node.recordEvent(new Event.MessageSent(messageId, receiver, message));
     Object sent =
         upgrading || encoded ? new BuildPayload(node.getRunningTarget(), payload) : payload;
-    long delayMicros =
-        RetryThrottle.computeDelayMicros(context, recorder.getStatistics().getQuietMessageCount());
+
     network.sendPacket(
         new Packet(messageId, node.getId(), receiver, sent, message),
-        departureMicros + delayMicros);
+        departureMicros,
+        recorder.getStatistics().getQuietMessageCount());
   }
 
   /** Delivers {@code packet} to {@code receiver}, unless its build cannot decode the payload. */

@@ -7,6 +7,7 @@ import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.simulator.run.NodeSetup;
+import io.crashpoint.simulator.run.NodeTime;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param previousFault what ended the node's previous incarnation, or was injected into this one;
  *     null for nothing
  * @param allFaultsInjected whether every addressed fault of the scenario lies before this point
+ * @param faultDue whether the scenario injects a fault at this call
+ * @param followsInstall whether the call may belong to an install whose phase has ended
  * @param nextSetup what the node would restart with
  */
 public record CrashPoint(
@@ -27,10 +30,13 @@ public record CrashPoint(
     long previousCallHash,
     @Nullable FaultKind previousFault,
     boolean allFaultsInjected,
+    boolean faultDue,
+    boolean followsInstall,
     SimulatedDisk disk,
     FileRoles roles,
     TraceValidator validator,
-    NodeSetup nextSetup) {
+    NodeSetup nextSetup,
+    NodeTime time) {
 
   /** Returns whether {@code effect} can happen at this call, and so replays from its address. */
   public boolean canInject(FaultEffect effect) {

@@ -23,12 +23,22 @@ public final class FaultInjector {
   private record ArmedCrash(Countdown<Step.Crash> countdown, FaultEffect effect) {}
 
   private final List<Fault> pendingFaults;
+  private final List<Fault> pendingOptionalFaults = new ArrayList<>();
   private final List<ArmedCrash> armedCrashes = new ArrayList<>();
 
   private @Nullable String firstSkippedStep;
 
-  public FaultInjector(List<Fault> faults) {
+  /**
+   * Those of {@code faults} that are in {@code optionalFaults} need not be reached, and yield to
+   * another at the same call.
+   */
+  public FaultInjector(List<Fault> faults, List<Fault> optionalFaults) {
     pendingFaults = new ArrayList<>(faults);
+    for (Fault fault : optionalFaults) {
+      if (pendingFaults.remove(fault)) {
+        pendingOptionalFaults.add(fault);
+      }
+    }
   }
 
   /** Arms the crash {@code step} for the {@link NodeSet} {@code nodes}. */
@@ -102,18 +112,30 @@ public final class FaultInjector {
   /** Counts the call at {@code address}; returns the fault to inject at it, or null. */
   public @Nullable Injection findInjection(CallAddress address, boolean needsSpace) {
     ArmedCrash due = advanceCountdowns(address, needsSpace);
-    for (int index = 0; index < pendingFaults.size(); index++) {
-      CallAddress expected = pendingFaults.get(index).address();
-      if (expected.isSameCall(address)
-          && isApplicable(pendingFaults.get(index).effect(), address, needsSpace)) {
-        return new Injection(pendingFaults.remove(index).effect(), -1);
-      }
+    Fault addressed = removeFault(pendingFaults, address, needsSpace);
+    if (addressed == null) {
+      addressed = removeFault(pendingOptionalFaults, address, needsSpace);
+    }
+    if (addressed != null) {
+      return new Injection(addressed.effect(), -1);
     }
     if (due == null) {
       return null;
     }
     armedCrashes.remove(due);
     return new Injection(due.effect(), due.countdown().getStepIndex());
+  }
+
+  private static @Nullable Fault removeFault(
+      List<Fault> faults, CallAddress address, boolean needsSpace) {
+    for (int index = 0; index < faults.size(); index++) {
+      Fault fault = faults.get(index);
+      if (fault.address().isSameCall(address)
+          && isApplicable(fault.effect(), address, needsSpace)) {
+        return faults.remove(index);
+      }
+    }
+    return null;
   }
 
   /** Counts the call at {@code address}; returns the first armed crash that is due, or null. */

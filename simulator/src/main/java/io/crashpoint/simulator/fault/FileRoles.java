@@ -1,6 +1,7 @@
 package io.crashpoint.simulator.fault;
 
 import io.crashpoint.disk.LostEffect;
+import io.crashpoint.disk.StorageCall;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.target.Target;
@@ -8,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Maps paths to the roles that the target declares. */
 public final class FileRoles {
@@ -48,6 +50,11 @@ public final class FileRoles {
       rolesByPath.put(path, role);
     }
     return role;
+  }
+
+  /** Returns the role that the adapter declared for {@code call}, or else that of its path. */
+  public Role getRole(StorageCall call, @Nullable String declaredRole) {
+    return declaredRole == null ? getRole(call.path()) : getRoleByName(declaredRole);
   }
 
   public Role getRoleByName(String name) {

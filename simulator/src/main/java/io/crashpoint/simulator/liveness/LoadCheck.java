@@ -98,7 +98,8 @@ public final class LoadCheck {
             "the node did not catch up while writes continued",
             ", in " + MAX_INSTALL_COUNT + " snapshot installs without faults");
         restartBounds();
-      } else if (queue.getNowMicros() - lastFaultMicros > timeoutMicros) {
+      } else if (queue.getNowMicros() - lastFaultMicros > timeoutMicros
+          && !liveness.bounds.isWithinThrottledBound(lastFaultMicros)) {
         reportStall(liveness, LivenessCheck.formatTimeout(timeoutMicros));
         restartBounds();
       }

@@ -31,7 +31,8 @@ public final class ResourceHistory {
   private record Sample(ResourceUsage usage, long savedIndex, long snapshotIndex) {}
 
   private final List<Sample> samples = new ArrayList<>();
-  private final long maxEntryBytes;
+  private long maxEntryBytes;
+  private long maxWorkloadBytes;
 
   public ResourceHistory(long maxEntryBytes) {
     this.maxEntryBytes = maxEntryBytes;
@@ -39,6 +40,15 @@ public final class ResourceHistory {
 
   public void addSample(ResourceUsage usage, long savedIndex, long snapshotIndex) {
     samples.add(new Sample(usage, savedIndex, snapshotIndex));
+  }
+
+  /**
+   * Allows for entries of {@code entryBytes}, and for snapshots that hold {@code workloadBytes} of
+   * a workload's state.
+   */
+  public void recordPayloadSizes(long entryBytes, long workloadBytes) {
+    maxEntryBytes = Math.max(maxEntryBytes, entryBytes);
+    maxWorkloadBytes = Math.max(maxWorkloadBytes, workloadBytes);
   }
 
   /**
@@ -57,7 +67,8 @@ public final class ResourceHistory {
                 - samples.get(samples.size() / 2 - 1).savedIndex());
     double allowedBytes =
         2.0 * retention.segmentBytes()
-            + (double) COPIES_PER_ENTRY * (retainedCount + savedCount) * maxEntryBytes;
+            + (double) COPIES_PER_ENTRY
+                * ((double) (retainedCount + savedCount) * maxEntryBytes + maxWorkloadBytes);
     // Bytes in further files are judged by the count of those files.
     boolean bytesJudged = compacted && measureGrowth(listAmounts(ResourceUsage::fileCount)) <= 0;
     long allowedFiles = compacted ? retainedCount : Long.MAX_VALUE;

@@ -14,6 +14,7 @@ import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.simulator.workload.Clients;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.LogRetention;
 import io.crashpoint.target.NodeSettings;
@@ -53,6 +54,7 @@ final class FaultCycle {
 
   private final RunContext context;
   private final Cluster cluster;
+  private final Clients clients;
   private final Recorder recorder;
   private final StepDispatcher dispatcher;
   private final List<ResourceHistory> histories;
@@ -65,9 +67,15 @@ final class FaultCycle {
 
   private long repetitionNumber;
 
-  FaultCycle(RunContext context, Cluster cluster, Recorder recorder, StepDispatcher dispatcher) {
+  FaultCycle(
+      RunContext context,
+      Cluster cluster,
+      Clients clients,
+      Recorder recorder,
+      StepDispatcher dispatcher) {
     this.context = context;
     this.cluster = cluster;
+    this.clients = clients;
     this.recorder = recorder;
     this.dispatcher = dispatcher;
     long maxEntryBytes = ENTRY_OVERHEAD_BYTES + 2 * context.getSetting(Setting.VALUE_BYTES);
@@ -84,7 +92,8 @@ final class FaultCycle {
             || steps.get(firstIndex - 1) instanceof Step.RepeatCycle)) {
       firstIndex--;
     }
-    long repetitionCount = step.count();
+    // Growth needs two samples.
+    long repetitionCount = Math.max(2, step.count());
     for (long count = 1; count <= repetitionCount; count++) {
       repetitionNumber = count;
       for (int index = firstIndex; index < stepIndex; index++) {
@@ -99,10 +108,10 @@ final class FaultCycle {
         return "the run ended";
       }
       if (cause != null) {
-        return count > step.count() ? null : "after repetition " + count + ", " + cause;
+        return "after repetition " + count + ", " + cause;
       }
       addSamples();
-      if (count == repetitionCount && count > 1) {
+      if (count == repetitionCount) {
         recorder.getStatistics().noteSituation(Situation.FAULT_CYCLE, true);
         repetitionCount = checkGrowth(count, step.compact());
       }
@@ -230,7 +239,7 @@ final class FaultCycle {
   private @Nullable String waitForStableUsage(List<ClusterNode> nodes) {
     List<ResourceUsage> previous = List.of();
     for (int count = 0; count < MAX_WAIT_ELECTION_TIMEOUTS; count++) {
-      List<ResourceUsage> usages = nodes.stream().map(ClusterNode::measureUsage).toList();
+      List<ResourceUsage> usages = nodes.stream().map(ClusterNode::measureLibraryUsage).toList();
       if (usages.equals(previous)) {
         return null;
       }
@@ -258,9 +267,16 @@ final class FaultCycle {
       histories
           .get(node.getId())
           .addSample(
-              node.measureUsage(),
+              node.measureLibraryUsage(),
               validator.getSavedIndex(),
               validator.getNodeView(node.getId()).snapshotIndex());
+      node.withIncarnation(
+          incarnation ->
+              histories
+                  .get(node.getId())
+                  .recordPayloadSizes(
+                      ENTRY_OVERHEAD_BYTES + clients.getMaxCustomCommandBytes(),
+                      incarnation.getWorkloadSnapshotBytes()));
       nodesAfterError |= node.hasInjectedError() ? NodeSet.createSingleton(node.getId()) : 0;
     }
   }

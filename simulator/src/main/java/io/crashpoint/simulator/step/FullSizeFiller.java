@@ -38,7 +38,7 @@ final class FullSizeFiller {
     runStep(new Step.Heal(Nodes.ALL));
     runStep(new Step.Restart(Nodes.ALL));
     for (int attempt = 0;
-        statistics.getInstallCount() == 0 && attempt < MAX_ATTEMPT_COUNT;
+        !statistics.hasFullSizeInstall() && attempt < MAX_ATTEMPT_COUNT;
         attempt++) {
       if (attempt > 0) {
         // After a restart, a library may need every voter until all have taken part in a commit.
@@ -58,8 +58,7 @@ final class FullSizeFiller {
       runStep(new Step.CatchUp(node));
     }
     for (int attempt = 0;
-        statistics.getSavedSnapshotCount() < RunStatistics.FULL_SIZE_SNAPSHOT_COUNT
-            && attempt < 4 * MAX_ATTEMPT_COUNT;
+        !statistics.hasFullSizeSaves() && attempt < 4 * MAX_ATTEMPT_COUNT;
         attempt++) {
       runStep(new Step.Write(BATCH_OPERATION_COUNT));
       runStep(new Step.Snapshot(drawFollower(random)));

@@ -88,7 +88,7 @@ final class LifecycleSteps {
     for (ClusterNode node : cluster.selectNodes(selector)) {
       Incarnation incarnation = node.findIncarnation();
       if (incarnation != null && incarnation.getDisk().damageFile(random.nextLong())) {
-        node.getExits().markCorrupted();
+        node.getExits().markFileDamaged();
         damaged = true;
       }
     }

@@ -10,6 +10,7 @@ import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
 import io.crashpoint.target.TargetNode;
+import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,11 @@ final class ProgressSteps {
   private final TraceValidator validator;
   private final ScriptMonitor monitor;
   private final EventQueue queue;
+
+  /**
+   * By node, the time at which a scripted snapshot whose end the target does not report is saved.
+   */
+  private final long[] saveEndMicros = new long[NodeSet.MAX_NODE_COUNT];
 
   ProgressSteps(
       RunContext context,
@@ -110,6 +116,9 @@ final class ProgressSteps {
         () -> {
           for (SnapshotRequest request : requestSnapshots(pendingNodes)) {
             ClusterNode node = request.node();
+            if (monitor.isRetrying() && context.getClaimLevel() != ClaimLevel.LOG) {
+              saveEndMicros[node.getId()] = queue.getNowMicros() + getSaveBoundMicros();
+            }
             if (isComplete(request) || (selector.all() && !(request.running() && isMember(node)))) {
               pendingNodes.remove(node);
             }
@@ -118,6 +127,23 @@ final class ProgressSteps {
               ? null
               : NodeSet.formatNode(pendingNodes.get(0).getId()) + " saved no snapshot";
         });
+  }
+
+  /**
+   * Waits until the nodes have saved what scripted snapshot steps captured. Below {@link
+   * ClaimLevel#LOG} such a step ends at the capture, and stored scripts depend on that timing.
+   */
+  void waitForUnreportedSaves(Nodes selector) {
+    for (ClusterNode node : cluster.selectNodes(selector)) {
+      long remainingMicros = saveEndMicros[node.getId()] - queue.getNowMicros();
+      if (remainingMicros > 0) {
+        queue.advanceTime(remainingMicros);
+      }
+    }
+  }
+
+  private long getSaveBoundMicros() {
+    return context.getMicros(Setting.HEARTBEAT_INTERVAL) + context.getSnapshotTimeMicros();
   }
 
   private List<SnapshotRequest> requestSnapshots(List<ClusterNode> nodes) {
@@ -134,10 +160,7 @@ final class ProgressSteps {
                         node.isRunning()))
             .toList();
     nodes.forEach(node -> node.submitCall(TargetNode::requestSnapshot));
-    long deadline =
-        queue.getNowMicros()
-            + context.getMicros(Setting.HEARTBEAT_INTERVAL)
-            + context.getSnapshotTimeMicros();
+    long deadline = queue.getNowMicros() + getSaveBoundMicros();
     for (SnapshotRequest request : requests) {
       ClusterNode node = request.node();
       queue.runUntil(

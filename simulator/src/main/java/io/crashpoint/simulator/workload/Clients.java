@@ -39,6 +39,7 @@ public final class Clients {
   private final boolean readsSupported;
   private final LeaderDiscovery leaderDiscovery;
   private long callCount;
+  private long maxCustomCommandBytes;
   private long sentCount;
   private long succeededCount;
   private long backlog;
@@ -135,7 +136,15 @@ public final class Clients {
     } else {
       command = createSizedCommand(callId, commandBytes);
     }
+    if (workload != null || commandBytes != 0) {
+      maxCustomCommandBytes = Math.max(maxCustomCommandBytes, command.length);
+    }
     submitCall(node, callId, command, completion);
+  }
+
+  /** Returns the largest size of a command that traffic.value_bytes does not bound, or 0. */
+  public long getMaxCustomCommandBytes() {
+    return maxCustomCommandBytes;
   }
 
   private void runClient() {

@@ -72,7 +72,7 @@ public final class ReplayCheck implements IncarnationHost {
       String site = "after " + ValueType.formatName(observation.operation());
       FailureCause cause = new FailureCause(site + ", " + problem, "workload state " + site);
       node.start();
-      node.withIncarnation(current -> node.handleFailure(Event.FailureKind.DIVERGED, cause));
+      node.failIncarnation(Event.FailureKind.DIVERGED, incarnation -> cause);
     }
   }
 

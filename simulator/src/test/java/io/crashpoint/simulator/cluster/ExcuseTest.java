@@ -14,13 +14,17 @@ import java.io.EOFException;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class ExcuseTest {
@@ -133,6 +137,51 @@ class ExcuseTest {
 
     assertThat(outcome.verdict()).isEqualTo(Verdict.PASS);
     assertThat(listExcuses(outcome)).containsExactly(Situation.EXCUSED_BY_DAMAGE);
+  }
+
+  @Test
+  void falseReturnValueExcusesNoWordThatOnlyContainsAStorageTerm() {
+    BooleanSupplier call = () -> FileCalls.mkdir(new File("/export"));
+
+    for (String message : List.of("unknown namespace", "no exporter")) {
+      assertThat(
+              runLateFailure(
+                      SCRIPT.formatted("{write: 1}"), call, new IllegalStateException(message))
+                  .verdict())
+          .isEqualTo(Verdict.VIOLATION);
+    }
+  }
+
+  @Test
+  void onlyItsRemainderEndsTheExcuseOfAShortWrite() {
+    assertExcused(runShortWrite(header -> ByteBuffer.allocate(100)));
+    assertThat(runShortWrite(header -> header).verdict()).isEqualTo(Verdict.VIOLATION);
+  }
+
+  /** The node throws after a short write of a header, and one more write. */
+  private static RunOutcome runShortWrite(UnaryOperator<ByteBuffer> selectNextBuffer) {
+    return runScript(
+        "steps: [{wait: 100ms}, {crash: {nodes: A, kind: short-write, at_call: 1}}, {wait: 1s}]",
+        environment ->
+            environment
+                .getProtocolExecutor()
+                .schedule(
+                    () -> {
+                      try (FileChannel channel =
+                          FileChannel.open(
+                              environment.getDataDirectory().resolve("export"),
+                              StandardOpenOption.CREATE,
+                              StandardOpenOption.WRITE)) {
+                        ByteBuffer header = ByteBuffer.allocate(16);
+                        if (channel.write(header) < header.capacity()) {
+                          channel.write(selectNextBuffer.apply(header));
+                          throw new IllegalStateException("bytes are missing");
+                        }
+                      } catch (IOException exception) {
+                        throw new UncheckedIOException(exception);
+                      }
+                    },
+                    500));
   }
 
   private static void assertExcused(RunOutcome outcome) {

@@ -22,7 +22,7 @@ class FaultInjectorTest {
   void injectsAnAddressedFaultOnceByTheHashOfItsRole() {
     String hashedRole = "#" + Integer.toHexString(CallAddress.hashRole("log"));
     CallAddress address = new CallAddress(0, 1, Phase.FOLLOWER, hashedRole, CallKind.SYNC, 2);
-    FaultInjector injector = new FaultInjector(List.of(new Fault(address, POWER_LOSS)));
+    FaultInjector injector = new FaultInjector(List.of(new Fault(address, POWER_LOSS)), List.of());
 
     assertThat(injector.findInjection(createAddress(0, CallKind.SYNC, 1), true)).isNull();
     assertThat(injector.describeMissingFault()).contains("never made that storage call");
@@ -52,7 +52,7 @@ class FaultInjectorTest {
   }
 
   private static FaultInjector armCrash(long atCall) {
-    FaultInjector injector = new FaultInjector(List.of());
+    FaultInjector injector = new FaultInjector(List.of(), List.of());
     Nodes nodes = Nodes.createSingleton(0);
     injector.armStep(
         nodes.named(), Step.Crash.createArmed(nodes, POWER_LOSS, atCall, PhaseFilter.ANY), 4);

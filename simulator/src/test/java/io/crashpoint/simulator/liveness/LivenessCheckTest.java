@@ -10,18 +10,22 @@ import io.crashpoint.simulator.fake.FakeRuns;
 import io.crashpoint.simulator.fake.FakeTarget;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.target.Capability;
+import io.crashpoint.target.ForwardingTarget;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
 import io.crashpoint.trace.ProtocolProfile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class LivenessCheckTest {
@@ -193,5 +197,48 @@ class LivenessCheckTest {
 
     assertThat(outcome.verdict()).isEqualTo(Verdict.PASS);
     assertThat(request).isDone();
+  }
+
+  /**
+   * After 1,000 writes, a snapshot request blocks writes for 57,000 messages, of which the last
+   * 7,000 are throttled.
+   */
+  @Test
+  void delayOfAThrottleIsNoStall() {
+    Message message = new Message(Message.Kind.OTHER, 0, 0, 0, false);
+    AtomicInteger remainingMessageCount = new AtomicInteger();
+    Target target =
+        new ForwardingTarget(new FakeTarget()) {
+          @Override
+          public TargetNode startNode(NodeEnvironment environment) throws IOException {
+            TargetNode node = super.startNode(environment);
+            InvocationHandler handler =
+                (proxy, method, arguments) -> {
+                  if (method.getName().equals("requestSnapshot")) {
+                    remainingMessageCount.set(57_000);
+                  }
+                  if (remainingMessageCount.get() == 0) {
+                    return method.invoke(node, arguments);
+                  }
+                  if (!method.getName().equals("proposeCommand")) {
+                    remainingMessageCount.decrementAndGet();
+                    environment.sendMessage(0, "", message);
+                  }
+                  return null;
+                };
+            return (TargetNode)
+                Proxy.newProxyInstance(
+                    TargetNode.class.getClassLoader(), new Class<?>[] {TargetNode.class}, handler);
+          }
+        };
+
+    RunOutcome outcome =
+        Simulation.runScenario(
+            FakeRuns.TARGET.withTarget(target),
+            FakeRuns.createScenario(
+                "network: {delay: 50us}\nsteps: [{write: 1000}, {snapshot: {nodes: A, wait: false}}]"),
+            RunListener.NONE);
+
+    assertThat(outcome.verdict()).as(outcome.message()).isEqualTo(Verdict.PASS);
   }
 }

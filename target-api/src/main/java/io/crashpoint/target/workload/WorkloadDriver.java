@@ -51,6 +51,8 @@ public final class WorkloadDriver {
   /** Null before the state is open, and after it has failed. */
   private @Nullable WorkloadState state;
 
+  private int lastSnapshotBytes;
+
   /** The {@code failureHandler} must end the incarnation, because a library could hide a throw. */
   public WorkloadDriver(Consumer<Observation> observer, Consumer<Throwable> failureHandler) {
     this.observer = observer;
@@ -87,7 +89,13 @@ public final class WorkloadDriver {
           new DataOutputStream(snapshot).writeLong(current.getAppliedIndex());
           current.writeSnapshot(snapshot);
         });
+    lastSnapshotBytes = snapshot.size();
     return snapshot.toByteArray();
+  }
+
+  /** Returns the size of the latest result of {@link #captureSnapshot}, or 0. */
+  public int getLastSnapshotBytes() {
+    return lastSnapshotBytes;
   }
 
   /** Restores a result of {@link #captureSnapshot}, unless the state includes its index. */
@@ -117,6 +125,11 @@ public final class WorkloadDriver {
     } catch (IOException | RuntimeException exception) {
       state = null;
       failureHandler.accept(exception);
+    } catch (Error error) {
+      state = null;
+      failureHandler.accept(error);
+      // A crash unwinds the library's stack with an Error.
+      throw error;
     }
   }
 }

@@ -18,6 +18,7 @@ import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.simulator.run.NodeTime;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
@@ -405,6 +406,11 @@ final class NodeHistory implements RunListener {
   /** Returns the run's validator; the node must have a checkpoint. */
   TraceValidator getValidator() {
     return Objects.requireNonNull(lastPoint).validator();
+  }
+
+  /** Returns the time of the node's last storage call, after which no checkpoint's disk changed. */
+  NodeTime getLastCallTime() {
+    return Objects.requireNonNull(lastPoint).time();
   }
 
   /** Returns the call before which the node last crashed, or null. */

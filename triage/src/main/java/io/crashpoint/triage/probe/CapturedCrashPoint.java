@@ -7,7 +7,9 @@ import io.crashpoint.sandbox.runtime.CoverageRecorder;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.FileRoles;
+import io.crashpoint.simulator.node.IsolatedNode;
 import io.crashpoint.simulator.run.NodeSetup;
+import io.crashpoint.simulator.run.NodeTime;
 
 /**
  * A crash point, captured so that it can be probed after the run.
@@ -24,7 +26,8 @@ public record CapturedCrashPoint(
     TraceValidator validator,
     RecoveryObligation obligation,
     int storageSiteIndex,
-    NodeSetup nextSetup) {
+    NodeSetup nextSetup,
+    NodeTime time) {
   public static CapturedCrashPoint capturePoint(CrashPoint point, RunPosition position) {
     int node = point.address().node();
     return new CapturedCrashPoint(
@@ -36,6 +39,25 @@ public record CapturedCrashPoint(
         point.validator(),
         point.validator().captureObligation(node),
         CoverageRecorder.getCurrent().getStorageSiteIndex(),
-        point.nextSetup());
+        point.nextSetup(),
+        point.time());
+  }
+
+  /**
+   * Returns {@code point} of a recovery from this crash point: a recovering node makes no promise
+   * and is released from none.
+   */
+  public CapturedCrashPoint withRecoveryPoint(IsolatedNode.RecoveryPoint point) {
+    return new CapturedCrashPoint(
+        address,
+        stepIndex,
+        chosenFaultCount,
+        point.disk(),
+        roles,
+        validator,
+        obligation,
+        storageSiteIndex,
+        nextSetup,
+        point.time());
   }
 }

@@ -4,7 +4,6 @@ import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.FileSummary;
 import io.crashpoint.disk.LostEffect;
 import io.crashpoint.disk.device.DiskImage;
-import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
@@ -70,34 +69,28 @@ public final class Prober {
   }
 
   public Probe probeCrash(CapturedCrashPoint point, FaultEffect effect) {
-    return probeCrash(point, point.disk(), effect);
-  }
-
-  /**
-   * Crashes {@code disk}, which a recovery from {@code point} left: a recovering node makes no
-   * promise and is released from none.
-   */
-  public Probe probeCrash(CapturedCrashPoint point, DiskState disk, FaultEffect effect) {
-    return probeCrash(point, disk, effect, List.of());
+    return probeCrash(point, effect, List.of());
   }
 
   /** Returns whether the run's masks avoid the violation that this crash shows. */
-  public boolean isMasked(CapturedCrashPoint point, DiskState disk, FaultEffect effect) {
+  public boolean isMasked(CapturedCrashPoint point, FaultEffect effect) {
     List<Mask> masks = scenario.masks();
     if (masks.contains(Mask.createSkippedFileFaults(point.address()))) {
       return true;
     }
     DiskModel model = scenario.settings().getDiskModel(effect.kind());
     List<LostEffect> synced =
-        point.roles().selectSyncedEffects(disk.listLostEffects(model, effect.loss()), masks);
-    return !synced.isEmpty() && probeCrash(point, disk, effect, synced).findingId().isEmpty();
+        point
+            .roles()
+            .selectSyncedEffects(point.disk().listLostEffects(model, effect.loss()), masks);
+    return !synced.isEmpty() && probeCrash(point, effect, synced).findingId().isEmpty();
   }
 
   private Probe probeCrash(
-      CapturedCrashPoint point, DiskState disk, FaultEffect effect, List<LostEffect> keptEffects) {
+      CapturedCrashPoint point, FaultEffect effect, List<LostEffect> keptEffects) {
     DiskModel model = scenario.settings().getDiskModel(effect.kind());
     IsolatedNode.Recovery recovery =
-        recoverImage(point, effect.kind(), disk.createImage(model, effect.loss(), keptEffects));
+        recoverImage(point, effect, point.disk().createImage(model, effect.loss(), keptEffects));
     long leftovers = hashFiles(recovery.files(), point.roles());
     if (recovery.state() == null) {
       Event.Failed failure = Objects.requireNonNull(recovery.failure());
@@ -120,7 +113,8 @@ public final class Prober {
   }
 
   private IsolatedNode.Recovery recoverImage(
-      CapturedCrashPoint point, FaultKind kind, DiskImage image) {
+      CapturedCrashPoint point, FaultEffect effect, DiskImage image) {
+    FaultKind kind = effect.kind();
     int node = point.address().node();
     NodeSetup setup = point.nextSetup();
     for (CachedRecovery cached : cache) {
@@ -137,7 +131,13 @@ public final class Prober {
     recoveryCount++;
     IsolatedNode.Recovery recovery =
         IsolatedNode.probeRecovery(
-            setup.target(), setup.scenario(), node, image, point.roles(), capturePoints);
+            setup.target(),
+            setup.scenario(),
+            node,
+            image,
+            point.roles(),
+            point.time().addDowntime(effect),
+            capturePoints);
     if (reuseRecoveries) {
       if (cache.size() == CACHED_RECOVERY_COUNT) {
         cache.removeLast();

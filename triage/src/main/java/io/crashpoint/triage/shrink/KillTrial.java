@@ -22,11 +22,13 @@ import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.Finding;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the last power loss of a crash window with a process kill at the window's start. A later
- * power loss can reopen a window, and would suggest that the bug needs one.
+ * power loss can reopen a window, and would suggest that the bug needs one. So would earlier ones,
+ * which it replaces too if it can.
  */
 public final class KillTrial implements RunListener {
   private final int node;
@@ -51,8 +53,7 @@ public final class KillTrial implements RunListener {
     List<Fault> faults =
         allFaults.subList(allFaults.size() - schedule.faults().size(), allFaults.size());
     if (!finding.cause().signature().startsWith(Cause.CRASH_WINDOW)
-        || faults.isEmpty()
-        || faults.get(faults.size() - 1).effect().kind() != FaultKind.POWER_LOSS) {
+        || faults.stream().noneMatch(KillTrial::isPowerLoss)) {
       return shrunk;
     }
     KillTrial trial =
@@ -71,8 +72,35 @@ public final class KillTrial implements RunListener {
             .withFault(
                 new Fault(trial.firstCall, FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL)),
                 null);
+    Schedule onlyKills =
+        killed.withFaults(
+            killed.faults().stream()
+                .map(fault -> isPowerLoss(fault) ? convertToKill(fault) : fault)
+                .toList());
+    return runTrial(target, factory, finding, onlyKills)
+        .or(
+            () ->
+                isPowerLoss(faults.get(faults.size() - 1)) && !killed.equals(onlyKills)
+                    ? runTrial(target, factory, finding, killed)
+                    : Optional.empty())
+        .orElse(shrunk);
+  }
+
+  private static boolean isPowerLoss(Fault fault) {
+    return fault.effect().kind() == FaultKind.POWER_LOSS;
+  }
+
+  private static Fault convertToKill(Fault crash) {
+    return new Fault(
+        crash.address(),
+        new FaultEffect(
+            FaultKind.PROCESS_KILL, Loss.ALL, crash.effect().downtime(), crash.effect().peers()));
+  }
+
+  private static Optional<Shrinker.Result> runTrial(
+      LoadedTarget target, ScenarioFactory factory, Finding finding, Schedule killed) {
     Scenario scenario = factory.createScenario(killed);
-    KillTrial counter = new KillTrial(trial.node, Long.MAX_VALUE);
+    KillTrial counter = new KillTrial(finding.violation().node(), Long.MAX_VALUE);
     RunOutcome outcome = Simulation.runScenario(target, scenario, counter);
     Violation actual = outcome.violation();
     Violation expected = finding.violation();
@@ -81,7 +109,7 @@ public final class KillTrial implements RunListener {
         || actual.node() != expected.node()
         || actual.data() != expected.data()
         || actual.voters() != expected.voters()) {
-      return shrunk;
+      return Optional.empty();
     }
     return Attributor.findCause(target, scenario, outcome, finding.cause().id())
         .map(
@@ -97,8 +125,7 @@ public final class KillTrial implements RunListener {
         .map(
             replaced ->
                 new Shrinker.Result(
-                    replaced, outcome.statistics(), outcome.statistics().getEventCount()))
-        .orElse(shrunk);
+                    replaced, outcome.statistics(), outcome.statistics().getEventCount()));
   }
 
   @Override

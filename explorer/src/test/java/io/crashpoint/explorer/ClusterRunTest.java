@@ -1,0 +1,184 @@
+package io.crashpoint.explorer;
+
+import static io.crashpoint.explorer.TestTargets.CORRECT;
+import static io.crashpoint.explorer.TestTargets.addStartHook;
+import static io.crashpoint.explorer.TestTargets.createExecutor;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.explorer.workload.ListWorkload;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.target.ForwardingTarget;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.TargetNode;
+import io.crashpoint.target.workload.Workload;
+import io.crashpoint.trace.ClaimLevel;
+import io.crashpoint.trace.ProtocolProfile;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rules of the simulator that need a library with several nodes and snapshots. */
+class ClusterRunTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({"false, VIOLATION", "true, PASS"})
+  void damageOfTheLeaderExcusesAFollowerOnlyOnceItWasRead(boolean readsFiles, Verdict expected) {
+    LoadedTarget target =
+        CORRECT.withTarget(
+            new ForwardingTarget(CORRECT.getTarget()) {
+              @Override
+              public TargetNode startNode(NodeEnvironment environment) throws IOException {
+                if (environment.getNodeId() == 0 && readsFiles) {
+                  environment
+                      .getProtocolExecutor()
+                      .schedule(() -> readFiles(environment.getDataDirectory()), 2_000);
+                } else if (environment.getNodeId() == 1) {
+                  environment
+                      .getProtocolExecutor()
+                      .schedule(
+                          () -> {
+                            throw new IllegalStateException("bug");
+                          },
+                          6_000);
+                }
+                return super.startNode(environment);
+              }
+            });
+
+    assertThat(
+            runScript(
+                    target,
+                    "disk: {model: corrupt}\nsteps: [{elect: A}, {write: 9}, {damage_disk: A}, {wait: 4s}, {write: 3}, {wait: 4s}]")
+                .verdict())
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void stallOfANodeThatRefusesEachStartIsReported() {
+    Set<Integer> startedNodes = new HashSet<>();
+    LoadedTarget target =
+        CORRECT.withTarget(
+            new ForwardingTarget(CORRECT.getTarget()) {
+              @Override
+              public TargetNode startNode(NodeEnvironment environment) throws IOException {
+                if (!startedNodes.add(environment.getNodeId())) {
+                  throw new IOException("the disk is empty");
+                }
+                return super.startNode(environment);
+              }
+            });
+
+    RunOutcome outcome = runScript(target, "steps: [{elect: A}, {write: 3}, {lose_disk: B}]");
+
+    assertThat(outcome.verdict()).isEqualTo(Verdict.VIOLATION);
+    assertThat(outcome.violation().message()).startsWith("B stalled during recovery");
+  }
+
+  @Test
+  void scriptedCrashWaitsForASnapshotWhoseSaveIsNotReported() {
+    LoadedTarget target =
+        CORRECT.withTarget(
+            new ForwardingTarget(CORRECT.getTarget()) {
+              @Override
+              public ProtocolProfile getProtocolProfile() {
+                return super.getProtocolProfile().withClaimLevel(ClaimLevel.LEADERS);
+              }
+            });
+
+    RunOutcome outcome =
+        runScript(
+            target,
+            "steps: [{elect: A}, {write: 3}, {catch_up: B}, {snapshot: B}, {crash: {nodes: B, kind: process-kill}}]");
+
+    assertThat(outcome.statistics().getSituations() & Situation.RECOVERY_FROM_SNAPSHOT.getBit())
+        .isNotZero();
+  }
+
+  @Test
+  void singleRepetitionOfACycleFindsALeak() {
+    LoadedTarget target =
+        addStartHook(
+            root -> {
+              try (Stream<Path> files = Files.list(root)) {
+                Files.createFile(root.resolve("leftover-" + files.count()));
+              }
+            });
+
+    assertThat(
+            runScript(
+                    target,
+                    "steps: [{elect: A}, start_cycle, {crash: {nodes: B, kind: process-kill}}, repeat_cycle]")
+                .failureSite())
+        .isEqualTo("growth of files");
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {ListWorkload.class, ListWorkload.WithFiles.class})
+  void growthOfAWorkloadIsNoLeak(Class<?> workload) throws IOException {
+    Path jar = directory.resolve("workload.jar");
+    try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(jar))) {
+      output.putNextEntry(new ZipEntry("META-INF/services/" + Workload.class.getName()));
+      output.write(workload.getName().getBytes(StandardCharsets.UTF_8));
+      for (Class<?> member : workload.getNestMembers()) {
+        String name = member.getName().replace('.', '/') + ".class";
+        output.putNextEntry(new ZipEntry(name));
+        try (InputStream classFile = member.getResourceAsStream("/" + name)) {
+          classFile.transferTo(output);
+        }
+      }
+    }
+    TargetBundle raft = TestTargets.BUNDLE;
+
+    try (LoadedTarget target =
+        LoadedTarget.load(
+            new TargetBundle(
+                "raft", List.of(raft.adapterJars().get(0), jar), raft.libraryJars(), List.of()))) {
+      RunOutcome outcome =
+          runScript(target, "steps: [{elect: A}, start_cycle, {write: 2}, {repeat_cycle: 2}]");
+      assertThat(outcome.verdict())
+          .as(outcome.failureSite() + outcome.message())
+          .isEqualTo(Verdict.PASS);
+    }
+  }
+
+  private static RunOutcome runScript(LoadedTarget target, String script) {
+    return Simulation.runScenario(
+        target,
+        createExecutor(target, script)
+            .getScenarioFactory()
+            .createScenario(Schedule.createFresh(0, 1)),
+        RunListener.NONE);
+  }
+
+  private static void readFiles(Path root) {
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        assertThat(Files.readAllBytes(file)).isNotNull();
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

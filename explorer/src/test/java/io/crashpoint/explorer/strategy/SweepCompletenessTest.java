@@ -1,0 +1,88 @@
+package io.crashpoint.explorer.strategy;
+
+import static io.crashpoint.explorer.TestTargets.CORRECT;
+import static io.crashpoint.explorer.TestTargets.createExecutor;
+import static io.crashpoint.explorer.TestTargets.executeFirstRun;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.disk.Loss;
+import io.crashpoint.explorer.CorpusCandidate;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.SearchState;
+import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.scenario.config.ScenarioWriter;
+import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.step.Phase;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SweepCompletenessTest {
+  private static final String SWEEP = "sweep: {nodes: B}\nsteps: [{elect: A}, {write: 3}]\n";
+
+  @Test
+  void sweepsThePointsBeforeAndAtAnAddressedFault() {
+    List<Fault> expected = listFaults(createExecutor(CORRECT, SWEEP));
+    CallAddress lastCall = expected.get(expected.size() - 1).address();
+    Fault slowCall =
+        new Fault(
+            lastCall,
+            new FaultEffect(FaultKind.SLOW_CALL, Loss.ALL, Duration.ofMillis(1), Nodes.NONE));
+    RunExecutor executor =
+        createExecutor(
+            CORRECT, SWEEP + "addressed_faults: [" + ScenarioWriter.formatFault(slowCall) + "]");
+
+    assertThat(listFaults(executor)).containsAll(expected);
+    for (Fault crash : List.of(expected.get(0), expected.get(expected.size() - 1))) {
+      RunResult result =
+          executor.executeRun(
+              new RunTask(1, Schedule.createFresh(0, 1).withFault(crash, null), 1),
+              new SearchState());
+      assertThat(result.verdict()).as(result.message()).isEqualTo(Verdict.PASS);
+      assertThat(result.recovery()).isNotNull();
+    }
+  }
+
+  @Test
+  void sweepsTheCallOfAnArmedFault() {
+    String steps = "sweep: {nodes: B}\nsteps: [{elect: A}, {wait: 1s}, %s{write: 3}]";
+
+    assertThat(
+            listFaults(
+                createExecutor(
+                    CORRECT,
+                    steps.formatted(
+                        "{crash: {nodes: B, kind: slow-call, at_call: 1, downtime: 1ms}}, "))))
+        .containsAll(
+            listFaults(createExecutor(CORRECT, steps.formatted(""))).stream()
+                .filter(fault -> fault.address().occurrence() <= 3)
+                .toList());
+  }
+
+  @Test
+  void installSweepIncludesTheCallsThatCloselyFollowThePhase() {
+    String config =
+        "sweep: {nodes: B, phase: install}\nsteps: [{elect: A}, {isolate: B}, {write: 20}, {snapshot: A}, {heal: B}, {catch_up: B}, {write: 3}, {wait: 10s}%s]";
+    List<Fault> faults = listFaults(createExecutor(CORRECT, config.formatted("")));
+
+    assertThat(faults)
+        .extracting(fault -> fault.address().phase())
+        .startsWith(Phase.INSTALL)
+        .endsWith(Phase.FOLLOWER);
+    assertThat(listFaults(createExecutor(CORRECT, config.formatted(", {write: 9}"))))
+        .isEqualTo(faults);
+  }
+
+  private static List<Fault> listFaults(RunExecutor executor) {
+    return executeFirstRun(executor).corpusCandidates().stream()
+        .map(CorpusCandidate::fault)
+        .toList();
+  }
+}
