@@ -7,7 +7,7 @@ import io.crashpoint.model.NodeCoverage;
 import io.crashpoint.model.ValidationResult;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
-import io.crashpoint.model.validation.TraceValidator;
+import io.crashpoint.model.validation.OrderedValidator;
 import io.crashpoint.model.validation.UnorderedValidator;
 import io.crashpoint.report.terminal.ViolationText;
 import io.crashpoint.scenario.step.ValueType;
@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -49,19 +50,27 @@ final class ValidateCommand implements Callable<Integer> {
     try {
       var reader = new TraceDirectoryReader(directory);
       TraceManifest manifest = reader.getManifest();
-      var validator = new TraceValidator(manifest.profile(), manifest.initialConfiguration(), true);
-      boolean ordered = reader.readByStep(validator);
+      var validator = new OrderedValidator(manifest);
+      boolean hasSteps = reader.readByStep(validator, validator::skipSteps);
       ValidationResult result =
-          ordered
-              ? validator.finishTrace()
+          hasSteps
+              ? validator.finishTrace(reader::readByNode)
               : UnorderedValidator.validateTrace(manifest, reader::readByNode);
+      boolean ordered = hasSteps && !validator.mayLackEvents();
       output.println(json ? formatJson(result, ordered) : formatText(result, ordered));
       return ExitStatus.convertVerdict(result.verdict());
     } catch (TraceFormatException exception) {
-      if (json) {
-        output.println(createJson(Verdict.ERROR).put("message", exception.getMessage()));
-      }
+      printError(output, exception.getMessage());
       throw new IllegalArgumentException(exception.getMessage(), exception);
+    } catch (IOException | OutOfMemoryError failure) {
+      printError(output, failure.toString());
+      throw failure;
+    }
+  }
+
+  private void printError(PrintWriter output, @Nullable String message) {
+    if (json) {
+      output.println(createJson(Verdict.ERROR).put("message", message));
     }
   }
 

@@ -97,7 +97,7 @@ class GapLengthTest {
   void hidesACommitOnlyAfterAQuorum(int missingCount, boolean replicated, String expectedCause) {
     Script script = Script.createCluster().electLeader(B, 2, C);
     skipEvents(replicated ? script.replicateLog(B, C) : script, B, missingCount)
-        .proposeConfiguration(B, JOINT);
+        .proposeConfiguration(B, Scenarios.ABCD);
     assertCause(script, expectedCause);
   }
 

@@ -24,6 +24,7 @@ import io.crashpoint.trace.Event;
 import io.crashpoint.trace.LogEntry;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.Message.Kind;
+import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.ProtocolProfile;
 import io.crashpoint.trace.SnapshotMetadata;
 import io.crashpoint.trace.StateDigest;
@@ -44,8 +45,76 @@ final class LegalCases {
             listDurabilityCases(),
             listMembershipCases(),
             listSnapshotCases(),
-            listProfileCases())
+            listProfileCases(),
+            listOverlapCases())
         .flatMap(List::stream);
+  }
+
+  private static List<Named<Script>> listOverlapCases() {
+    return List.of(
+        Named.of(
+            "a later term is stored during an install",
+            Scenarios.createSavedWrite()
+                .saveSnapshot(A)
+                .startInstall(A, C)
+                .storeVote(C, 2, NodeSet.NO_NODE)
+                .finishInstall(C, true)
+                .acknowledgeIndex(C, A, 2)),
+        Named.of(
+            "a second install starts before the first has finished", createOverlappingInstalls()),
+        Named.of(
+            "a joint change starts before the leader's first commit",
+            createCluster()
+                .electLeader(B, 2, C)
+                .proposeConfiguration(B, JOINT)
+                .saveEntries(B, A)
+                .proposeConfiguration(B, ABD)
+                .saveEntries(B, A)),
+        Named.of(
+            "a node stores the term's leader in place of its vote",
+            createCluster()
+                .storeVote(C, 2, C)
+                .requestVote(C, A)
+                .electLeader(B, 2, A)
+                .saveEntries(B, C)
+                .storeVote(C, 2, B)
+                .restartNode(C)),
+        Named.of(
+            "a node recovers the term's leader in place of its vote",
+            createCluster()
+                .storeVote(C, 2, C)
+                .requestVote(C, B)
+                .electLeader(B, 2, A)
+                .saveEntries(B, C)
+                .restartNode(C, state -> state.votedFor = B)
+                .replicateLog(B, C)),
+        Named.of(
+            "applied voters are recovered with a volatile commit index",
+            createCluster(Scenarios.ON_APPLY)
+                .proposeConfiguration(A, Scenarios.ABCD)
+                .saveEntries(A, B)
+                .restartNode(B)
+                .proposeCommand(A)
+                .replicateLog(A, B)
+                .commitIndex(B, 1)
+                .proposeCommand(A)
+                .replicateLog(A, B)));
+  }
+
+  private static Script createOverlappingInstalls() {
+    Script script = Scenarios.createSavedWrite().saveSnapshot(A).startInstall(A, C);
+    SnapshotMetadata first = script.getMetadata(script.nodes[A].log);
+    return script
+        .proposeCommand(A)
+        .saveEntries(A, B)
+        .saveSnapshot(A)
+        .startInstall(A, C)
+        .commitIndex(C, 3)
+        .emitEvent(C, new Event.SnapshotRestored(script.getState(A, 2), 1))
+        .emitEvent(C, new Event.InstallFinished(first, 2))
+        .acknowledgeIndex(C, A, 2)
+        .finishInstall(C, true)
+        .acknowledgeIndex(C, A, 3);
   }
 
   private static List<Named<Script>> listElectionCases() {

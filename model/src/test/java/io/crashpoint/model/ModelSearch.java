@@ -2,17 +2,15 @@ package io.crashpoint.model;
 
 import static io.crashpoint.model.Script.A;
 import static io.crashpoint.model.Script.ABC;
-import static io.crashpoint.model.Script.ABD;
 import static io.crashpoint.model.Script.B;
-import static io.crashpoint.model.Script.D;
-import static io.crashpoint.model.Script.JOINT;
+import static io.crashpoint.model.Script.C;
 
+import io.crashpoint.model.SearchSteps.Step;
 import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.History;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
 import io.crashpoint.model.validation.TraceValidator;
-import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.LogEntry;
 import io.crashpoint.trace.NodeSet;
@@ -28,10 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -42,11 +37,26 @@ import java.util.stream.Stream;
  * search shows that they reject every broken promise.
  */
 final class ModelSearch {
-  /**
-   * A leads term 1 at the start; the voters may change from A,B,C to A,B,D if there are four nodes.
-   */
-  record Bounds(
-      int nodeCount, int maxTerm, int maxCrashCount, int maxStepCount, boolean rollback) {}
+  /** The steps that a search proposes, beside elections, replication and commits. */
+  enum Mode {
+    /** Crashes and installs. With four nodes, the voters may change from A,B,C to A,B,D. */
+    CRASH,
+    /** The same, with rollbacks in place of crashes. */
+    ROLLBACK,
+    /**
+     * Leaders of four voters remove different voters, directly or through a joint configuration.
+     */
+    COMPETING_CHANGES,
+    /** Nodes erase their votes, or replace them with any node. */
+    VOTE_REPLACEMENT
+  }
+
+  /** A leads term 1 at the start. */
+  record Bounds(int nodeCount, int maxTerm, int maxCrashCount, int maxStepCount, Mode mode) {
+    boolean rollback() {
+      return mode == Mode.ROLLBACK;
+    }
+  }
 
   /** {@code counterexample} is empty if the promises hold in every state. */
   record Result(
@@ -55,8 +65,6 @@ final class ModelSearch {
       boolean exhausted,
       List<String> counterexample,
       Set<String> reachedSteps) {}
-
-  private record Step(String name, int node, int argument, Consumer<Script> action) {}
 
   /** The longest log that was committed, and the highest index committed by each term. */
   private record State(
@@ -83,7 +91,10 @@ final class ModelSearch {
 
   Result searchStates() {
     Script first =
-        new Script(ProtocolProfile.JOINT_CONSENSUS, ABC, bounds.nodeCount()).electLeader(A, 1, B);
+        bounds.mode() == Mode.COMPETING_CHANGES
+            ? new Script(ProtocolProfile.JOINT_CONSENSUS, Scenarios.ABCD, 4).electLeader(A, 1, B, C)
+            : new Script(ProtocolProfile.JOINT_CONSENSUS, ABC, bounds.nodeCount())
+                .electLeader(A, 1, B);
     List<State> level = List.of(createState(null, null, first));
     Set<List<Object>> visited = new HashSet<>();
     Set<String> reachedSteps = new TreeSet<>();
@@ -123,187 +134,18 @@ final class ModelSearch {
   }
 
   private Stream<Successor> expandState(State state) {
-    List<Step> steps = new ArrayList<>();
-    for (int node = 0; node < bounds.nodeCount(); node++) {
-      addElections(steps, state.script(), node);
-      addLocalSteps(steps, state.script().nodes[node], node);
-      if (state.script().nodes[node].leader) {
-        addLeaderSteps(steps, state.script(), node);
-      }
-      if (state.crashCount() < bounds.maxCrashCount() && bounds.rollback()) {
-        addRollbacks(steps, state.script().nodes[node], node);
-      } else if (state.crashCount() < bounds.maxCrashCount()) {
-        addCrashes(steps, state.script(), node);
-      }
-    }
-    return steps.stream().map(step -> tryStep(state, step)).filter(Objects::nonNull);
-  }
-
-  private void addElections(List<Step> steps, Script script, int node) {
-    for (int term = Math.max(2, (int) script.nodes[node].term + 1);
-        term <= bounds.maxTerm();
-        term++) {
-      for (int voters = 0; voters < 1 << bounds.nodeCount(); voters++) {
-        int[] voterIds = NodeSet.toArray(voters);
-        int newTerm = term;
-        if (!NodeSet.contains(voters, node)) {
-          steps.add(
-              new Step("elect", node, voters, next -> next.electLeader(node, newTerm, voterIds)));
-        }
-      }
-    }
-  }
-
-  private static void addLocalSteps(List<Step> steps, ScriptNode state, int node) {
-    int lastIndex = state.log.size();
-    if (lastIndex > state.commitIndex && state.leader) {
-      IntStream.rangeClosed(state.commitIndex + 1, lastIndex)
-          .forEach(
-              index ->
-                  steps.add(
-                      new Step(
-                          "commit",
-                          node,
-                          index,
-                          next -> next.syncLog(node).commitIndex(node, index))));
-    } else if (lastIndex > state.commitIndex && state.install == null) {
-      steps.add(
-          new Step(
-              "truncate",
-              node,
-              lastIndex,
-              next -> next.truncateLog(node, lastIndex).updateConfiguration(node)));
-    }
-    if (state.install != null) {
-      steps.add(
-          new Step(
-              "finishInstall",
-              node,
-              1,
-              next -> next.finishInstall(node, true).updateConfiguration(node)));
-      steps.add(
-          new Step(
-              "finishInstall",
-              node,
-              0,
-              next -> next.finishInstall(node, false).updateConfiguration(node)));
-    }
-  }
-
-  private void addLeaderSteps(List<Step> steps, Script script, int leader) {
-    ScriptNode state = script.nodes[leader];
-    if (bounds.nodeCount() > D && !state.configuration.equals(ABD)) {
-      steps.add(new Step("changeToNew", leader, 0, next -> next.proposeConfiguration(leader, ABD)));
-    }
-    if (bounds.nodeCount() > D && state.configuration.equals(ABC)) {
-      steps.add(
-          new Step("changeToJoint", leader, 0, next -> next.proposeConfiguration(leader, JOINT)));
-    }
-    boolean snapshotTaken =
-        Arrays.stream(script.nodes)
-            .anyMatch(node -> node.snapshotIndex > 0 || node.install != null);
-    for (int index = 0; index < bounds.nodeCount(); index++) {
-      int follower = index;
-      if (follower != leader
-          && script.nodes[follower].install == null
-          && script.nodes[follower].term <= state.term) {
-        steps.add(
-            new Step("replicate", leader, follower, next -> next.replicateLog(leader, follower)));
-        steps.add(
-            new Step(
-                "acknowledgeUnsynced",
-                leader,
-                follower,
-                next ->
-                    next.receiveEntries(leader, follower)
-                        .acknowledgeIndex(follower, leader, state.log.size())));
-        if (follower == B) {
-          steps.add(
-              new Step("receive", leader, follower, next -> next.receiveEntries(leader, follower)));
-        }
-        if (follower == B && !snapshotTaken && state.commitIndex > 0) {
-          steps.add(
-              new Step(
-                  "startInstall",
-                  leader,
-                  follower,
-                  next -> next.saveSnapshot(leader).startInstall(leader, follower)));
-        }
-      }
-    }
-  }
-
-  /**
-   * Proposes each prefix of the log and the incoming snapshot, each also with a wrong voter set or
-   * a hole.
-   */
-  private static void addCrashes(List<Step> steps, Script script, int node) {
-    ScriptNode state = script.nodes[node];
-    Configuration other = state.configuration.equals(ABC) ? ABD : ABC;
-    for (int index = state.snapshotIndex; index <= state.log.size(); index++) {
-      int lastIndex = index;
-      steps.add(
-          new Step(
-              "recoverLog",
-              node,
-              index,
-              next -> next.crashNode(node).startNode(node).recoverNode(node, lastIndex)));
-    }
-    steps.add(
-        new Step(
-            "recoverOtherVoters",
-            node,
-            0,
-            next -> next.restartNode(node, recovery -> recovery.configuration = other)));
-    if (state.install != null) {
-      int index = state.install.size();
-      steps.add(
-          new Step(
-              "recoverSnapshot",
-              node,
-              index,
-              next ->
-                  next.crashNode(node)
-                      .startNode(node)
-                      .recoverNode(node, state.install, index, recovery -> {})));
-      steps.add(
-          new Step(
-              "recoverSnapshotAndOldLog",
-              node,
-              index,
-              next ->
-                  next.crashNode(node)
-                      .startNode(node)
-                      .recoverNode(
-                          node,
-                          state.install,
-                          index,
-                          recovery -> recovery.retainLogFrom(1).entries = state.log)));
-    }
-  }
-
-  /** Proposes each prefix of the log with each term that it may have had. */
-  private static void addRollbacks(List<Step> steps, ScriptNode state, int node) {
-    for (int index = 0; index <= state.log.size(); index++) {
-      int lastIndex = index;
-      long firstTerm = index == 0 ? 0 : state.log.get(index - 1).term();
-      LongStream.rangeClosed(firstTerm, state.term)
-          .forEach(
-              term ->
-                  steps.add(
-                      new Step(
-                          "rollBack",
-                          node,
-                          lastIndex,
-                          next -> next.rollBackDisk(node, term, lastIndex))));
-    }
+    return new SearchSteps(bounds)
+        .listSteps(state.script(), state.crashCount()).stream()
+            .map(step -> tryStep(state, step))
+            .filter(Objects::nonNull);
   }
 
   private Successor tryStep(State parent, Step step) {
     var script = new Script(parent.script());
     step.action().accept(script);
     var validator =
-        new TraceValidator(new Model(script.profile, ABC, new History(ABC), true, guards));
+        new TraceValidator(
+            new Model(script.profile, script.initial, new History(script.initial), true, guards));
     replayPath(parent, validator);
     for (TraceRecord record : script.records) {
       record.sendTo(validator);

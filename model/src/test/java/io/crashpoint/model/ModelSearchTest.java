@@ -12,16 +12,18 @@ import org.junit.jupiter.params.provider.CsvSource;
  * -Dcrashpoint.search=NODES,TERMS,CRASHES,STEPS sets other bounds for the searches with all guards.
  */
 class ModelSearchTest {
-  private static ModelSearch.Bounds parseBounds(String text, boolean rollback) {
+  private static ModelSearch.Bounds parseBounds(String text, ModelSearch.Mode mode) {
     int[] values = Arrays.stream(text.split(",")).mapToInt(Integer::parseInt).toArray();
-    return new ModelSearch.Bounds(values[0], values[1], values[2], values[3], rollback);
+    return new ModelSearch.Bounds(values[0], values[1], values[2], values[3], mode);
   }
 
   @Test
   void keepsThePromisesWithAllGuards() {
     ModelSearch.Result result =
         new ModelSearch(
-                parseBounds(System.getProperty("crashpoint.search", "4,2,1,8"), false), Set.of())
+                parseBounds(
+                    System.getProperty("crashpoint.search", "4,2,1,8"), ModelSearch.Mode.CRASH),
+                Set.of())
             .searchStates();
     System.out.println(result);
     assertThat(result.counterexample()).isEmpty();
@@ -38,17 +40,51 @@ class ModelSearchTest {
   @Test
   void keepsThePromisesThroughThreeTerms() {
     assertThat(
-            new ModelSearch(parseBounds("3,3,0,8", false), Set.of())
+            new ModelSearch(parseBounds("3,3,0,8", ModelSearch.Mode.CRASH), Set.of())
                 .searchStates()
                 .counterexample())
         .isEmpty();
   }
 
   @Test
+  void keepsThePromisesWithAJointChangeBeforeTheFirstCommit() {
+    ModelSearch.Bounds bounds =
+        parseBounds(
+            System.getProperty("crashpoint.search", "4,3,0,8"), ModelSearch.Mode.COMPETING_CHANGES);
+    ModelSearch.Result result = new ModelSearch(bounds, Set.of()).searchStates();
+    System.out.println(result);
+    assertThat(result.counterexample()).isEmpty();
+    assertThat(result.reachedSteps()).contains("changeToJointBeforeCommit", "changeToNew");
+    assertThat(
+            new ModelSearch(bounds, Set.of(Rule.UNSAFE_MEMBERSHIP_CHANGE))
+                .searchStates()
+                .counterexample())
+        .last()
+        .asString()
+        .startsWith("promise 1");
+  }
+
+  @Test
+  void keepsThePromisesWhenALeaderReplacesAVote() {
+    ModelSearch.Result result =
+        new ModelSearch(
+                parseBounds(
+                    System.getProperty("crashpoint.search", "3,2,1,7"),
+                    ModelSearch.Mode.VOTE_REPLACEMENT),
+                Set.of())
+            .searchStates();
+    System.out.println(result);
+    assertThat(result.counterexample()).isEmpty();
+    assertThat(result.reachedSteps()).contains("replaceVote").doesNotContain("eraseVote");
+  }
+
+  @Test
   void rejectsEveryBrokenPromiseAfterARollback() {
     ModelSearch.Result result =
         new ModelSearch(
-                parseBounds(System.getProperty("crashpoint.search", "4,2,1,6"), true), Set.of())
+                parseBounds(
+                    System.getProperty("crashpoint.search", "4,2,1,6"), ModelSearch.Mode.ROLLBACK),
+                Set.of())
             .searchStates();
     System.out.println(result);
     assertThat(result.counterexample()).isEmpty();
@@ -58,7 +94,9 @@ class ModelSearchTest {
   @Test
   void findsALossAfterARollbackWithoutTheRuleForSavedEntries() {
     ModelSearch.Result result =
-        new ModelSearch(parseBounds("3,2,1,9", true), Set.of(Rule.SAVED_ENTRY_LOST)).searchStates();
+        new ModelSearch(
+                parseBounds("3,2,1,9", ModelSearch.Mode.ROLLBACK), Set.of(Rule.SAVED_ENTRY_LOST))
+            .searchStates();
     assertThat(result.counterexample())
         .anyMatch(step -> step.startsWith("rollBack"))
         .last()
@@ -82,7 +120,7 @@ class ModelSearchTest {
       })
   void findsACounterexampleWithoutOneGuard(Rule guard, String bounds, String promise) {
     ModelSearch.Result result =
-        new ModelSearch(parseBounds(bounds, false), Set.of(guard)).searchStates();
+        new ModelSearch(parseBounds(bounds, ModelSearch.Mode.CRASH), Set.of(guard)).searchStates();
     System.out.println(guard.getId() + ": " + result.counterexample());
     assertThat(result.counterexample()).last().asString().startsWith(promise);
   }

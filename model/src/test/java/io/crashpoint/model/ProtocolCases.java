@@ -366,7 +366,7 @@ final class ProtocolCases {
             "no-commit-in-own-term",
             () -> createCluster().electLeader(B, 2, C),
             script -> script.saveEntries(B, C),
-            script -> script.proposeConfiguration(B, JOINT)),
+            script -> script.proposeConfiguration(B, Scenarios.ABCD)),
         omitStep(
             Rule.UNSAFE_MEMBERSHIP_CHANGE,
             "campaign-with-unapplied-change",

@@ -76,6 +76,12 @@ final class Script {
     return this;
   }
 
+  /** Leaves a gap of {@code eventCount} sequence numbers. */
+  Script skipEvents(int node, long eventCount) {
+    nodes[node].sequence += eventCount;
+    return this;
+  }
+
   Script sendMessage(int sender, int receiver, Message message) {
     return emitEvent(sender, new Event.MessageSent(createMessageId(sender), receiver, message));
   }
@@ -386,8 +392,12 @@ final class Script {
   }
 
   ValidationResult validateByNode(List<TraceRecord> kept, boolean orderedMessageIds) {
-    List<TraceRecord> sorted =
-        kept.stream().sorted(Comparator.comparingInt(TraceRecord::node)).toList();
+    return validateSorted(
+        kept.stream().sorted(Comparator.comparingInt(TraceRecord::node)).toList(),
+        orderedMessageIds);
+  }
+
+  ValidationResult validateSorted(List<TraceRecord> sorted, boolean orderedMessageIds) {
     try {
       return UnorderedValidator.validateTrace(
           new TraceManifest(profile, initial, orderedMessageIds),

@@ -47,7 +47,11 @@ public sealed interface Event {
     /** The node's files, bytes or descriptors kept growing as a fault cycle repeated. */
     LEAKED,
     /** The state of the workload differs from a replay of the committed commands. */
-    DIVERGED
+    DIVERGED,
+    /**
+     * The node stopped on a damaged or missing file. The recorder cannot tell a fault from a bug.
+     */
+    DAMAGE_DETECTED
   }
 
   /** Fact: a storage call began. */

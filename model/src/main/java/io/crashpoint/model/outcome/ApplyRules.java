@@ -3,6 +3,7 @@ package io.crashpoint.model.outcome;
 import static io.crashpoint.model.rules.StateMachineRules.formatState;
 
 import io.crashpoint.model.Rule;
+import io.crashpoint.model.rules.SnapshotRules;
 import io.crashpoint.model.rules.StateMachineRules;
 import io.crashpoint.model.state.Comparison;
 import io.crashpoint.model.state.Defect;
@@ -125,12 +126,10 @@ final class ApplyRules {
     model.revealedIndex = Math.max(model.revealedIndex, write.index());
   }
 
-  /**
-   * As at claim level LOG, the data of a snapshot is unknown if the node has recorded no capture.
-   */
   void checkSaved(NodeState node, long snapshotIndex) {
     StateDigest expected = history.getState(snapshotIndex);
-    if (!node.apply.captures.isEmpty() && !node.apply.captures.contains(expected)) {
+    if (!SnapshotRules.isCaptureOptional(model, node, expected)
+        && !node.apply.captures.contains(expected)) {
       model.rejectEvent(
           node,
           new Defect(
@@ -149,6 +148,7 @@ final class ApplyRules {
     node.apply.snapshotIndex = state.lastCommandIndex();
     node.apply.progressIndex = Math.max(node.apply.progressIndex, state.lastCommandIndex());
     node.apply.installing = false;
+    node.apply.restoredState = state;
     if (node.phase != NodeState.Phase.SERVING) {
       return;
     }

@@ -19,6 +19,8 @@ import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.RecoveredState;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Routes each event of a trace below {@link ClaimLevel#LOG} to the rules of its level. */
 public final class OutcomeModel {
@@ -27,6 +29,9 @@ public final class OutcomeModel {
   private final AppliedHistory history;
   private final ApplyRules applyRules;
   private final PromiseRules promiseRules;
+
+  /** The voters of acknowledged changes, which a node may apply only later. */
+  private final Set<Long> acknowledgedVoters = new TreeSet<>();
 
   public OutcomeModel(Model model) {
     this.model = model;
@@ -63,14 +68,16 @@ public final class OutcomeModel {
   }
 
   private void checkRareEvent(NodeState node, Event event) {
-    if (event instanceof Event.Started) {
+    if (event instanceof Event.Started started) {
+      if (started.diskOrigin() == Event.DiskOrigin.REPLACED) {
+        promiseRules.recordDiskLoss(node);
+      }
       node.apply.index = 0;
       node.apply.progressIndex = 0;
     } else if (event instanceof Event.Recovered recovered) {
       checkRecovered(node, recovered.state());
     } else if (event instanceof Event.Crashed) {
-      node.endLeadership();
-      node.phase = NodeState.Phase.DOWN;
+      node.endIncarnation();
     } else if (event instanceof Event.Failed failure) {
       LifecycleRules.checkFailure(model, node, failure);
     } else if (event instanceof Event.SnapshotCaptured captured) {
@@ -82,6 +89,10 @@ public final class OutcomeModel {
       applyRules.checkRestored(node, restored.state());
     } else if (event instanceof Event.BecameLeader leader && level.includes(ClaimLevel.LEADERS)) {
       checkElection(node, leader.term());
+    } else if (event instanceof Event.VoterChangeAcknowledged change
+        && level.includes(ClaimLevel.VOTERS)) {
+      LifecycleRules.requireRecovered(model, node, "served");
+      acknowledgedVoters.add(change.configuration().voters());
     } else if (event instanceof Event.SteppedDown) {
       node.endLeadership();
     } else if (event instanceof Event.ConfigurationApplied applied
@@ -108,6 +119,7 @@ public final class OutcomeModel {
     node.apply.index = state.state().lastCommandIndex();
     node.apply.snapshotIndex = state.snapshot() == null ? 0 : state.snapshot().index();
     node.apply.installing = false;
+    node.apply.restoredState = state.state();
     if (check.violation() != null) {
       // Keeping the broken promises would report the same loss at every restart.
       node.promises = new Promises(model.history.root);
@@ -147,6 +159,12 @@ public final class OutcomeModel {
   public List<String> listShortfalls() {
     if (!model.complete) {
       return List.of("claim level " + level + " needs every event of every node in one order");
+    }
+    for (long voters : acknowledgedVoters) {
+      if (history.configurations.values().stream().noneMatch(saved -> saved.voters() == voters)) {
+        return List.of(
+            "no node applied the acknowledged change to the voters " + NodeSet.formatNodes(voters));
+      }
     }
     return history.getSavedIndex() == 0 ? List.of("the trace shows no saved entry") : List.of();
   }

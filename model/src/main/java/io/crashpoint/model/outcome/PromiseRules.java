@@ -1,15 +1,19 @@
 package io.crashpoint.model.outcome;
 
 import io.crashpoint.model.Rule;
+import io.crashpoint.model.rules.AcknowledgementRules;
 import io.crashpoint.model.rules.AppointmentRules;
 import io.crashpoint.model.rules.LifecycleRules;
 import io.crashpoint.model.rules.VoteRules;
 import io.crashpoint.model.state.Acknowledgement;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
+import io.crashpoint.model.state.Quorums;
 import io.crashpoint.model.state.Vote;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Invariant: a node votes for one candidate in a term, and only after its recovery. Each vote and
@@ -19,12 +23,27 @@ final class PromiseRules {
   private final Model model;
   private final AppliedHistory history;
 
+  /** For each term, the highest index that a message of that term acknowledged. */
+  private final Map<Long, Long> acknowledgedIndexesByTerm = new HashMap<>();
+
+  /** The nodes since whose disk loss no further entry was acknowledged, so none can be saved. */
+  private long nodesBoundByLostVotes;
+
   PromiseRules(Model model, AppliedHistory history) {
     this.model = model;
     this.history = history;
   }
 
+  void recordDiskLoss(NodeState node) {
+    nodesBoundByLostVotes |= NodeSet.createSingleton(node.id);
+  }
+
   void checkSent(NodeState node, int receiver, Message message) {
+    if (AcknowledgementRules.isAcknowledgement(message)
+        && message.index() > acknowledgedIndexesByTerm.getOrDefault(message.term(), 0L)) {
+      acknowledgedIndexesByTerm.put(message.term(), message.index());
+      nodesBoundByLostVotes = 0;
+    }
     switch (message.kind()) {
       case VOTE_REQUEST -> {
         LifecycleRules.requireRecovered(model, node, "campaigned");
@@ -65,12 +84,22 @@ final class PromiseRules {
 
   private void castVote(NodeState node, Vote vote) {
     Integer earlier = node.vote.candidatesByTerm.putIfAbsent(vote.term(), vote.candidate());
+    if (earlier == null && vote.candidate() != node.id && mustAbstain(node)) {
+      earlier = node.disk.lostVotes.get(vote.term());
+    }
     if (earlier != null && earlier != vote.candidate()) {
       model.rejectEvent(
           node, Rule.DOUBLE_VOTE, "two-candidates", VoteRules.formatVotes(earlier, vote));
     }
     node.raiseTerm(vote.term());
     node.promises.raiseVote(vote);
+  }
+
+  /** In a voter set of two, votes after a lost disk are judged by their outcome. */
+  private boolean mustAbstain(NodeState node) {
+    return NodeSet.contains(nodesBoundByLostVotes, node.id)
+        && history.configurations.values().stream()
+            .noneMatch(voters -> NodeSet.contains(Quorums.getPairedVoters(voters), node.id));
   }
 
   private void recordAcknowledgement(NodeState node, int receiver, Message message) {

@@ -67,7 +67,7 @@ final class ReadBackRules {
     if (defect == null && voters.answer() == Answer.INCORRECT) {
       defect = createVotersDefect(voters);
     }
-    defect = defect == null ? RecoveryRules.findLostVote(obligation, state) : defect;
+    defect = defect == null ? RecoveryRules.findLostVote(model, obligation, state) : defect;
     return new RecoveryCheck(
         defect == null ? null : defect.createViolation(obligation, data, voters),
         data.answer(),
@@ -123,7 +123,10 @@ final class ReadBackRules {
     long savedIndex = PromiseRules.getSavedPart(history, obligation.acknowledgement);
     for (LogEntry entry : suffix) {
       Long savedHash = history.findCommandHash(entry.index());
-      boolean unsaved = savedHash != null && savedHash != entry.commandHash();
+      Configuration applied = history.configurations.get(entry.index());
+      boolean unsaved =
+          (savedHash != null && savedHash != entry.commandHash())
+              || (applied != null && !applied.equals(entry.configuration()));
       if (entry.commandHash() != 0 && !history.proposedCommands.contains(entry.commandHash())) {
         return createDefect(
             "entry-altered", "a command at index " + entry.index() + " that no client proposed");
@@ -145,7 +148,8 @@ final class ReadBackRules {
   }
 
   /**
-   * Where a configuration takes effect on apply, any of the recovered history's may be in force.
+   * Where a configuration takes effect on apply, any since the last applied command may be in
+   * force.
    */
   private Comparison compareVoters() {
     if (!model.profile.claimLevel().includes(ClaimLevel.VOTERS)) {
@@ -162,7 +166,9 @@ final class ReadBackRules {
     for (LogEntry entry : suffix) {
       if (entry.configuration() != null) {
         expected = entry.configuration();
-        matches = expected.equals(actual) || (matches && !model.isEffectiveOnAppend());
+        boolean mayBeUnapplied =
+            !model.isEffectiveOnAppend() && entry.index() > state.state().lastCommandIndex();
+        matches = expected.equals(actual) || (matches && mayBeUnapplied);
       }
     }
     return matches

@@ -2,7 +2,6 @@ package io.crashpoint.model.partial;
 
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.rules.CommitRules;
-import io.crashpoint.model.rules.MembershipRules;
 import io.crashpoint.model.state.Comparison;
 import io.crashpoint.model.state.Defect;
 import io.crashpoint.model.state.Entry;
@@ -60,14 +59,17 @@ public final class CommitOriginCheck implements EventSink {
     Term term = model.history.terms.get(node.term);
     if (term == null
         || index >= term.firstIndex
-        || index <= Math.max(node.log.commit.index, model.history.formattedIndex)
+        || index <= Math.max(node.log.commit.index, model.history.getFormattedIndex())
         || !mayLead(node, term)
         || index <= model.history.getCommittedThrough(term.number - 1).index) {
       return;
     }
     Entry entry = node.log.findEntry(index);
     Configuration configuration =
-        node.leadership == term ? MembershipRules.findQuorumConfiguration(model, node) : null;
+        node.leadership == term
+            ? CommitRules.findCommitConfiguration(
+                model, node, CommitRules.getHolders(node, term.firstIndex))
+            : null;
     Violation violation = null;
     if (entry != null && configuration != null && node.gap.lastAffectedIndex < term.firstIndex) {
       Defect defect = CommitRules.findQuorumDefect(model, node, term, entry, configuration);

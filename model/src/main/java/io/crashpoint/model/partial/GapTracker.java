@@ -20,6 +20,17 @@ import java.util.Objects;
 public final class GapTracker {
   private GapTracker() {}
 
+  /** Counts the events of a gap, before it is skipped. */
+  public static void countMissingEvents(NodeState node, long eventCount) {
+    node.counters.missingEventCount = addSaturated(node.counters.missingEventCount, eventCount);
+    long earlierGrantCount = node.gap.hiddenGrantTerm < node.term ? 0 : node.gap.hiddenGrantCount;
+    node.gap.hiddenGrantCount = addSaturated(earlierGrantCount, eventCount);
+  }
+
+  private static long addSaturated(long first, long second) {
+    return first + Math.min(second, Long.MAX_VALUE - first);
+  }
+
   /** Handles any number of missing events. */
   public static void skipEvents(Model model, NodeState node) {
     node.gap.captures.recordGap();
@@ -54,6 +65,9 @@ public final class GapTracker {
     node.vote.durable = null;
     node.configuration = null;
     node.apply.indexKnown = false;
+    node.apply.configurationIndex = 0;
+    node.gap.hiddenVoteBound = null;
+    node.vote.commandMayBeForwarded = true;
   }
 
   /** Starts an incarnation whose disk has {@code origin}. */
@@ -70,6 +84,8 @@ public final class GapTracker {
       node.gap.owedBeforeGap = null;
     }
     node.gap.claimedCommitIndex = 0;
+    node.gap.horizon = null;
+    node.gap.expiredHorizon = model.history.root;
     node.gap.boundsBeforeGap = null;
     node.gap.uncommittedTerm = null;
     node.gap.singleGap = null;
@@ -93,6 +109,8 @@ public final class GapTracker {
     } else if (event instanceof Event.MessageSent && node.configuration == null) {
       // A missing event that only claimed another configuration would make this message illegal.
       node.configuration = node.gap.verifiedConfiguration;
+    } else if (event instanceof Event.BecameLeader leader) {
+      HiddenVoteRules.recordElectionEnd(model, node, leader.term());
     } else if (event instanceof Event.Committed committed) {
       LeaderGapRules.recordClaim(node, committed.index());
       if (!model.complete) {
@@ -109,11 +127,22 @@ public final class GapTracker {
       recordSent(model, node, sent);
     } else if (event instanceof Event.MessageReceived received) {
       model.receiptCountsBySender[received.sender()]++;
-      LostTailRules.recordReceived(model, node, received);
+      if (!model.complete) {
+        recordReceived(model, node, received);
+      }
     } else if (event instanceof Event.Recovered recovered) {
       recordRecovered(model, node, recovered.state());
     } else if (node.phase == NodeState.Phase.SERVING) {
       recordStateChange(model, node, event);
+    }
+  }
+
+  private static void recordReceived(Model model, NodeState node, Event.MessageReceived received) {
+    LostTailRules.recordReceived(model, node, received);
+    GapExpiryRules.recordReceived(model, node, received);
+    Message message = received.message();
+    if (message.kind() == Message.Kind.APPEND_REQUEST || message.kind() == Message.Kind.HEARTBEAT) {
+      HiddenVoteRules.recordElectionEnd(model, node, message.term());
     }
   }
 
@@ -134,6 +163,7 @@ public final class GapTracker {
     if (!model.complete && node.disk.everReplaced) {
       DiskOriginRules.checkVote(model, node, sent);
     }
+    GapExpiryRules.recordSent(model, node, sent);
     LostTailRules.checkSent(model, node, sent);
   }
 
@@ -141,6 +171,8 @@ public final class GapTracker {
     node.gap.seen = false;
     node.gap.lastAffectedIndex = 0;
     node.gap.hiddenGrantTerm = 0;
+    node.gap.hiddenGrantCount = 0;
+    HiddenVoteRules.recordStoredVote(node, new Vote(state.term(), state.votedFor()));
     node.gap.captures.clearCaptures();
     DiskOriginRules.checkRecovered(model, node, state);
     HiddenTruncationRules.checkRecovered(model, node, state);
@@ -158,16 +190,18 @@ public final class GapTracker {
       SingleGapRules.recordDurable(model, node, durable);
     } else if (event instanceof Event.Committed committed) {
       LeaderGapRules.recordCommit(model, node, committed.index());
+      GapExpiryRules.expireGaps(model, node);
     } else if (event instanceof Event.SteppedDown) {
       SingleGapRules.recordStepDown(node);
     } else if (event instanceof Event.ConfigurationChanged) {
       node.gap.verifiedConfiguration = null;
     } else if (event instanceof Event.SnapshotRestored) {
       node.gap.captures.recordRestore();
-    } else if (event instanceof Event.VoteDurable vote
-        && node.gap.hiddenGrantTerm == Long.MAX_VALUE
-        && model.profile.durableVoteRequests()) {
-      node.gap.hiddenGrantTerm = vote.term();
+    } else if (event instanceof Event.VoteDurable vote) {
+      HiddenVoteRules.recordStoredVote(node, new Vote(vote.term(), vote.votedFor()));
+      if (node.gap.hiddenGrantTerm == Long.MAX_VALUE && model.profile.durableVoteRequests()) {
+        node.gap.hiddenGrantTerm = vote.term();
+      }
     }
   }
 }

@@ -3,6 +3,7 @@ package io.crashpoint.model.partial;
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.rules.AcknowledgementRules;
 import io.crashpoint.model.rules.RecoveryRules;
+import io.crashpoint.model.rules.VoteRules;
 import io.crashpoint.model.state.Comparison;
 import io.crashpoint.model.state.Defect;
 import io.crashpoint.model.state.Entry;
@@ -36,9 +37,6 @@ final class LostTailRules {
   }
 
   static void recordReceived(Model model, NodeState node, Event.MessageReceived received) {
-    if (model.complete) {
-      return;
-    }
     Restart restart = node.gap.restart;
     if (restart != null && node.incarnation > 1) {
       model.history.restartsByMessageId.put(received.messageId(), restart);
@@ -98,8 +96,9 @@ final class LostTailRules {
 
   private static void checkVote(Model model, int peer, Vote promised, Restart.Recovery recovery) {
     Vote recovered = new Vote(recovery.state().term(), recovery.state().votedFor());
-    if (!recovered.coversVote(promised)) {
-      RecoveryObligation obligation = recovery.obligation();
+    RecoveryObligation obligation = recovery.obligation();
+    if (!recovered.coversVote(promised)
+        && !VoteRules.isReplacedByLeader(model, obligation.node, promised, recovered)) {
       model.rejectEvent(
           new Defect(
                   Rule.WRONG_RECOVERED_VOTE,

@@ -99,6 +99,7 @@ final class SingleGapRules {
       node.log.durable = entry;
       node.log.commitKnown = false;
       node.gap.seen = true;
+      node.gap.horizon = null;
     }
     return true;
   }

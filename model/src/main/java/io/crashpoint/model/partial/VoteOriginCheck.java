@@ -119,7 +119,9 @@ public final class VoteOriginCheck implements EventSink {
     boolean precedesCampaign = false;
     Vote storedVote = findStoredVote(event);
     if (storedVote != null) {
-      precedesCampaign = !storedVote.coversVote(unverified.vote());
+      // A candidate that has lost may store the term's leader as its vote.
+      precedesCampaign =
+          storedVote.term() < term || storedVote.equals(new Vote(term, NodeSet.NO_NODE));
       campaignObserved |= storedVote.equals(unverified.vote());
       campaignEventCount++;
     } else if (event instanceof Event.EntryAppended appended) {

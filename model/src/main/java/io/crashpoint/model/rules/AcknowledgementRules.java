@@ -40,17 +40,8 @@ public final class AcknowledgementRules {
       }
       node.lastAcknowledgements[receiver] = message;
     }
-    if (late && message.index() > node.log.highestIndexInEarlierTerms) {
-      model.rejectEvent(
-          node,
-          Rule.TERM_REGRESSION,
-          "acknowledged-in-earlier-term",
-          "acknowledged index "
-              + message.index()
-              + " in term "
-              + message.term()
-              + ", but received it after entering term "
-              + node.term);
+    if (late) {
+      checkEarlierTerm(model, node, message);
     }
     Vote promised = new Vote(message.term(), NodeSet.NO_NODE);
     if (term.leader == receiver) {
@@ -79,7 +70,9 @@ public final class AcknowledgementRules {
             model.history.getCommonPrefix(entry, model.history.getCommittedThrough(message.term())),
             message.term());
       }
-    } else if (entry == null ? model.complete : entry.isMissingFrom(tip)) {
+    } else if (entry == null
+        ? model.complete && message.index() > model.history.getFormattedIndex()
+        : entry.isMissingFrom(tip)) {
 
       if (!superseded
           || entry == null
@@ -111,6 +104,22 @@ public final class AcknowledgementRules {
       } else if (entry.isPrefixOf(tip)) {
         node.promises.raiseAcknowledged(entry, node.term);
       }
+    }
+  }
+
+  private static void checkEarlierTerm(Model model, NodeState node, Message message) {
+    if (message.index() > node.log.highestIndexInEarlierTerms
+        && message.term() >= node.gap.expiredHorizon.term.number) {
+      model.rejectEvent(
+          node,
+          Rule.TERM_REGRESSION,
+          "acknowledged-in-earlier-term",
+          "acknowledged index "
+              + message.index()
+              + " in term "
+              + message.term()
+              + ", but received it after entering term "
+              + node.term);
     }
   }
 

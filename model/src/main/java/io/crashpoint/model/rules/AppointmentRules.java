@@ -40,7 +40,8 @@ public final class AppointmentRules {
   public static void checkLeaderLog(
       Model model, NodeState leader, Term term, Collection<Configuration> configurations) {
     Message leaderVote = term.votesByVoter.get(leader.id);
-    if (leaderVote == null) {
+    if (leaderVote == null
+        || (!model.complete && !leader.vote.candidatesByTerm.containsKey(term.number))) {
       return;
     }
     long supporters = term.coordinators;
@@ -52,7 +53,12 @@ public final class AppointmentRules {
         supporters |= NodeSet.createSingleton(vote.getKey());
       }
     }
-    long otherNodes = ~supporters;
+    // In an incomplete trace, a gap may hide the vote of any other node.
+    long knownVoters = model.complete ? -1 : votersAhead;
+    for (int voter : term.candidatesByVoter.keySet()) {
+      knownVoters |= NodeSet.createSingleton(voter);
+    }
+    long otherNodes = knownVoters & ~supporters;
     if (votersAhead != 0
         && configurations.stream()
             .allMatch(configuration -> Quorums.isMajority(configuration, otherNodes))) {

@@ -10,18 +10,22 @@ import io.crashpoint.model.state.NodeState;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.StateDigest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Invariant: the saved history is a linearization of the clients' operations. A write is
  * acknowledged at its saved index, and a read includes all that an earlier reply revealed.
  */
 public final class ClientRules {
+  /** The cause of a stale read that only the order of two recorded events proves. */
+  public static final String COMPLETED_OPERATION_MISSING = "completed-operation-missing";
+
   private ClientRules() {}
 
   public static void recordCall(Model model, NodeState node, Event.ClientCalled call) {
     if (call.commandHash() == 0) {
       node.apply.readBounds.put(
-          call.callId(), model.complete ? model.revealedIndex : node.apply.revealedIndex);
+          call.callId(), model.ordered ? model.revealedIndex : node.apply.revealedIndex);
     }
   }
 
@@ -54,21 +58,45 @@ public final class ClientRules {
 
   /** A saved joint configuration suffices, because no leader undoes it. */
   public static void checkVoterChange(Model model, NodeState node, Configuration requested) {
-    Membership saved = model.history.saved.membership;
-    while (saved != null && saved.configuration().voters() != requested.voters()) {
-      saved = saved.previous();
+    Entry pending = MembershipRules.findPendingChange(model, node, node.log.tip);
+    // A leader that has heard of a later term may have learned there that its change is saved.
+    if (!model.complete && node.vote.leaderMessageTerm > node.term) {
+      pending = null;
     }
-    if (saved != null) {
-      return;
-    }
-    String message =
-        "acknowledged a change to the voters " + requested + ", which no saved configuration has";
-    if (model.complete) {
-      model.rejectEvent(node, Rule.UNSAVED_WRITE_ACKNOWLEDGED, "voters-not-saved", message);
-    } else {
+    long savedIndex =
+        model.history.findSavedVoters(
+            requested.voters(),
+            pending == null || model.complete ? Long.MAX_VALUE : pending.index - 1);
+    String action = "acknowledged a change to the voters " + requested;
+    Membership unsaved = pending == null ? null : pending.membership;
+    if (savedIndex < 0) {
+      String message = action + ", which no saved configuration has";
+      if (model.complete || (unsaved != null && !unsaved.listConfigurationsSince(0).isEmpty())) {
+        model.rejectEvent(node, Rule.UNSAVED_WRITE_ACKNOWLEDGED, "voters-not-saved", message);
+      } else {
+        model.addUndecided(node, Rule.UNSAVED_WRITE_ACKNOWLEDGED, message);
+      }
+    } else if (savedIndex < node.apply.acknowledgedChangeIndex || isChangeTo(unsaved, requested)) {
       model.addUndecided(
-          Rule.UNSAVED_WRITE_ACKNOWLEDGED, node.id, node.incarnation, node.sequence, message);
+          node,
+          Rule.UNSAVED_WRITE_ACKNOWLEDGED,
+          action
+              + ", which only the superseded configuration at index "
+              + savedIndex
+              + " has, and no event shows when that change was requested");
+    } else {
+      // Without an order, a configuration above the commit index may be saved only after this
+      // reply.
+      long knownIndex = model.history.findSavedVoters(requested.voters(), node.log.commit.index);
+      node.apply.acknowledgedChangeIndex = Math.max(node.apply.acknowledgedChangeIndex, knownIndex);
     }
+  }
+
+  private static boolean isChangeTo(@Nullable Membership change, Configuration requested) {
+    return change != null
+        && change.previous() != null
+        && change.configuration().voters() == requested.voters()
+        && change.previous().configuration().voters() != requested.voters();
   }
 
   public static void checkRead(Model model, NodeState node, Event.ReadAnswered read) {
@@ -86,7 +114,7 @@ public final class ClientRules {
       rejectRead(
           model,
           node,
-          "completed-operation-missing",
+          COMPLETED_OPERATION_MISSING,
           state,
           "a state that includes the command at index " + bound);
     }

@@ -58,7 +58,7 @@ public final class CommitRules {
    * Returns whether the leader of {@code term} cannot have learned that {@code entry} is saved. An
    * earlier leader that committed it has an entry at or after it in this leader's log.
    */
-  private static boolean isUnsaved(Model model, NodeState node, Term term, Entry entry) {
+  static boolean isUnsaved(Model model, NodeState node, Term term, Entry entry) {
     if (model.complete) {
       return !entry.isSaved();
     } else if (Math.max(node.vote.receivedTerm, node.vote.leaderMessageTerm) > term.number) {
@@ -76,14 +76,15 @@ public final class CommitRules {
    * hidden, so the claim is adopted, and it must agree with every other.
    */
   static boolean acceptSaved(Model model, NodeState node, Entry entry) {
-    if (!entry.isSaved() && (!model.complete || entry.index <= model.history.formattedIndex)) {
+    if (!model.complete || (!entry.isSaved() && entry.index <= model.history.getFormattedIndex())) {
       markSaved(model, node, entry);
     }
     return entry.isSaved();
   }
 
   public static void markSaved(Model model, NodeState node, Entry entry) {
-    if (entry.conflictsWith(model.history.saved)) {
+    Entry conflict = model.history.findSavedConflict(entry);
+    if (conflict != null) {
       model.rejectEvent(
           node,
           Rule.SAVED_ENTRY_LOST,
@@ -91,7 +92,7 @@ public final class CommitRules {
           "treats "
               + entry
               + " as saved, which conflicts with the saved history through "
-              + model.history.saved);
+              + conflict);
     }
     model.history.markSaved(entry);
   }
@@ -126,7 +127,8 @@ public final class CommitRules {
   }
 
   private static void checkQuorum(Model model, NodeState node, Term term, Entry entry) {
-    Configuration configuration = MembershipRules.findQuorumConfiguration(model, node);
+    long holders = getHolders(node, Math.max(entry.index, term.firstIndex));
+    Configuration configuration = findCommitConfiguration(model, node, holders);
     if (configuration == null || entry.index <= node.gap.lastAffectedIndex) {
       return;
     }
@@ -134,12 +136,23 @@ public final class CommitRules {
     if (defect != null) {
       model.rejectEvent(node, defect, Comparison.UNKNOWN, Comparison.UNKNOWN);
     }
+    MembershipRules.checkCommittedChange(model, node, entry, holders);
     // After a gap, node.log.durable is only an upper bound; an observed notice also raises what is
     // owed.
     if (node.log.durable.index >= Math.max(entry.index, term.firstIndex)
         && (model.complete || entry.isPrefixOf(node.promises.owed))) {
       node.promises.raiseAcknowledged(entry, term.number);
     }
+  }
+
+  /**
+   * Returns the leader's configuration; where gaps allow several, one in which {@code holders}
+   * suffice.
+   */
+  public static @Nullable Configuration findCommitConfiguration(
+      Model model, NodeState node, long holders) {
+    return MembershipRules.findQuorumConfiguration(
+        model, node, candidate -> isQuorum(model, node, candidate, holders));
   }
 
   public static long getHolders(NodeState node, long index) {

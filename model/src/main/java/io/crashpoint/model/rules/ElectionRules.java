@@ -18,6 +18,7 @@ import io.crashpoint.trace.NodeSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,14 +77,13 @@ public final class ElectionRules {
 
   private static void checkVotes(Model model, NodeState node, Term term) {
     VoteRules.castVote(model, node, new Vote(term.number, node.id), "led");
-    Configuration configuration = MembershipRules.findQuorumConfiguration(model, node);
     long votes =
         NodeSet.createSingleton(node.id)
             | (node.vote.grantTerm == term.number ? node.vote.grants : 0);
     term.electors |= votes;
-    if (configuration != null
-        && term.number > node.gap.hiddenGrantTerm
-        && !Quorums.isMajority(configuration, votes)) {
+    Predicate<Configuration> hasQuorum = candidate -> mayHaveMajority(node, term, candidate, votes);
+    Configuration configuration = MembershipRules.findQuorumConfiguration(model, node, hasQuorum);
+    if (configuration != null && !hasQuorum.test(configuration)) {
       model.rejectEvent(
           node,
           Rule.LEADER_WITHOUT_QUORUM,
@@ -95,17 +95,44 @@ public final class ElectionRules {
               + ", but its voters are "
               + configuration);
     }
+    long otherVotes = votes & ~NodeSet.createSingleton(node.id);
+    if (configuration != null && !mayHaveMajority(node, term, configuration, otherVotes)) {
+      VoteRules.checkOwnVote(model, node, term.number);
+    }
+    term.ownVoteMayCount = configuration == null || !Quorums.isMajority(configuration, otherVotes);
   }
 
-  /** With gaps, the votes that another node received are unknown. */
+  /** Returns whether {@code votes}, with those of peers that gaps may hide, can be a majority. */
+  private static boolean mayHaveMajority(
+      NodeState node, Term term, Configuration configuration, long votes) {
+    long hiddenCount = term.number > node.gap.hiddenGrantTerm ? 0 : node.gap.hiddenGrantCount;
+    long possibleVoters = term.getPossibleVoters(node.id) & ~NodeSet.createSingleton(node.id);
+    return Quorums.countMissingVoters(configuration, votes) <= hiddenCount
+        && Quorums.isMajority(configuration, votes | possibleVoters);
+  }
+
+  /** Returns whether any coordinator can have held the votes of a majority at the election. */
+  private static boolean hasCoordinatorQuorum(Model model, Term term, Configuration configuration) {
+    for (int coordinator = 0; coordinator < NodeSet.MAX_NODE_COUNT; coordinator++) {
+      long voters = term.votersByCoordinator.getOrDefault(coordinator, 0L);
+      if (!model.complete && !NodeSet.contains(term.gapFreeNodes, coordinator)) {
+        voters |= term.getPossibleVoters(coordinator);
+      }
+      if (Quorums.isMajority(configuration, voters)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static void checkAppointment(Model model, NodeState node, Term term) {
-    Configuration configuration = MembershipRules.findQuorumConfiguration(model, node);
-    if (!model.complete || configuration == null) {
+    Predicate<Configuration> hasQuorum = candidate -> hasCoordinatorQuorum(model, term, candidate);
+    Configuration configuration = MembershipRules.findQuorumConfiguration(model, node, hasQuorum);
+    if (configuration == null) {
       return;
     }
     AppointmentRules.checkLeaderLog(model, node, term, List.of(configuration));
-    if (term.votersByCoordinator.values().stream()
-        .noneMatch(voters -> Quorums.isMajority(configuration, voters))) {
+    if (!hasQuorum.test(configuration)) {
       model.rejectEvent(
           node,
           Rule.LEADER_WITHOUT_QUORUM,

@@ -32,9 +32,13 @@ public final class LifecycleRules {
     node.phase = NodeState.Phase.RECOVERING;
     node.leadership = null;
     node.apply.readBounds.clear();
+    node.apply.acknowledgedChangeIndex = 0;
+    node.vote.commandMayBeForwarded = false;
     node.vote.receivedTerm = 0;
+    node.vote.observedReceivedTerm = 0;
     Arrays.fill(node.vote.requests, null);
     Arrays.fill(node.lastAcknowledgements, null);
+    node.joining |= origin != Event.DiskOrigin.RETAINED;
     if (origin == Event.DiskOrigin.RETAINED || node.incarnation == 1) {
       return;
     }
@@ -53,7 +57,6 @@ public final class LifecycleRules {
             : Objects.requireNonNullElse(node.log.tip, node.gap.tipBeforeGap);
     model.history.replacedNodes |= NodeSet.createSingleton(node.id);
     node.disk.replaced = true;
-    node.joining = true;
     node.disk.everReplaced = true;
   }
 
@@ -95,7 +98,16 @@ public final class LifecycleRules {
         RecoveredHistory.locateState(history, state, node.disk.formatted || !model.complete);
     Entry tip = recovered.tip();
     if (node.disk.formatted && node.incarnation == 1) {
-      history.formattedIndex = Math.max(history.formattedIndex, tip.index);
+      history.recordInitialLog(tip);
+    }
+    Entry snapshot = Objects.requireNonNullElse(recovered.snapshot(), history.root);
+    long appliedIndex = Math.max(snapshot.index, state.state().lastCommandIndex());
+    Entry applied = appliedIndex == snapshot.index ? snapshot : tip.findAncestor(appliedIndex);
+    if (applied != null && applied.recoveredState == null && state.state().intact()) {
+      applied.recoveredState = state.state();
+    }
+    if (model.complete && snapshot.membership == null) {
+      history.propagateFacts();
     }
     RecoveryCheck check =
         RecoveryRules.checkRecovery(model, new RecoveryObligation(model, node), state, recovered);
@@ -107,10 +119,15 @@ public final class LifecycleRules {
       node.phase = NodeState.Phase.SERVING;
       model.rejectEvent(check.violation());
     }
-    Entry snapshot = Objects.requireNonNullElse(recovered.snapshot(), history.root);
-    Entry commit =
-        state.commitIndex() > snapshot.index ? tip.findAncestor(state.commitIndex()) : snapshot;
+    long commitIndex =
+        Math.max(
+            state.commitIndex(), MembershipRules.findAppliedIndex(model, state, tip, appliedIndex));
+    Entry commit = commitIndex > snapshot.index ? tip.findAncestor(commitIndex) : snapshot;
     node.log.commitKnown = commit != null;
+    node.gap.votersMayExceedCommit =
+        commit == null
+            || commit.membership == null
+            || !commit.membership.matchesConfiguration(state.configuration(), node.joining);
     node.log.commit = Objects.requireNonNullElse(commit, snapshot);
     CommitRules.acceptSaved(model, node, node.log.commit);
     adoptState(node, state, snapshot, tip);
@@ -135,17 +152,32 @@ public final class LifecycleRules {
     node.apply.captures.clear();
     node.apply.indexKnown = true;
     node.apply.index = state.state().lastCommandIndex();
+    node.apply.configurationIndex = node.apply.index;
+    node.apply.restoredState = state.state();
+    node.apply.restoreUnchecked = false;
   }
 
   public static void checkFailure(Model model, NodeState node, Event.Failed failure) {
     boolean recovering = node.phase == NodeState.Phase.RECOVERING;
-    node.endLeadership();
-    node.phase = NodeState.Phase.DOWN;
+    boolean damaged = failure.kind() == Event.FailureKind.DAMAGE_DETECTED;
+    boolean stopped = damaged || failure.kind() == Event.FailureKind.STOPPED;
+    // A process may outlive any other failure, so a gap may follow it.
+    if (stopped || model.complete) {
+      node.endIncarnation();
+    }
     // No fault excuses an endless loop or a wrong state. Refusing to run on a replaced disk is
     // safe.
     boolean diverged = failure.kind() == Event.FailureKind.DIVERGED;
     if ((failure.faultInjected() && failure.kind() != Event.FailureKind.HUNG && !diverged)
-        || (node.disk.replaced && failure.kind() == Event.FailureKind.STOPPED)) {
+        || (node.disk.replaced && stopped)) {
+      return;
+    }
+    if (damaged) {
+      model.addUndecided(
+          node,
+          recovering ? Rule.CANNOT_RESTART : Rule.NODE_FAILED,
+          "stopped on damaged storage, which a fault or a bug may have caused: "
+              + failure.reason());
       return;
     }
     if (recovering && !diverged) {
@@ -154,7 +186,7 @@ public final class LifecycleRules {
     }
     Rule rule =
         switch (failure.kind()) {
-          case STOPPED, THREW -> Rule.NODE_FAILED;
+          case STOPPED, THREW, DAMAGE_DETECTED -> Rule.NODE_FAILED;
           case HUNG -> Rule.NODE_HUNG;
           case STALLED -> Rule.NO_PROGRESS;
           case LEAKED -> Rule.RESOURCE_LEAK;

@@ -66,7 +66,9 @@ public final class LogRules {
           "append-replaces-saved-entry",
           "appended " + entry + ", but knows another history to be saved through " + known);
     }
-    if (node.leadership != entry.term) {
+    if (node.leadership == entry.term) {
+      model.history.recordCreation(entry);
+    } else {
       node.leadership = null;
     }
     if (content.configuration() != null) {

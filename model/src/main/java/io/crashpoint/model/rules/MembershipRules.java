@@ -9,8 +9,12 @@ import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
 import io.crashpoint.model.state.Term;
 import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.ProtocolProfile;
+import io.crashpoint.trace.RecoveredState;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +40,7 @@ public final class MembershipRules {
                 + next
                 + " at index "
                 + (parent.index + 1);
-    if (parent.index >= model.history.formattedIndex
+    if (parent.index >= model.history.getFormattedIndex()
         && !isOverlappingStep(model.profile, current.configuration(), next)) {
       model.rejectEvent(
           node,
@@ -56,7 +60,11 @@ public final class MembershipRules {
     boolean uncommitted =
         (node.leadership != null && node.log.commitKnown && node.log.commit.term != node.leadership)
             || (!model.complete && node.gap.uncommittedTerm == term);
-    if (current.configuration().outgoingVoters() == 0 && uncommitted) {
+    // A joint quorum includes one of the current voters, so the joint entry is itself such a
+    // commit.
+    if (current.configuration().outgoingVoters() == 0
+        && next.outgoingVoters() == 0
+        && uncommitted) {
       model.rejectEvent(
           node,
           Rule.UNSAFE_MEMBERSHIP_CHANGE,
@@ -81,31 +89,107 @@ public final class MembershipRules {
   static @Nullable Entry findPendingChange(Model model, NodeState node, @Nullable Entry last) {
     Entry change =
         last == null || last.membership == null ? null : last.membership.findVoterChange();
-    if (change == null || change.index <= model.history.formattedIndex) {
+    if (change == null || change.index <= model.history.getFormattedIndex()) {
       return null;
     }
     // Only the node itself can commit an entry of the term that it leads.
+    Term leadership = node.leadership;
     boolean pending =
         model.complete
             ? !change.isSaved()
-            : change.term == node.leadership
+            : leadership != null
                 && node.log.commitKnown
-                && node.log.commit.index < change.index;
+                && node.log.commit.index < change.index
+                && (change.term == leadership
+                    || CommitRules.isUnsaved(model, node, leadership, change));
     return pending ? change : null;
   }
 
   /**
-   * Returns the configuration by which the node must count votes and acknowledgements, if known.
+   * Where a configuration takes effect on apply, a change needs a quorum of the voters that it
+   * replaces. Those of an older configuration need not overlap with the new ones.
    */
-  public static @Nullable Configuration findQuorumConfiguration(Model model, NodeState node) {
+  static void checkCommittedChange(Model model, NodeState node, Entry entry, long holders) {
+    if (model.isEffectiveOnAppend()) {
+      return;
+    }
+    Entry change = findPendingChange(model, node, entry);
+    Membership replaced =
+        change == null || change.membership == null ? null : change.membership.previous();
+    if (replaced != null && !CommitRules.isQuorum(model, node, replaced.configuration(), holders)) {
+      model.rejectEvent(
+          node,
+          Rule.UNSAFE_MEMBERSHIP_CHANGE,
+          "previous-change-unapplied",
+          "committed the change at "
+              + change
+              + " without a quorum of the voters "
+              + replaced.configuration()
+              + ", which it had not applied");
+    }
+  }
+
+  /**
+   * Returns the configuration by which the node must count votes and acknowledgements, if known.
+   * Where gaps allow several, returns one that {@code hasQuorum} accepts, or else the newest.
+   */
+  static @Nullable Configuration findQuorumConfiguration(
+      Model model, NodeState node, Predicate<Configuration> hasQuorum) {
     if (!model.isEffectiveOnAppend()
         || (node.log.install != null && node.log.installMayBeAdopted)) {
       checkConfiguration(model, node);
-      return node.configuration;
+      if (node.configuration != null || model.isEffectiveOnAppend()) {
+        return node.configuration;
+      }
+      List<Configuration> candidates = listApplicableConfigurations(node);
+      return candidates.isEmpty()
+          ? null
+          : candidates.stream().filter(hasQuorum).findFirst().orElse(candidates.get(0));
     }
     return node.log.tip == null || node.log.tip.membership == null
         ? null
         : node.log.tip.membership.configuration();
+  }
+
+  /** Returns the last entry that the node may have applied, or null if unknown. */
+  private static @Nullable Entry findLastApplicable(NodeState node) {
+
+    return node.log.commitKnown && !node.gap.votersMayExceedCommit ? node.log.commit : node.log.tip;
+  }
+
+  /** Returns the configurations that may be in force on apply, newest first; none if unknown. */
+  private static List<Configuration> listApplicableConfigurations(NodeState node) {
+    Entry last = findLastApplicable(node);
+    return node.log.tip == null
+            || node.log.install != null
+            || last == null
+            || last.membership == null
+        ? List.of()
+        : last.membership.listConfigurationsSince(getAppliedIndex(node));
+  }
+
+  private static long getAppliedIndex(NodeState node) {
+    return Math.max(node.log.adoptedSnapshot.index, node.apply.configurationIndex);
+  }
+
+  /**
+   * Returns the index through which the voters of {@code state} show that a recovery applied the
+   * log, which is at least {@code appliedIndex}; 0 where a configuration takes effect on append.
+   */
+  static long findAppliedIndex(Model model, RecoveredState state, Entry tip, long appliedIndex) {
+    if (model.isEffectiveOnAppend()) {
+      return 0;
+    }
+    long index = appliedIndex;
+    for (Membership current = tip.membership; current != null; current = current.previous()) {
+      if (current.configuration().equals(state.configuration())) {
+        index = Math.max(appliedIndex, current.entry().index);
+      }
+      if (current.entry().index <= appliedIndex) {
+        return index;
+      }
+    }
+    return appliedIndex;
   }
 
   /**
@@ -115,7 +199,7 @@ public final class MembershipRules {
   public static void checkConfiguration(Model model, NodeState node) {
     Configuration actual = node.configuration;
     Entry tip = node.log.tip;
-    Entry last = model.isEffectiveOnAppend() ? tip : node.log.commit;
+    Entry last = model.isEffectiveOnAppend() ? tip : findLastApplicable(node);
     if (tip == null || last == null || last.membership == null) {
       return;
     }
@@ -129,12 +213,14 @@ public final class MembershipRules {
       node.gap.recordVerified(expected.configuration());
       return;
     } else if (actual == null) {
+      List<Configuration> candidates =
+          model.isEffectiveOnAppend() ? List.of() : listApplicableConfigurations(node);
+      node.configuration = candidates.size() == 1 ? candidates.get(0) : null;
       return;
     }
     if (model.isEffectiveOnAppend()
         ? expected.matchesConfiguration(actual, node.joining)
-        : !node.log.commitKnown
-            || expected.matchesSince(node.log.adoptedSnapshot.index, actual, node.joining)) {
+        : expected.matchesSince(getAppliedIndex(node), actual, node.joining)) {
       return;
     }
     Entry install = node.log.install;
@@ -169,22 +255,33 @@ public final class MembershipRules {
 
   /**
    * Where a configuration takes effect on apply, a candidate must have applied every committed one.
+   * A request may wait for a sync while a leader of {@code termNumber} or later announces a commit.
    */
-  static void checkCampaign(Model model, NodeState node) {
+  static void checkCampaign(Model model, NodeState node, long termNumber) {
     Membership committed = node.log.commit.membership;
-    if (!model.isEffectiveOnAppend()
-        && node.log.commitKnown
-        && committed != null
-        && node.configuration != null
-        && !committed.matchesConfiguration(node.configuration, node.joining)) {
+    Entry last = findLastApplicable(node);
+    if (model.isEffectiveOnAppend()
+        || last == null
+        || last.membership == null
+        || committed == null
+        || node.configuration == null
+        || last.membership.matchesSince(node.log.commit.index, node.configuration, node.joining)) {
+      return;
+    }
+    String message =
+        "campaigned with the voters "
+            + node.configuration
+            + " after it committed "
+            + committed.configuration();
+    int leader = model.history.getTerm(termNumber).leader;
+    if (node.vote.receivedTerm < termNumber || leader == node.id) {
       model.rejectEvent(
+          node, Rule.UNSAFE_MEMBERSHIP_CHANGE, "campaign-with-unapplied-change", message);
+    } else if (node.vote.observedReceivedTerm < termNumber && leader == NodeSet.NO_NODE) {
+      model.addUndecided(
           node,
           Rule.UNSAFE_MEMBERSHIP_CHANGE,
-          "campaign-with-unapplied-change",
-          "campaigned with the voters "
-              + node.configuration
-              + " after it committed "
-              + committed.configuration());
+          message + ", and a gap may hide a leader that ended the campaign");
     }
   }
 

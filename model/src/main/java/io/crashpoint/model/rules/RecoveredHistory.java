@@ -40,8 +40,11 @@ public record RecoveredHistory(@Nullable Entry snapshot, Entry tip, @Nullable De
                 "snapshot-not-in-history", "a snapshot of an entry that no leader created")
             : null;
     Entry base = Objects.requireNonNullElse(snapshot, history.root);
+    if (defineEntries && metadata != null) {
+      history.recordSnapshot(base, metadata.configuration());
+    }
     Entry tip = base;
-    Entry previous = null;
+    Entry previous = history.root;
     long nextIndex = Math.max(1, state.logStartIndex());
     if (defect == null && nextIndex > base.index + 1) {
       defect =

@@ -160,6 +160,11 @@ public final class RecoveryRules {
     } else if (applied != null && applied.state != null && !applied.state.equals(state)) {
       cause = "state-differs";
       expected = StateMachineRules.formatState(applied.state);
+    } else if (snapshot.state != null
+        && state.lastCommandIndex() <= snapshot.index
+        && !snapshot.state.equals(state)) {
+      cause = "state-differs";
+      expected = StateMachineRules.formatState(snapshot.state);
     } else {
       return null;
     }
@@ -173,7 +178,7 @@ public final class RecoveryRules {
 
   private static boolean isUnsaved(
       Model model, RecoveryObligation obligation, @Nullable Entry entry) {
-    if (entry == null || obligation.formatted || entry.index <= model.history.formattedIndex) {
+    if (entry == null || obligation.formatted || entry.index <= model.history.getFormattedIndex()) {
       return false;
     }
     return obligation.saved == null
@@ -266,9 +271,9 @@ public final class RecoveryRules {
       committed = committed.previous();
     }
     SnapshotMetadata snapshot = state.snapshot();
-    return committed == null
-            || committed.matchesSince(
-                snapshot == null ? 0 : snapshot.index(), actual, obligation.joining)
+    long appliedIndex =
+        Math.max(snapshot == null ? 0 : snapshot.index(), state.state().lastCommandIndex());
+    return committed == null || committed.matchesSince(appliedIndex, actual, obligation.joining)
         ? null
         : committed;
   }
@@ -276,12 +281,12 @@ public final class RecoveryRules {
   private static @Nullable Defect checkVote(
       Model model, RecoveryObligation obligation, RecoveredState state, Entry tip) {
     Vote vote = new Vote(state.term(), state.votedFor());
-    Defect lostVote = findLostVote(obligation, state);
+    Defect lostVote = findLostVote(model, obligation, state);
     if (lostVote != null) {
       return lostVote;
     } else if (vote.term() < tip.term.number
         && !obligation.formatted
-        && tip.index > model.history.formattedIndex) {
+        && tip.index > model.history.getFormattedIndex()) {
       return new Defect(
           Rule.WRONG_RECOVERED_VOTE,
           "term-behind-log",
@@ -303,16 +308,21 @@ public final class RecoveryRules {
         vote.candidate() == NodeSet.NO_NODE
             || vote.candidate() == obligation.node
             || vote.equals(obligation.vote)
-            || (obligation.requestedVotes != null && obligation.requestedVotes.contains(vote))
+            || (obligation.requestedVotes != null && obligation.requestedVotes.containsVote(vote))
             || (mayBeCandidate && (obligation.requestedVotes == null || leaderHidden))
             || (term != null && term.leader == vote.candidate());
     return plausible ? null : createUnrequestedVote(vote);
   }
 
   /** Returns the defect if {@code state} lacks the term or vote that the node promised. */
-  public static @Nullable Defect findLostVote(RecoveryObligation obligation, RecoveredState state) {
+  public static @Nullable Defect findLostVote(
+      Model model, RecoveryObligation obligation, RecoveredState state) {
     Vote vote = new Vote(state.term(), state.votedFor());
+    boolean mayKnowLeader =
+        obligation.leaderMessageTerm >= vote.term() || obligation.requestedVotes == null;
     return vote.coversVote(obligation.vote)
+            || (mayKnowLeader
+                && VoteRules.isReplacedByLeader(model, obligation.node, obligation.vote, vote))
         ? null
         : new Defect(
             Rule.WRONG_RECOVERED_VOTE,

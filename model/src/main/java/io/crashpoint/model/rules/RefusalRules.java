@@ -4,13 +4,16 @@ import io.crashpoint.model.Rule;
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.state.Comparison;
 import io.crashpoint.model.state.Defect;
+import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
 import io.crashpoint.trace.Event;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Invariant: no state machine applies a command whose client was told that it has no effect.
@@ -24,6 +27,18 @@ public final class RefusalRules {
     int callCount;
     int refusalCount;
     long appliedIndex;
+    long refusedCallId;
+    Event.@Nullable WriteAcknowledged acknowledgement;
+
+    /**
+     * An entry with the hash, whose leader can have received its command only by a recorded call.
+     */
+    @Nullable Entry entryOfRecordedCall;
+
+    boolean isRefused() {
+      return refusalCount >= Math.max(1, callCount)
+          && (acknowledgement == null || acknowledgement.callId() == refusedCallId);
+    }
   }
 
   private final Map<Long, Calls> callsByHash = new HashMap<>();
@@ -31,28 +46,62 @@ public final class RefusalRules {
   /** By hash, the violations that a call later in an unordered trace would disprove. */
   private final Map<Long, Violation> suspectedViolations = new TreeMap<>();
 
-  private long appliedIndex;
-
   /** The refusal and the apply may come in either order. */
   public void checkEvent(Model model, NodeState node, Event event) {
-    if (event instanceof Event.Applied applied && applied.index() > appliedIndex) {
-      appliedIndex = applied.index();
+    if (event instanceof Event.Applied applied) {
       Calls calls = getCalls(applied.commandHash());
-      calls.appliedIndex = appliedIndex;
-      checkCommand(model, node, event, applied.commandHash(), calls);
+      if (applied.index() > calls.appliedIndex) {
+        calls.appliedIndex = applied.index();
+        checkCommand(model, node, event, applied.commandHash(), calls);
+      }
     } else if (event instanceof Event.ClientCalled call && call.commandHash() != 0) {
       getCalls(call.commandHash()).callCount++;
-      suspectedViolations.remove(call.commandHash());
     } else if (event instanceof Event.WriteRefused refused) {
       Calls calls = getCalls(refused.commandHash());
       calls.refusalCount++;
+      calls.refusedCallId = refused.callId();
       checkCommand(model, node, event, refused.commandHash(), calls);
+    } else if (!model.complete) {
+      recordOrigin(node, event);
     }
   }
 
-  /** Returns the violations that only the end of an unordered trace proves. */
-  public List<Violation> listFinalViolations() {
-    return List.copyOf(suspectedViolations.values());
+  private void recordOrigin(NodeState node, Event event) {
+    if (event instanceof Event.WriteAcknowledged write) {
+      getCalls(write.commandHash()).acknowledgement = write;
+    } else if (event instanceof Event.EntryAppended appended
+        && node.leadership != null
+        && !node.gap.seen
+        && !node.vote.commandMayBeForwarded) {
+      getCalls(appended.entry().commandHash()).entryOfRecordedCall = node.log.tip;
+    }
+  }
+
+  /**
+   * Returns the violations that only the end of an unordered trace proves. If {@code hasGaps},
+   * those that a missing call would disprove are undecided.
+   */
+  public List<Violation> finishTrace(Model model, boolean hasGaps) {
+    List<Violation> violations = new ArrayList<>();
+    suspectedViolations.forEach(
+        (commandHash, violation) -> {
+          Calls calls = getCalls(commandHash);
+          if (!calls.isRefused()) {
+            return;
+          }
+          if (!hasGaps
+              || (calls.entryOfRecordedCall != null && calls.entryOfRecordedCall.isSaved())) {
+            violations.add(violation);
+          } else {
+            model.addUndecided(
+                Rule.WRONG_APPLY,
+                violation.node(),
+                violation.incarnation(),
+                violation.sequence(),
+                "shows an applied and a refused command with one hash, and a gap may hide a second call with that hash");
+          }
+        });
+    return violations;
   }
 
   private Calls getCalls(long commandHash) {
@@ -61,7 +110,7 @@ public final class RefusalRules {
 
   private void checkCommand(
       Model model, NodeState node, Event event, long commandHash, Calls calls) {
-    if (calls.appliedIndex == 0 || calls.refusalCount < Math.max(1, calls.callCount)) {
+    if (calls.appliedIndex == 0 || !calls.isRefused()) {
       return;
     }
     String message =

@@ -12,6 +12,7 @@ import io.crashpoint.trace.SnapshotMetadata;
 import io.crashpoint.trace.StateDigest;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ public final class SnapshotRules {
     if (entry == null) {
       return;
     }
-    Comparison data = compareCaptures(node, entry);
+    Comparison data = compareCaptures(model, node, entry);
     if (data.answer() == Answer.INCORRECT) {
       model.rejectEvent(
           node,
@@ -54,20 +55,34 @@ public final class SnapshotRules {
   /**
    * Compares the state at {@code entry} with those that the node captured for its own snapshots.
    */
-  private static Comparison compareCaptures(NodeState node, Entry entry) {
+  private static Comparison compareCaptures(Model model, NodeState node, Entry entry) {
     Set<StateDigest> captures = node.apply.captures;
     if (entry.state != null && captures.contains(entry.state)) {
       return Comparison.createCorrect("snapshot at " + entry);
     } else if (entry.state == null
-        || captures.isEmpty()
+        || isCaptureOptional(model, node, entry.state)
         || node.gap.captures.mayInclude(entry.state)) {
       return Comparison.UNKNOWN;
+    } else if (captures.isEmpty()) {
+      return Comparison.createIncorrect(StateMachineRules.formatState(entry.state), "no capture");
     }
     StateDigest newest =
         Collections.max(captures, Comparator.comparingLong(StateDigest::lastCommandIndex));
     return Comparison.createIncorrect(
         StateMachineRules.formatState(entry.state),
         "no capture of that state; the newest is " + StateMachineRules.formatState(newest));
+  }
+
+  /**
+   * Returns whether a node without a capture may save a snapshot of {@code state}: it may have
+   * loaded that state, or the recorder reports no captures.
+   */
+  public static boolean isCaptureOptional(Model model, NodeState node, StateDigest state) {
+    return node.apply.captures.isEmpty()
+        && (!model.history.captureRecorded
+            || node.apply.installing
+            || state.equals(node.apply.restoredState)
+            || node.mayHaveLoaded(state));
   }
 
   public static void checkInstallStarted(Model model, NodeState node, SnapshotMetadata snapshot) {
@@ -78,6 +93,8 @@ public final class SnapshotRules {
     node.log.install = entry;
     node.log.lastInstall = entry;
     node.log.installMayBeAdopted = true;
+    node.log.loadedSnapshots.add(entry);
+    node.log.highestIndex = Math.max(node.log.highestIndex, entry.index);
     node.addHistory(entry);
     if (!entry.isPrefixOf(node.promises.owed)) {
       node.promises.lowerOwed(model.history, entry);
@@ -116,7 +133,11 @@ public final class SnapshotRules {
     if (kept == null) {
       node.forgetLog(model.history);
     } else {
-      if (kept.isPrefixOf(node.promises.acknowledged) || kept.index < node.log.commit.index) {
+      // The commit index may already be that of a later install, whose entries no log has held.
+      Entry held = Objects.requireNonNullElse(tip, node.gap.tipBeforeGap);
+      if (Math.max(held.index, node.promises.acknowledged.index) > kept.index
+          && (kept.isPrefixOf(node.promises.acknowledged)
+              || (kept.index < node.log.commit.index && !kept.isMissingFrom(held)))) {
         LogRules.checkDiscard(model, node, kept, "install");
       }
       node.promises.lowerOwed(model.history, kept);
@@ -138,9 +159,14 @@ public final class SnapshotRules {
     }
     node.log.snapshot = entry;
     node.log.adoptedSnapshot = entry;
-    node.log.lastInstall = entry;
-    node.log.install = null;
+    node.log.loadedSnapshots.add(entry);
+    node.apply.configurationIndex = Math.min(node.apply.configurationIndex, entry.index);
+    if (node.log.install == null || node.log.install.index <= entry.index) {
+      node.log.lastInstall = entry;
+      node.log.install = null;
+    }
     node.log.truncationPending = false;
+    StateMachineRules.checkRestoredSnapshot(model, node);
   }
 
   /** Returns the snapshot's entry; {@code action} says what the node did with the snapshot. */
@@ -177,7 +203,7 @@ public final class SnapshotRules {
                   + ", but that index has "
                   + voters.expected()),
           action.equals(SAVED)
-              ? compareCaptures(node, entry)
+              ? compareCaptures(model, node, entry)
               : Comparison.createCorrect("snapshot at " + entry),
           voters);
     }

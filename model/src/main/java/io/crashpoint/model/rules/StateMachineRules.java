@@ -42,6 +42,7 @@ public final class StateMachineRules {
     node.gap.captures.recordApply(model.history, node.apply.index, event.index());
     node.apply.index = event.index();
     node.apply.indexKnown = true;
+    node.apply.configurationIndex = event.index();
   }
 
   private static void rejectApply(
@@ -79,13 +80,44 @@ public final class StateMachineRules {
           compareCurrentVoters(node));
     }
     node.apply.index = state.lastCommandIndex();
+    node.apply.configurationIndex = Math.min(node.apply.configurationIndex, node.apply.index);
+    node.apply.restoredState = state;
+    node.apply.restoreUnchecked = true;
+    checkRestoredSnapshot(model, node);
+  }
+
+  /**
+   * Rejects a restored state that is older than the adopted snapshot, unless another snapshot of
+   * the node holds it. The restore and the install may come in either order.
+   */
+  static void checkRestoredSnapshot(Model model, NodeState node) {
+    StateDigest actual = node.apply.restoredState;
+    Entry snapshot = node.log.adoptedSnapshot;
+    if (!node.apply.restoreUnchecked
+        || snapshot.state == null
+        || actual.lastCommandIndex() >= snapshot.state.lastCommandIndex()) {
+      return;
+    }
+    node.apply.restoreUnchecked = false;
+    if (!node.apply.captures.contains(actual) && !node.mayHaveLoaded(actual)) {
+      model.rejectEvent(
+          node,
+          new Defect(
+              Rule.WRONG_SNAPSHOT_DATA,
+              "restored-state-behind-snapshot",
+              "restored " + formatState(actual) + " from its snapshot at " + snapshot),
+          Comparison.createIncorrect(formatState(snapshot.state), formatState(actual)),
+          compareCurrentVoters(node));
+    }
   }
 
   /** Returns whether {@code state} may be the state after a prefix of the saved history. */
   static boolean mayBeSaved(Model model, StateDigest state) {
     Entry entry = model.history.findSaved(state.lastCommandIndex());
     return state.intact()
-        && (entry == null ? !model.complete : entry.state == null || entry.state.equals(state));
+        && (entry == null
+            ? !model.complete || state.lastCommandIndex() <= model.history.getFormattedIndex()
+            : entry.state == null || entry.state.equals(state));
   }
 
   /**

@@ -2,14 +2,19 @@ package io.crashpoint.model.rules;
 
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.state.Entry;
+import io.crashpoint.model.state.Membership;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
 import io.crashpoint.model.state.Promises;
+import io.crashpoint.model.state.Quorums;
 import io.crashpoint.model.state.Term;
 import io.crashpoint.model.state.Vote;
 import io.crashpoint.model.state.VoteState;
+import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Invariant: a node casts one durable vote in a term, for a candidate whose log is at least as up
@@ -26,6 +31,9 @@ public final class VoteRules {
           Rule.TERM_REGRESSION,
           "durable-term-lowered",
           "stored " + vote + " after " + previous);
+    } else if (node.vote.receivedTerm >= vote.term()
+        && isReplacedByLeader(model, node.id, previous, vote)) {
+      node.vote.replaced = previous;
     } else if (!vote.coversVote(previous)) {
       model.rejectEvent(
           node,
@@ -36,6 +44,34 @@ public final class VoteRules {
     node.vote.durable = vote;
     node.raiseTerm(vote.term());
     node.promises.raiseVote(vote);
+  }
+
+  /**
+   * Returns whether {@code voter} holds the leader of the term in place of its {@code earlier}
+   * vote. That leader still makes it refuse every other candidate; an erased vote would not. A
+   * leader that only a gap can hold leaves the trace undecided.
+   */
+  public static boolean isReplacedByLeader(Model model, int voter, Vote earlier, Vote held) {
+    if (model.isLeaderAppointed()
+        || held.term() != earlier.term()
+        || held.coversVote(earlier)
+        || held.candidate() == NodeSet.NO_NODE
+        || held.candidate() == voter) {
+      return false;
+    }
+    Term term = model.history.terms.get(held.term());
+    int leader = term == null ? NodeSet.NO_NODE : term.leader;
+    if (leader == NodeSet.NO_NODE && !model.complete) {
+      model.undecidedReasons.add(
+          NodeSet.formatNode(voter)
+              + " holds "
+              + held
+              + " after "
+              + earlier
+              + ", and the trace shows no leader of that term");
+      return true;
+    }
+    return leader == held.candidate();
   }
 
   public static void addRequest(NodeState node, Vote requested) {
@@ -73,15 +109,43 @@ public final class VoteRules {
 
   public static void checkGrant(Model model, NodeState node, int candidate, Message message) {
     Vote vote = new Vote(message.term(), candidate);
+    VoteState.Request request = node.vote.requests[candidate];
+    if (model.isLeaderAppointed() || (request != null && request.message().term() != vote.term())) {
+      request = null;
+    }
+    boolean mustAbstain = mustAbstain(model, node, request == null ? null : request.message());
+    if (mustAbstain && !node.vote.candidatesByTerm.containsKey(vote.term())) {
+      checkLostVote(model, node, vote);
+    }
     castVote(model, node, vote, "granted");
     AppointmentRules.recordVote(model, node, candidate, message);
-    VoteState.Request request = node.vote.requests[candidate];
-    if (model.isLeaderAppointed() || request == null || request.message().term() != vote.term()) {
+    if (request == null) {
       return;
     }
     Entry owed = model.history.getCommonPrefix(request.owed(), node.promises.owed);
     checkCandidateLog(model, node, candidate, request.message(), owed, "candidate-log-behind");
-    checkLostDisk(model, node, candidate, request.message());
+    if (mustAbstain) {
+      checkLostDisk(model, node, candidate, request.message());
+    }
+  }
+
+  /** A node that lost its disk may campaign. Its own vote matters only if a majority needs it. */
+  static void checkOwnVote(Model model, NodeState node, long term) {
+    Message request = createOwnRequest(node, term);
+    if (mustAbstain(model, node, request)) {
+      checkLostVote(model, node, new Vote(term, node.id));
+      if (request != null) {
+        checkLostDisk(model, node, node.id, request);
+      }
+    }
+  }
+
+  /** Returns a vote request that describes the log of {@code node}, or null if that is unknown. */
+  public static @Nullable Message createOwnRequest(NodeState node, long term) {
+    Entry tip = node.log.tip;
+    return tip == null
+        ? null
+        : new Message(Message.Kind.VOTE_REQUEST, term, tip.index, tip.term.number, false);
   }
 
   public static void checkCampaign(Model model, NodeState node, Message message) {
@@ -93,7 +157,7 @@ public final class VoteRules {
       model.history.getTerm(message.term()).addVoter(node.id, node.id);
       return;
     }
-    checkLostDisk(model, node, node.id, message);
+
     Entry tip = node.log.tip;
     // A request that waited for a sync may describe a log that a leader has truncated since.
     if (tip != null
@@ -111,7 +175,7 @@ public final class VoteRules {
               + ", but its log ends at "
               + tip);
     }
-    MembershipRules.checkCampaign(model, node);
+    MembershipRules.checkCampaign(model, node, message.term());
   }
 
   /**
@@ -119,16 +183,13 @@ public final class VoteRules {
    */
   static void castVote(Model model, NodeState node, Vote vote, String action) {
     Integer earlier = node.vote.candidatesByTerm.putIfAbsent(vote.term(), vote.candidate());
-    if (earlier == null
-        && node.disk.lostVotes.containsKey(vote.term())
-        && mustAbstain(model, node)
-        && canLostVoteWin(model, node, vote)) {
-      earlier = node.disk.lostVotes.get(vote.term());
-    }
+
     if (earlier != null && earlier != vote.candidate()) {
       model.rejectEvent(node, Rule.DOUBLE_VOTE, "two-candidates", formatVotes(earlier, vote));
     }
-    if (node.vote.durable != null && !node.vote.durable.coversVote(vote)) {
+    if (node.vote.durable != null
+        && !node.vote.durable.coversVote(vote)
+        && !mayHaveBeenReplaced(model, node, vote)) {
       model.rejectEvent(
           node,
           Rule.VOTE_BEFORE_DURABLE,
@@ -138,12 +199,27 @@ public final class VoteRules {
     node.promises.raiseVote(vote);
   }
 
+  /** A message may wait while the node stores the term's leader in place of {@code vote}. */
+  private static boolean mayHaveBeenReplaced(Model model, NodeState node, Vote vote) {
+    return vote.equals(node.vote.replaced)
+        || (node.counters.missingEventCount > 0
+            && node.vote.durable != null
+            && isReplacedByLeader(model, node.id, vote, node.vote.durable));
+  }
+
   public static String formatVotes(int earlierCandidate, Vote vote) {
     return "voted for %s and for %s in term %s"
         .formatted(
             NodeSet.formatNode(earlierCandidate),
             NodeSet.formatNode(vote.candidate()),
             vote.term());
+  }
+
+  private static void checkLostVote(Model model, NodeState node, Vote vote) {
+    Integer lost = node.disk.lostVotes.get(vote.term());
+    if (lost != null && lost != vote.candidate() && canLostVoteWin(model, node, vote)) {
+      model.rejectEvent(node, Rule.DOUBLE_VOTE, "two-candidates", formatVotes(lost, vote));
+    }
   }
 
   /**
@@ -169,15 +245,29 @@ public final class VoteRules {
 
   /**
    * A voter set of two has no quorum without the node that lost its disk, and its other voter holds
-   * every promise. There, the node's votes are judged by their outcome.
+   * every promise. A vote for a candidate with such voters is judged by its outcome.
    */
-  private static boolean mustAbstain(Model model, NodeState node) {
-    return !NodeSet.contains(model.history.pairedNodes, node.id);
+  private static boolean mustAbstain(Model model, NodeState node, @Nullable Message request) {
+    if (!NodeSet.contains(model.history.pairedNodes, node.id)) {
+      return true;
+    }
+    Entry tip =
+        request == null ? null : model.history.findDefined(request.index(), request.logTerm());
+    Membership newest = tip == null ? null : tip.membership;
+    if (newest == null) {
+      return false;
+    }
+    List<Configuration> candidates =
+        newest.listConfigurationsSince(
+            Math.max(0, newest.entry().index - (model.isEffectiveOnAppend() ? 0 : 1)));
+    return !candidates.isEmpty()
+        && candidates.stream()
+            .noneMatch(voters -> NodeSet.contains(Quorums.getPairedVoters(voters), node.id));
   }
 
   /** A replaced disk does not release a node from the saved entries that it acknowledged. */
   private static void checkLostDisk(Model model, NodeState node, int candidate, Message request) {
-    if (node.disk.lostAcknowledged.index > 0 && mustAbstain(model, node)) {
+    if (node.disk.lostAcknowledged.index > 0) {
       Entry committed = model.history.getCommittedThrough(request.term() - 1);
       if (!model.complete) {
         // Without an order, only the node's own commit shows that an entry was saved by now.

@@ -22,6 +22,18 @@ public final class ApplyState {
   /** Kept only when the log is not reported: whether a snapshot chunk awaits its restore. */
   public boolean installing;
 
+  /** Every configuration through this index has been applied, before a later command. */
+  public long configurationIndex;
+
+  /** The state of the last recovery or restore. */
+  public StateDigest restoredState = StateDigest.EMPTY;
+
+  /** Whether {@link #restoredState} still has to be compared with the node's snapshots. */
+  public boolean restoreUnchecked;
+
+  /** The index of the newest configuration whose change this incarnation acknowledged. */
+  public long acknowledgedChangeIndex;
+
   /** The states that were captured for snapshots. */
   public final Set<StateDigest> captures = new HashSet<>();
 

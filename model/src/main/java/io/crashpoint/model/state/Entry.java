@@ -23,6 +23,14 @@ public final class Entry {
   /** The state machine after every command through this entry. */
   public @Nullable StateDigest state;
 
+  /**
+   * What the first snapshot at this entry claims; it stands in for an unknown {@link #membership}.
+   */
+  public @Nullable Membership snapshotMembership;
+
+  /** What the first recovery at this entry claims; it stands in for an unknown {@link #state}. */
+  public @Nullable StateDigest recoveredState;
+
   public long commandCount;
 
   /** The value of {@link History#definedCount} when {@link #content} became known. */
@@ -95,13 +103,15 @@ public final class Entry {
 
   /** Computes the membership and the state from the content and {@code parent}, as far as known. */
   public void deriveFrom(@Nullable Entry parent) {
-    if (content == null) {
-      return;
+    Membership previous = parent == null || content == null ? null : parent.membership;
+    Configuration introduced = content == null ? null : content.configuration();
+    if (introduced != null) {
+      membership = new Membership(introduced, this, previous, false);
+    } else {
+      membership = previous == null ? snapshotMembership : previous;
     }
-    Membership previous = parent == null ? null : parent.membership;
-    Configuration introduced = content.configuration();
-    membership = introduced == null ? previous : new Membership(introduced, this, previous);
-    if (parent != null && parent.state != null) {
+    state = state == null ? recoveredState : state;
+    if (content != null && parent != null && parent.state != null) {
       long commandHash = content.commandHash();
       commandCount = parent.commandCount + (commandHash == 0 ? 0 : 1);
       state =

@@ -21,8 +21,22 @@ public final class GapState {
 
   public final HiddenCaptures captures = new HiddenCaptures();
 
-  /** Whether the trace has a gap since recovery, which may hide an install or a truncation. */
+  /** Whether an unexpired gap since the recovery may hide an install or a truncation. */
   public boolean seen;
+
+  /** A leader's last entry at some time after the latest gap; null if none is known. */
+  public @Nullable Entry horizon;
+
+  /** The {@link #horizon} of this incarnation's expired gaps; the root if there are none. */
+  public Entry expiredHorizon;
+
+  /**
+   * For each peer, the last entry that this leader put in {@link History#leaderTipsByMessageId}.
+   */
+  public final @Nullable Entry[] sampledTips = new Entry[NodeSet.MAX_NODE_COUNT];
+
+  /** Whether the recovery may have returned applied voters from above the commit index. */
+  public boolean votersMayExceedCommit;
 
   /** The last index that a gap may have affected; 0 without a gap. */
   public long lastAffectedIndex;
@@ -51,6 +65,12 @@ public final class GapState {
   /** A gap may hide votes for this node in terms up to this one. */
   public long hiddenGrantTerm;
 
+  /** The number of missing events that may be such votes. */
+  public long hiddenGrantCount;
+
+  /** A vote that covers every vote which the node sent in a gap; null if none is known. */
+  public @Nullable Vote hiddenVoteBound;
+
   /** The term that the node won, while it is known to have committed no entry of that term. */
   public @Nullable Term uncommittedTerm;
 
@@ -65,6 +85,7 @@ public final class GapState {
 
   GapState(Entry root) {
     tipBeforeGap = root;
+    expiredHorizon = root;
   }
 
   /** Records that {@code configuration} is the newest one of the node's history. */

@@ -57,6 +57,11 @@ public final class HiddenCaptures {
     }
   }
 
+  /** Records that no entry after {@code lastIndex} existed during any gap. */
+  public void limitCaptures(long lastIndex) {
+    maxIndex = Math.min(maxIndex, lastIndex);
+  }
+
   public void recordRestore() {
     singleGapCount = 0;
   }

@@ -3,6 +3,7 @@ package io.crashpoint.model.state;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.LogEntry;
 import io.crashpoint.trace.StateDigest;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +23,14 @@ public final class History {
   /** The last saved entry. */
   public Entry saved;
 
-  /** The last index that formatting wrote; no leader created these entries. */
-  public long formattedIndex;
+  /** The last index that a first incarnation recovered. */
+  private long initialLastIndex;
+
+  /** The first index at which a leader was seen to create an entry. */
+  private long firstCreatedIndex = Long.MAX_VALUE;
+
+  /** Whether any node was seen to capture its state for a snapshot. */
+  public boolean captureRecorded;
 
   /** The nodes whose disk may have been replaced. */
   public long replacedNodes;
@@ -34,12 +41,20 @@ public final class History {
   /** The restarts that a message reached before the node promised anything, by message id. */
   public final Map<Long, Restart> restartsByMessageId = new HashMap<>();
 
+  /** For some acknowledgements, the last entry of the leader when it received them. */
+  public final Map<Long, Entry> leaderTipsByMessageId = new HashMap<>();
+
   /** The entries that single missing events appended, by node, incarnation and sequence. */
   public final Map<List<Long>, Entry> hiddenAppendsByPosition = new HashMap<>();
 
   private final NavigableMap<Long, Term> savedTermsByFirstIndex = new TreeMap<>();
+  private final NavigableMap<Long, Term> savedTerms = new TreeMap<>();
+  private final Map<Long, List<Entry>> entriesByVoters = new HashMap<>();
   private final NavigableMap<Long, Term> committingTerms = new TreeMap<>();
   private Term recentTerm = new Term(0);
+
+  /** The number of times that an entry became known as saved or as committed in a term. */
+  public long savedUpdateCount;
 
   /** The number of entries whose content is known. */
   public long definedCount;
@@ -48,11 +63,62 @@ public final class History {
     terms.put(0L, recentTerm);
     root = recentTerm.getEntry(0);
     root.content = new LogEntry(0, 0, 0, null);
-    root.membership = new Membership(initialConfiguration, root, null);
-    recordVoterPairs(initialConfiguration);
+    root.membership = new Membership(initialConfiguration, root, null, true);
+    recordConfiguration(root, initialConfiguration);
     root.state = StateDigest.EMPTY;
     saved = root;
     markSaved(root);
+  }
+
+  /** Returns an empty history with the facts by which one node's events permit those of another. */
+  public History copyExemptions() {
+    var copy = new History(getInitialConfiguration());
+    copy.initialLastIndex = getFormattedIndex();
+    copy.pairedNodes = pairedNodes;
+    return copy;
+  }
+
+  private Configuration getInitialConfiguration() {
+    return Objects.requireNonNull(root.membership).configuration();
+  }
+
+  /** Returns the last index that formatting may have written; no leader created these entries. */
+  public long getFormattedIndex() {
+    return Math.min(initialLastIndex, firstCreatedIndex - 1);
+  }
+
+  /** Records the log of a first incarnation, which comes from formatting or from a peer's data. */
+  public void recordInitialLog(Entry tip) {
+    initialLastIndex = Math.max(initialLastIndex, tip.index);
+  }
+
+  /** Records that the leader of its term appended {@code entry}. */
+  public void recordCreation(Entry entry) {
+    firstCreatedIndex = Math.min(firstCreatedIndex, entry.index);
+  }
+
+  /** Records the configuration of a snapshot. An empty one stands for the initial one. */
+  public void recordSnapshot(Entry entry, Configuration claimed) {
+    if (entry.snapshotMembership == null) {
+      Configuration initial = getInitialConfiguration();
+      Configuration configuration = claimed.equals(Configuration.EMPTY) ? initial : claimed;
+      entry.snapshotMembership =
+          new Membership(configuration, entry, null, configuration.equals(initial));
+      if (entry.membership == null) {
+        recordConfiguration(entry, configuration);
+      }
+    }
+  }
+
+  /**
+   * Returns the index of the last saved configuration with {@code voters}, or -1 if none is known.
+   */
+  public long findSavedVoters(long voters, long maxIndex) {
+    return entriesByVoters.getOrDefault(voters, List.of()).stream()
+        .filter(entry -> entry.isSaved() && entry.index <= maxIndex)
+        .mapToLong(entry -> entry.index)
+        .max()
+        .orElse(-1);
   }
 
   public Term getTerm(long number) {
@@ -62,14 +128,19 @@ public final class History {
     return recentTerm;
   }
 
-  /** Returns the entry at {@code index} in {@code term} if its content was observed. */
+  /**
+   * Returns the entry at {@code index} in {@code term} if its content or a snapshot of it was
+   * observed.
+   */
   public @Nullable Entry findDefined(long index, long term) {
     if (index == 0) {
       return root;
     }
     Term owner = recentTerm.number == term ? recentTerm : terms.get(term);
     Entry entry = owner == null ? null : owner.findEntry(index);
-    return entry == null || entry.content == null ? null : entry;
+    return entry == null || (entry.content == null && entry.snapshotMembership == null)
+        ? null
+        : entry;
   }
 
   /** Returns the entry at {@code index} in {@code term}, or null if no such entry can exist. */
@@ -95,17 +166,18 @@ public final class History {
     if (entry.content == null) {
       entry.content = content;
       entry.definitionOrder = ++definedCount;
-      recordVoterPairs(content.configuration());
+      recordConfiguration(entry, content.configuration());
       entry.deriveFrom(parent);
     }
     return content.equals(entry.content) ? entry : null;
   }
 
-  private void recordVoterPairs(@Nullable Configuration configuration) {
+  private void recordConfiguration(Entry entry, @Nullable Configuration configuration) {
     if (configuration != null) {
-      pairedNodes |= Long.bitCount(configuration.voters()) == 2 ? configuration.voters() : 0;
-      pairedNodes |=
-          Long.bitCount(configuration.outgoingVoters()) == 2 ? configuration.outgoingVoters() : 0;
+      entriesByVoters
+          .computeIfAbsent(configuration.voters(), voters -> new ArrayList<>())
+          .add(entry);
+      pairedNodes |= Quorums.getPairedVoters(configuration);
     }
   }
 
@@ -130,15 +202,33 @@ public final class History {
     return index >= 0 && index <= term.savedIndex ? term.getEntry(index) : null;
   }
 
+  /** Returns a saved entry that cannot be in one history with {@code entry}, or null. */
+  public @Nullable Entry findSavedConflict(Entry entry) {
+    if (entry.conflictsWith(saved)) {
+      return saved;
+    }
+    // Terms rise along a history, which decides even where gaps hide the ancestors.
+    Map.Entry<Long, Term> earlier = savedTerms.lowerEntry(entry.term.number);
+    if (earlier != null && earlier.getValue().savedIndex >= entry.index) {
+      return earlier.getValue().getEntry(earlier.getValue().savedIndex);
+    }
+    Map.Entry<Long, Term> later = savedTerms.higherEntry(entry.term.number);
+    return later != null && later.getValue().firstIndex <= entry.index
+        ? later.getValue().getEntry(later.getValue().firstIndex)
+        : null;
+  }
+
   /** Marks {@code entry} and its known ancestors saved. */
   public void markSaved(Entry entry) {
     for (Entry current = entry;
         current != null && !current.isSaved();
         current = current.term.base) {
       if (current.term.savedIndex < 0) {
+        savedTerms.put(current.term.number, current.term);
         savedTermsByFirstIndex.put(current.term.firstIndex, current.term);
       }
       current.term.savedIndex = current.index;
+      savedUpdateCount++;
     }
     if (entry.index > saved.index) {
       saved = entry;
@@ -158,6 +248,7 @@ public final class History {
     }
     if (term.committed == null || entry.index > term.committed.index) {
       term.committed = entry;
+      savedUpdateCount++;
     }
   }
 
@@ -177,7 +268,7 @@ public final class History {
         return true;
       }
     }
-    return Quorums.isMajority(Objects.requireNonNull(root.membership).configuration(), nodes);
+    return Quorums.isMajority(getInitialConfiguration(), nodes);
   }
 
   /** Returns the longest prefix that the two histories are known to share. */

@@ -1,7 +1,9 @@
 package io.crashpoint.model.state;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A node's log, commit point and snapshots. A null tip is one that a gap has made unknown. */
@@ -18,6 +20,9 @@ public final class LogState {
 
   /** The earlier tips and incoming snapshots of this incarnation, which a late notice may name. */
   public final List<Entry> heldHistories = new ArrayList<>();
+
+  /** The snapshots that this incarnation recovered from or began to install. */
+  public final Set<Entry> loadedSnapshots = new HashSet<>();
 
   /** A lower bound of the commit point; exact if {@link #commitKnown}. */
   public Entry commit;
@@ -64,6 +69,8 @@ public final class LogState {
     install = null;
     lastInstall = null;
     heldHistories.clear();
+    loadedSnapshots.clear();
+    loadedSnapshots.add(recoveredSnapshot);
   }
 
   /** Returns the entry at {@code index} of the log or of the snapshot being installed, if known. */

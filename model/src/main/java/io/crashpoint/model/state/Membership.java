@@ -1,15 +1,20 @@
 package io.crashpoint.model.state;
 
 import io.crashpoint.trace.Configuration;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A configuration in a history.
  *
- * @param entry the entry that introduced it; the root for the initial configuration
+ * @param entry the entry that introduced it; the root for the initial configuration; the entry of a
+ *     snapshot that holds it, if gaps hide the log before that
  * @param previous the configuration before it; null for the initial one or if unknown
+ * @param initial whether no configuration entry is known to have introduced it
  */
-public record Membership(Configuration configuration, Entry entry, @Nullable Membership previous) {
+public record Membership(
+    Configuration configuration, Entry entry, @Nullable Membership previous, boolean initial) {
   /** Returns whether the two configurations have the same quorums. */
   public static boolean hasSameVoters(Configuration first, Configuration second) {
     return first.voters() == second.voters() && first.outgoingVoters() == second.outgoingVoters();
@@ -32,7 +37,22 @@ public record Membership(Configuration configuration, Entry entry, @Nullable Mem
    */
   public boolean matchesConfiguration(Configuration actual, boolean joining) {
     return configuration.equals(actual)
-        || (joining && entry.index == 0 && actual.equals(Configuration.EMPTY));
+        || (joining && initial && actual.equals(Configuration.EMPTY));
+  }
+
+  /**
+   * Returns the configurations in force since {@code fromIndex}, newest first; none if one is
+   * unknown.
+   */
+  public List<Configuration> listConfigurationsSince(long fromIndex) {
+    List<Configuration> configurations = new ArrayList<>();
+    for (Membership current = this; current != null; current = current.previous) {
+      configurations.add(current.configuration);
+      if (current.entry.index <= fromIndex) {
+        return configurations;
+      }
+    }
+    return List.of();
   }
 
   /**

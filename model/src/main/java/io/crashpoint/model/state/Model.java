@@ -34,6 +34,9 @@ public final class Model {
    */
   public boolean complete;
 
+  /** Whether the recorded events arrive in real-time order. */
+  public final boolean ordered;
+
   /** The last command index that a reply of any node has revealed. */
   public long revealedIndex;
 
@@ -61,6 +64,7 @@ public final class Model {
     this.initialConfiguration = initialConfiguration;
     this.history = history;
     this.complete = complete;
+    ordered = complete;
     this.enabledRules = enabledRules;
   }
 
@@ -90,6 +94,11 @@ public final class Model {
     if (enabledRules.contains(violation.rule())) {
       throw new Rejection(violation);
     }
+  }
+
+  /** Records that {@code rule} is undecided at the current event of {@code node}. */
+  public void addUndecided(NodeState node, Rule rule, String message) {
+    addUndecided(rule, node.id, node.incarnation, node.sequence, message);
   }
 
   /**

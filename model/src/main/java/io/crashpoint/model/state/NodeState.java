@@ -3,6 +3,7 @@ package io.crashpoint.model.state;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.StateDigest;
 import org.jspecify.annotations.Nullable;
 
 /** The model's state of one node. A null field is one that a gap has made unknown. */
@@ -20,6 +21,9 @@ public final class NodeState {
   public int incarnation;
   public long sequence = -1;
   public Phase phase = Phase.DOWN;
+
+  private Phase phaseBeforeEnd = Phase.DOWN;
+  private @Nullable Term leadershipBeforeEnd;
 
   public Promises promises;
   public final LogState log;
@@ -76,6 +80,33 @@ public final class NodeState {
     leadership = null;
   }
 
+  /** Records a crash or a failure. */
+  public void endIncarnation() {
+    phaseBeforeEnd = phase;
+    leadershipBeforeEnd = leadership;
+    endLeadership();
+    phase = Phase.DOWN;
+  }
+
+  /** Reverts {@link #endIncarnation}, because the incarnation has recorded a further event. */
+  public void resumeIncarnation() {
+    phase = phaseBeforeEnd;
+    leadership = leadershipBeforeEnd;
+    if (leadership != null) {
+      leadership.finalCommitIndex = Long.MAX_VALUE;
+    }
+  }
+
+  /**
+   * Returns whether a snapshot that this incarnation recovered or received may hold {@code state}.
+   */
+  public boolean mayHaveLoaded(StateDigest state) {
+    return gap.seen
+        || (gap.expiredHorizon.index > 0 && state.lastCommandIndex() <= gap.expiredHorizon.index)
+        || log.loadedSnapshots.stream()
+            .anyMatch(entry -> entry.state == null || entry.state.equals(state));
+  }
+
   /**
    * Moves the tip. After a gap, any notice or acknowledgement through {@code hiddenThrough} may be
    * hidden.
@@ -102,6 +133,7 @@ public final class NodeState {
   /** Returns whether this incarnation may have held {@code entry}. */
   public boolean mayHaveHeld(Entry entry) {
     return gap.seen
+        || entry.term.number < gap.expiredHorizon.term.number
         || log.tip == null
         || !entry.isMissingFrom(log.tip)
         || log.heldHistories.stream().anyMatch(entry::isPrefixOf);
@@ -120,6 +152,7 @@ public final class NodeState {
     log.commitKnown = false;
     log.install = null;
     gap.seen = true;
+    gap.horizon = null;
   }
 
   /**
@@ -133,6 +166,7 @@ public final class NodeState {
     gap.boundsBeforeGap = null;
     gap.restart = null;
     gap.actionImplyingRecovery = action;
+    gap.votersMayExceedCommit = true;
   }
 
   public void startServing(long recoveredTerm) {

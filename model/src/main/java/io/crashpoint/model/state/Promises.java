@@ -7,6 +7,26 @@ import org.jspecify.annotations.Nullable;
 
 /** The bounds on what a node's disk may return. They outlive its incarnations. */
 public final class Promises {
+  /** An immutable list of votes, the newest first. */
+  public static final class VoteList {
+    private final Vote vote;
+    private final @Nullable VoteList older;
+
+    private VoteList(Vote vote, @Nullable VoteList older) {
+      this.vote = vote;
+      this.older = older;
+    }
+
+    public boolean containsVote(Vote expected) {
+      for (VoteList list = this; list != null; list = list.older) {
+        if (list.vote.equals(expected)) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
   /** The lower bound: what the node acknowledged or reported durable. */
   public Entry owed;
 
@@ -27,8 +47,8 @@ public final class Promises {
    */
   public @Nullable List<Entry> otherHistories = List.of();
 
-  /** The votes that peers requested, from the promised term on. Immutable; null if unknown. */
-  public @Nullable List<Vote> requestedVotes = List.of();
+  /** The votes that peers requested; null if unknown. */
+  public @Nullable VoteList requestedVotes = new VoteList(Vote.NONE, null);
 
   public Promises(Entry root) {
     owed = root;
@@ -92,9 +112,6 @@ public final class Promises {
   public void raiseVote(Vote promised) {
     if (!vote.coversVote(promised)) {
       vote = promised;
-      if (requestedVotes != null) {
-        requestedVotes = removeElements(requestedVotes, other -> other.term() < promised.term());
-      }
     }
   }
 
@@ -103,7 +120,9 @@ public final class Promises {
   }
 
   public void addRequestedVote(Vote requested) {
-    requestedVotes = addElement(requestedVotes, requested);
+    if (requestedVotes != null) {
+      requestedVotes = new VoteList(requested, requestedVotes);
+    }
   }
 
   private static <T> @Nullable List<T> addElement(@Nullable List<T> list, T element) {

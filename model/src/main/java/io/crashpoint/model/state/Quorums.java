@@ -8,9 +8,25 @@ public final class Quorums {
 
   /** Returns whether {@code nodes} hold a majority of every voter set of {@code configuration}. */
   public static boolean isMajority(Configuration configuration, long nodes) {
-    return isMajority(configuration.voters(), nodes)
-        && (configuration.outgoingVoters() == 0
-            || isMajority(configuration.outgoingVoters(), nodes));
+    return countMissingVoters(configuration, nodes) == 0;
+  }
+
+  /** Returns a lower bound of the number of voters that {@code nodes} lack for a majority. */
+  public static int countMissingVoters(Configuration configuration, long nodes) {
+    int missingCount = countMissingVoters(configuration.voters(), nodes);
+    return configuration.outgoingVoters() == 0
+        ? missingCount
+        : Math.max(missingCount, countMissingVoters(configuration.outgoingVoters(), nodes));
+  }
+
+  private static int countMissingVoters(long voters, long nodes) {
+    return Math.max(0, Long.bitCount(voters) / 2 + 1 - Long.bitCount(voters & nodes));
+  }
+
+  /** Returns the nodes that {@code configuration} has in a voter set of two. */
+  public static long getPairedVoters(Configuration configuration) {
+    return (Long.bitCount(configuration.voters()) == 2 ? configuration.voters() : 0)
+        | (Long.bitCount(configuration.outgoingVoters()) == 2 ? configuration.outgoingVoters() : 0);
   }
 
   /** Returns whether {@code nodes} hold half of an even number of at least four voters. */
@@ -19,9 +35,5 @@ public final class Quorums {
     return configuration.outgoingVoters() == 0
         && voterCount >= 4
         && 2 * Long.bitCount(configuration.voters() & nodes) == voterCount;
-  }
-
-  private static boolean isMajority(long voters, long nodes) {
-    return 2 * Long.bitCount(voters & nodes) > Long.bitCount(voters);
   }
 }

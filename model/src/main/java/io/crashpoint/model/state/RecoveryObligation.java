@@ -23,7 +23,7 @@ public final class RecoveryObligation {
   public final @Nullable Entry tip;
 
   public final @Nullable List<Entry> otherHistories;
-  public final @Nullable List<Vote> requestedVotes;
+  public final Promises.@Nullable VoteList requestedVotes;
 
   /** The highest term in a received message that may name a leader. */
   public final long leaderMessageTerm;

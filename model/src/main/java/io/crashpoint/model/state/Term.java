@@ -26,6 +26,9 @@ public final class Term {
   /** The nodes whose votes the leader is known to have held at its election, itself included. */
   public long electors;
 
+  /** Whether the leader may have needed its own vote for a majority. */
+  public boolean ownVoteMayCount = true;
+
   /** Where a coordinator appoints the leader: the votes that each coordinator holds. */
   public final Map<Integer, Long> votersByCoordinator = new HashMap<>();
 
@@ -34,6 +37,15 @@ public final class Term {
 
   /** Where a coordinator appoints the leader: the first vote that each node sent. */
   public final Map<Integer, Message> votesByVoter = new HashMap<>();
+
+  /**
+   * In an incomplete trace: the only node for which a voter can have voted before the election, or
+   * {@link NodeSet#NO_NODE}. A voter is absent if a gap may hide its vote.
+   */
+  public final Map<Integer, Integer> candidatesByVoter = new HashMap<>();
+
+  /** In an incomplete trace: the nodes of which no event before the election is missing. */
+  public long gapFreeNodes;
 
   public int leader = NodeSet.NO_NODE;
   public int leaderIncarnation;
@@ -52,6 +64,17 @@ public final class Term {
   public void addVoter(int coordinator, int voter) {
     votersByCoordinator.merge(
         coordinator, NodeSet.createSingleton(voter), (first, second) -> first | second);
+  }
+
+  /** Returns the nodes that can have voted for {@code candidate} before the election. */
+  public long getPossibleVoters(int candidate) {
+    long voters = -1;
+    for (Map.Entry<Integer, Integer> vote : candidatesByVoter.entrySet()) {
+      if (vote.getValue() != candidate) {
+        voters &= ~NodeSet.createSingleton(vote.getKey());
+      }
+    }
+    return voters | NodeSet.createSingleton(candidate);
   }
 
   public @Nullable Entry findEntry(long index) {

@@ -13,6 +13,9 @@ public final class VoteState {
 
   public @Nullable Vote durable;
 
+  /** The last durable vote that the node replaced with the leader of its term. */
+  public @Nullable Vote replaced;
+
   /** The candidate that the node voted for in each term. */
   public final Map<Long, Integer> candidatesByTerm = new HashMap<>();
 
@@ -26,8 +29,16 @@ public final class VoteState {
 
   public long grantTerm;
 
+  /**
+   * Whether a message or a gap may have given the incarnation a command without a recorded call.
+   */
+  public boolean commandMayBeForwarded;
+
   /** The highest term in a received message; {@link Long#MAX_VALUE} if unknown. */
   public long receivedTerm;
+
+  /** The same, of the recorded messages only. */
+  public long observedReceivedTerm;
 
   /** The highest term in a received message that may name a leader, in any incarnation. */
   public long leaderMessageTerm;

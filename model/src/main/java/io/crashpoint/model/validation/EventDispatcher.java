@@ -48,6 +48,7 @@ final class EventDispatcher {
     } else if (event instanceof Event.ClientFailed failed) {
       node.apply.readBounds.remove(failed.callId());
     } else if (event instanceof Event.VoterChangeAcknowledged change) {
+      LifecycleRules.requireRecovered(model, node, "served");
       ClientRules.checkVoterChange(model, node, change.configuration());
     } else if (event instanceof Event.BecameLeader leader) {
       LifecycleRules.requireRecovered(model, node, "led");
@@ -55,8 +56,7 @@ final class EventDispatcher {
     } else if (event instanceof Event.Recovered recovered) {
       LifecycleRules.checkRecovered(model, node, recovered.state());
     } else if (event instanceof Event.Crashed) {
-      node.endLeadership();
-      node.phase = NodeState.Phase.DOWN;
+      node.endIncarnation();
     } else if (event instanceof Event.Failed failure) {
       LifecycleRules.checkFailure(model, node, failure);
     } else if (node.phase == NodeState.Phase.SERVING) {
@@ -141,6 +141,7 @@ final class EventDispatcher {
       VoteRules.recordRequest(model, node, sender, message);
       return;
     }
+    node.vote.commandMayBeForwarded |= message.kind() == Message.Kind.OTHER;
     node.vote.leaderMessageTerm = Math.max(node.vote.leaderMessageTerm, message.term());
     if (message.kind() == Message.Kind.VOTE_RESPONSE) {
       if (message.success()) {
@@ -151,6 +152,7 @@ final class EventDispatcher {
     } else if (message.kind() != Message.Kind.PRE_VOTE_REQUEST
         && message.kind() != Message.Kind.PRE_VOTE_RESPONSE) {
       node.vote.receivedTerm = Math.max(node.vote.receivedTerm, message.term());
+      node.vote.observedReceivedTerm = Math.max(node.vote.observedReceivedTerm, message.term());
     }
   }
 }

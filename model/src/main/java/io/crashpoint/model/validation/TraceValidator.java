@@ -82,14 +82,15 @@ public final class TraceValidator implements EventSink {
   @Override
   public void accept(int node, int incarnation, long sequence, Event event) {
     NodeState state = getNode(node);
+    if (state.phase == NodeState.Phase.DOWN && incarnation == state.incarnation) {
+      state.resumeIncarnation();
+    }
     if (incarnation != state.incarnation || sequence != state.sequence + 1) {
       handleDiscontinuity(state, incarnation, sequence, event);
     }
     state.sequence = sequence;
     state.counters.eventCount++;
-    if (state.phase == NodeState.Phase.DOWN) {
-      return;
-    }
+    model.history.captureRecorded |= event instanceof Event.SnapshotCaptured;
     try {
       if (outcomes == null) {
         EventDispatcher.dispatchEvent(model, state, event);
@@ -138,10 +139,10 @@ public final class TraceValidator implements EventSink {
               : Event.DiskOrigin.UNKNOWN);
     }
     if (sequence != node.sequence + 1) {
-      node.counters.missingEventCount += sequence - node.sequence - 1;
+      GapTracker.countMissingEvents(node, sequence - node.sequence - 1);
       if (node.phase == NodeState.Phase.SERVING && sequence == node.sequence + 2) {
         skipOneEvent(node);
-      } else if (node.phase != NodeState.Phase.DOWN) {
+      } else {
         GapTracker.skipEvents(model, node);
       }
     }
@@ -167,6 +168,10 @@ public final class TraceValidator implements EventSink {
     }
   }
 
+  boolean isComplete() {
+    return model.complete;
+  }
+
   public @Nullable Violation getFirstViolation() {
     return violations.isEmpty() ? null : violations.get(0);
   }
@@ -185,11 +190,19 @@ public final class TraceValidator implements EventSink {
     if (violation != null) {
       addViolation(violation);
     }
-    refusals.listFinalViolations().forEach(this::addViolation);
+
     var coverage = new TraceCoverage(model.history, recordedPass.model);
     for (int id = 0; id < nodes.length; id++) {
       coverage.addNode(recordedPass.getNode(id));
     }
+    boolean hasGaps =
+        coverage.getNodes().stream()
+            .anyMatch(
+                node ->
+                    node.eventCount() == 0
+                        || node.missingEventCount() > 0
+                        || node.lostTailCount() > 0);
+    refusals.finishTrace(model, hasGaps).forEach(this::addViolation);
     List<String> reasons =
         new ArrayList<>(outcomes == null ? coverage.listShortfalls() : outcomes.listShortfalls());
     reasons.addAll(model.undecidedReasons);

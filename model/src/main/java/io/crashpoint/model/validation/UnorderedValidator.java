@@ -18,7 +18,8 @@ import java.util.EnumSet;
  * Validates a trace that has no order across nodes and may have gaps. Every rule reads one node's
  * own sequence and facts that hold whenever they were observed, such as an entry's content, so the
  * nodes need no merge. The first pass collects those facts; the second checks each event against
- * all of them. Between the two, one more read may restore missing sends.
+ * all of them, and is repeated if it finds more saved entries. Between the two, one more read may
+ * restore missing sends.
  */
 public final class UnorderedValidator {
   /** A trace that can be read more than once. */
@@ -35,23 +36,42 @@ public final class UnorderedValidator {
   public static ValidationResult validateTrace(TraceManifest manifest, TraceSource source)
       throws IOException {
     History history = new History(manifest.initialConfiguration());
-    TraceValidator firstPass = new TraceValidator(createModel(manifest, history));
     var restorer = new SendRestorer();
-    source.readEvents(
-        (node, incarnation, sequence, event) -> {
-          firstPass.accept(node, incarnation, sequence, event);
-          restorer.recordInterval(node, incarnation, sequence, event);
-        });
+    TraceValidator firstPass = collectFacts(manifest, history, source, restorer::recordInterval);
     if (firstPass.getFirstViolation() != null) {
-      return firstPass.finishTrace();
+      // A node that was read later may permit the rejected event.
+      history = history.copyExemptions();
+      firstPass =
+          collectFacts(manifest, history, source, (node, incarnation, sequence, event) -> {});
+      if (firstPass.getFirstViolation() != null) {
+        return firstPass.finishTrace();
+      }
     }
     TraceSource restored = source;
     if (manifest.orderedMessageIds() && restorer.hasIntervals()) {
       source.readEvents(restorer::recordReceipt);
       restored = sink -> source.readEvents(restorer.createRestoringSink(sink));
     }
-    history.propagateFacts();
-    return checkEvents(createModel(manifest, history), restored).finishTrace(firstPass);
+    ValidationResult result;
+    long savedUpdateCount;
+    do {
+      history.propagateFacts();
+      savedUpdateCount = history.savedUpdateCount;
+      result = checkEvents(createModel(manifest, history), restored).finishTrace(firstPass);
+    } while (result.violations().isEmpty() && history.savedUpdateCount != savedUpdateCount);
+    return result;
+  }
+
+  private static TraceValidator collectFacts(
+      TraceManifest manifest, History history, TraceSource source, EventSink listener)
+      throws IOException {
+    TraceValidator validator = new TraceValidator(createModel(manifest, history));
+    source.readEvents(
+        (node, incarnation, sequence, event) -> {
+          validator.accept(node, incarnation, sequence, event);
+          listener.accept(node, incarnation, sequence, event);
+        });
+    return validator;
   }
 
   private static TraceValidator checkEvents(Model model, TraceSource source) throws IOException {

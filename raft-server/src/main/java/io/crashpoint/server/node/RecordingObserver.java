@@ -50,11 +50,15 @@ final class RecordingObserver implements NodeObserver {
   @Override
   public void reportFailure(Throwable cause) {
     // These classes carry an errno such as ENOSPC or EIO, after which stopping is legal. Their
-    // subclasses report files that are missing, surplus or damaged, which may be a bug.
+    // subclasses report files that are missing, surplus or damaged, through a fault or a bug.
     boolean ioError =
         List.of(IOException.class, FileSystemException.class, AccessDeniedException.class)
             .contains(cause.getClass());
-    recorder.recordEvent(new Event.Failed(Event.FailureKind.STOPPED, cause.toString(), ioError));
+    Event.FailureKind kind =
+        cause instanceof IOException && !ioError
+            ? Event.FailureKind.DAMAGE_DETECTED
+            : Event.FailureKind.STOPPED;
+    recorder.recordEvent(new Event.Failed(kind, cause.toString(), ioError));
     failure.complete(cause);
   }
 }

@@ -101,7 +101,8 @@ final class JsonLineCodec implements LineCodec {
         MAPPER
             .createObjectNode()
             .put("$schema", "https://json-schema.org/draft/2020-12/schema")
-            .put("title", "One line of a Crashpoint trace, version " + TraceManifest.VERSION);
+            .put(
+                "title", "One line of a Crashpoint trace, version " + TraceManifest.DAMAGE_VERSION);
     ArrayNode variants = schema.putArray("oneOf");
     for (Class<?> eventClass : EventTypes.CLASSES) {
       ObjectNode variant = EventTypes.getType(eventClass).createSchema();
@@ -122,7 +123,9 @@ final class JsonLineCodec implements LineCodec {
     manifest
         .withObjectProperty("properties")
         .putObject("version")
-        .put("const", TraceManifest.VERSION);
+        .putArray("enum")
+        .add(TraceManifest.VERSION)
+        .add(TraceManifest.DAMAGE_VERSION);
     schema.putObject("$defs").set("manifest", manifest);
     return schema;
   }

@@ -102,8 +102,12 @@ enum NumberType implements ValueType {
 
   @Override
   public Object readJson(JsonNode json) {
-    ValueType.requireJson(
-        json.isIntegralNumber() && json.canConvertToLong(), "a 64-bit integer", json);
+    // JSON Schema counts 1.0 as an integer. A double is exact only below 2^53.
+    boolean exact =
+        json.isIntegralNumber()
+            ? json.canConvertToLong()
+            : json.canConvertToExactIntegral() && Math.abs(json.doubleValue()) < 0x1p53;
+    ValueType.requireJson(exact, "a 64-bit integer", json);
     return requireRange(json.longValue(), minimum, maximum);
   }
 

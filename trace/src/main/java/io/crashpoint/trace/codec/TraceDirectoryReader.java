@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +32,6 @@ public final class TraceDirectoryReader {
       Pattern.compile(
           "manifest\\.json(\\.[0-9a-f-]{36})?|[A-Z]\\.incarnation(\\.[0-9]+\\.tmp)?|\\.DS_Store");
 
-  private record TraceFile(Path path, TraceRecord firstRecord) {}
-
   private record Cursor(TraceFileReader reader, TraceRecord record) {}
 
   /** A trace of at most this many events, about 30 MB in memory, is parsed only once. */
@@ -40,7 +39,8 @@ public final class TraceDirectoryReader {
 
   private @Nullable List<TraceRecord> cachedRecords;
   private final TraceManifest manifest;
-  private final List<TraceFile> files = new ArrayList<>();
+  private final List<Path> files = new ArrayList<>();
+  private final List<NodeRecordReader> nodeReaders = new ArrayList<>();
 
   /**
    * Opens {@code directory}; throws {@link TraceFormatException} unless it holds a manifest, an
@@ -51,9 +51,8 @@ public final class TraceDirectoryReader {
     requireKnownFiles(directory);
     List<Path> paths = listTraceFiles(directory);
     for (Path path : paths) {
-      TraceRecord first = readFirstRecord(path);
-      if (first != null) {
-        files.add(new TraceFile(path, first));
+      if (readFirstRecord(path) != null) {
+        files.add(path);
       }
     }
     if (files.isEmpty()) {
@@ -61,58 +60,76 @@ public final class TraceDirectoryReader {
           paths.isEmpty() ? directory.toString() : paths.get(0) + ":1",
           "the trace is empty; expected events in NODE.ndjson files");
     }
-    files.sort(Comparator.comparing(TraceFile::firstRecord, POSITION_ORDER));
   }
 
   public TraceManifest getManifest() {
     return manifest;
   }
 
-  /** Sends every event to {@code sink}, one file after another. */
+  /** Sends every event to {@code sink}, one node after another. */
   public void readByNode(EventSink sink) throws IOException {
     if (cachedRecords != null) {
       cachedRecords.forEach(record -> record.sendTo(sink));
       return;
     }
+    if (nodeReaders.isEmpty()) {
+      for (Path file : files) {
+        nodeReaders.addAll(NodeRecordReader.scanFile(file));
+      }
+    }
     List<TraceRecord> records = new ArrayList<>();
     var positions = new TraceRecord[NodeSet.MAX_NODE_COUNT];
-    for (TraceFile file : files) {
-      try (var reader = new TraceFileReader(file.path())) {
-        for (TraceRecord record = reader.readRecord();
-            record != null;
-            record = reader.readRecord()) {
-          advancePosition(positions, record, reader);
-          record.sendTo(sink);
-          if (records.size() <= MAX_CACHED_RECORD_COUNT) {
-            records.add(record);
-          }
+    var queue =
+        new PriorityQueue<>(Comparator.comparing(NodeRecordReader::getRecord, POSITION_ORDER));
+    queue.addAll(nodeReaders);
+    try {
+      while (!queue.isEmpty()) {
+        NodeRecordReader reader = queue.remove();
+        TraceRecord record = reader.getRecord();
+        advancePosition(positions, record, reader::formatLocation);
+        record.sendTo(sink);
+        if (records.size() <= MAX_CACHED_RECORD_COUNT) {
+          records.add(record);
         }
+        if (reader.advanceRecord()) {
+          queue.add(reader);
+        } else {
+          reader.close();
+        }
+      }
+    } finally {
+      for (NodeRecordReader reader : nodeReaders) {
+        reader.close();
       }
     }
     cachedRecords = records.size() <= MAX_CACHED_RECORD_COUNT ? records : null;
   }
 
   /**
-   * Sends the events to {@code sink} in the order of their steps. Stops and returns false at the
-   * first step that is absent or repeated: the trace then has no total order.
+   * Sends the events to {@code sink} in the order of their steps, and runs {@code gapListener}
+   * where steps are skipped. Stops and returns false at a record without a step or with a repeated
+   * one: the trace then has no total order.
    */
-  public boolean readByStep(EventSink sink) throws IOException {
+  public boolean readByStep(EventSink sink, Runnable gapListener) throws IOException {
     var positions = new TraceRecord[NodeSet.MAX_NODE_COUNT];
     var cursors =
         new PriorityQueue<Cursor>(Comparator.comparingLong(cursor -> cursor.record().step()));
     List<TraceFileReader> readers = new ArrayList<>();
     try {
-      for (TraceFile file : files) {
-        var reader = new TraceFileReader(file.path());
+      for (Path file : files) {
+        var reader = new TraceFileReader(file);
         readers.add(reader);
         addNextRecord(cursors, reader);
       }
-      for (long step = 0; !cursors.isEmpty(); step++) {
+      for (long nextStep = 0; !cursors.isEmpty(); ) {
         Cursor cursor = cursors.remove();
-        if (cursor.record().step() != step) {
+        if (cursor.record().step() < nextStep) {
           return false;
+        } else if (cursor.record().step() > nextStep) {
+          gapListener.run();
         }
-        advancePosition(positions, cursor.record(), cursor.reader());
+        nextStep = cursor.record().step() + 1;
+        advancePosition(positions, cursor.record(), cursor.reader()::formatLocation);
         cursor.record().sendTo(sink);
         addNextRecord(cursors, cursor.reader());
       }
@@ -133,11 +150,12 @@ public final class TraceDirectoryReader {
   }
 
   private static void advancePosition(
-      @Nullable TraceRecord[] positions, TraceRecord record, TraceFileReader reader)
+      @Nullable TraceRecord[] positions, TraceRecord record, Supplier<String> location)
       throws TraceFormatException {
     TraceRecord previous = positions[record.node()];
     if (previous != null && POSITION_ORDER.compare(previous, record) >= 0) {
-      throw reader.createError(
+      throw new TraceFormatException(
+          location.get(),
           "incarnation "
               + record.incarnation()
               + ", sequence "

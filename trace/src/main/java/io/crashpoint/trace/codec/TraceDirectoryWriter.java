@@ -60,7 +60,7 @@ public final class TraceDirectoryWriter implements EventSink, Closeable {
     for (Path file : earlierFiles) {
       Files.delete(file);
     }
-    manifest.writeTo(directory);
+    manifest.writeTo(directory, TraceManifest.VERSION);
     return new TraceDirectoryWriter(directory, encoding, 0);
   }
 
@@ -73,7 +73,7 @@ public final class TraceDirectoryWriter implements EventSink, Closeable {
     Files.createDirectories(directory);
     Path manifestFile = directory.resolve(TraceManifest.FILE_NAME);
     if (!Files.exists(manifestFile)) {
-      manifest.writeTo(directory);
+      manifest.writeTo(directory, TraceManifest.VERSION);
     } else if (!manifest.implies(TraceManifest.readFrom(directory))) {
       throw new FileAlreadyExistsException(
           manifestFile.toString(), null, "describes another cluster than " + manifest);
@@ -101,6 +101,10 @@ public final class TraceDirectoryWriter implements EventSink, Closeable {
   public void accept(int node, int incarnation, long sequence, Event event) {
     long step = nextStep == TraceRecord.NO_STEP ? nextStep : nextStep++;
     try {
+      if (event instanceof Event.Failed failed
+          && failed.kind() == Event.FailureKind.DAMAGE_DETECTED) {
+        TraceManifest.readFrom(directory).writeTo(directory, TraceManifest.DAMAGE_VERSION);
+      }
       NodeFile file = files.get(node);
       if (file == null) {
         file = openFile(getPath(node));

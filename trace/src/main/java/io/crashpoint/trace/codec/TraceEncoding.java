@@ -14,7 +14,7 @@ public enum TraceEncoding {
 
   /** An extension, then the number or date that log rotation adds, then gzip's extension. */
   private static final Pattern FILE_NAME =
-      Pattern.compile("(?is).*(\\.ndjson|\\.jsonl|\\.trace)(?:[.-][0-9-]+)?(?:\\.gz)?");
+      Pattern.compile("(?is).*(\\.ndjson|\\.jsonl|\\.trace)(?:[.-][0-9._-]+)?(?:\\.gz)?");
 
   final String extension;
 

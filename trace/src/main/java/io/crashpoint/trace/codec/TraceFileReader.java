@@ -1,14 +1,15 @@
 package io.crashpoint.trace.codec;
 
+import io.crashpoint.trace.NodeSet;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.EOFException;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
@@ -24,14 +25,18 @@ final class TraceFileReader implements Closeable {
   private int position;
   private int limit;
   private long lineNumber;
-  private @Nullable TraceRecord previous;
+  private boolean endReached;
+  private final int[] lastIncarnations = new int[NodeSet.MAX_NODE_COUNT];
 
   TraceFileReader(Path file) throws IOException {
     this.file = file;
     codec = Objects.requireNonNull(TraceEncoding.findEncoding(file)).createCodec();
-    InputStream stored = Files.newInputStream(file);
+    var stored = new FileInputStream(file.toFile());
     try {
-      input = TraceEncoding.isCompressed(file) ? new GZIPInputStream(stored) : stored;
+      input =
+          TraceEncoding.isCompressed(file) && Files.size(file) > 0
+              ? new GzipFileInputStream(stored)
+              : stored;
     } catch (IOException exception) {
       stored.close();
       throw new TraceFormatException(file + ":1", "invalid gzip header: " + exception);
@@ -44,34 +49,42 @@ final class TraceFileReader implements Closeable {
    */
   @Nullable TraceRecord readRecord() throws IOException {
     TraceFormatException cutLine = null;
+    long cutLineCount = 0;
     for (byte[] line = readLine(); line != null; line = readLine()) {
       TraceRecord record = null;
       try {
         record = codec.decodeLine(line);
       } catch (IllegalArgumentException exception) {
-        // Cut lines in a row need a start each that recorded nothing else; a damaged file is
-        // likelier.
-        if (cutLine != null || !codec.isCutLine(line)) {
-          throw cutLine == null ? createError(exception.getMessage()) : cutLine;
+        TraceFormatException error =
+            cutLine == null ? createError(exception.getMessage()) : cutLine;
+        if (!codec.isCutLine(line)) {
+          throw error;
         }
-        cutLine = createError(exception.getMessage());
+        cutLine = error;
+        cutLineCount++;
       }
       if (record != null) {
-        if (cutLine != null
-            && (previous == null
-                ? record.incarnation() == 1
-                : record.incarnation() <= previous.incarnation())) {
+        int restartCount = record.incarnation() - Math.max(1, lastIncarnations[record.node()]);
+        if (cutLine != null && cutLineCount > restartCount) {
           throw cutLine;
         }
-        previous = record;
+        lastIncarnations[record.node()] = record.incarnation();
         return record;
       }
+    }
+    if (cutLine != null && cutLineCount > 1) {
+      throw cutLine;
     }
     return null;
   }
 
+  /** Returns the file and line of the last record. */
+  String formatLocation() {
+    return file + ":" + lineNumber;
+  }
+
   TraceFormatException createError(@Nullable String reason) {
-    return new TraceFormatException(file + ":" + lineNumber, reason);
+    return new TraceFormatException(formatLocation(), reason);
   }
 
   private byte @Nullable [] readLine() throws IOException {
@@ -91,7 +104,9 @@ final class TraceFileReader implements Closeable {
       }
       position = 0;
       try {
-        limit = input.readNBytes(buffer, 0, buffer.length);
+        // A read after the end of a growing file would start in the middle of a line.
+        limit = endReached ? 0 : input.readNBytes(buffer, 0, buffer.length);
+        endReached = limit < buffer.length;
       } catch (EOFException | ZipException exception) {
         throw createError("truncated or damaged gzip data: " + exception);
       }

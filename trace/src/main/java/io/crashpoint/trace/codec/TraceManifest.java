@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Event;
 import io.crashpoint.trace.ProtocolProfile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -25,6 +26,10 @@ public record TraceManifest(
     ProtocolProfile profile, Configuration initialConfiguration, boolean orderedMessageIds) {
   static final String FILE_NAME = "manifest.json";
   static final int VERSION = 1;
+
+  /** Adds {@link Event.FailureKind#DAMAGE_DETECTED}. A trace gets it with the first such record. */
+  static final int DAMAGE_VERSION = 2;
+
   static final RecordType TYPE = new RecordType(TraceManifest.class);
 
   static TraceManifest readFrom(Path directory) throws IOException {
@@ -34,10 +39,16 @@ public record TraceManifest(
     }
     try {
       JsonNode json = JsonLineCodec.MAPPER.readTree(file.toFile());
-      if (!json.path("version").isInt() || json.path("version").intValue() != VERSION) {
+      int version = json.path("version").intValue();
+      if (!json.path("version").isInt() || (version != VERSION && version != DAMAGE_VERSION)) {
         throw new TraceFormatException(
             file + ":" + findVersionLine(file),
-            "unknown trace version " + json.get("version") + "; expected " + VERSION);
+            "unknown trace version "
+                + json.get("version")
+                + "; expected "
+                + VERSION
+                + " or "
+                + DAMAGE_VERSION);
       }
       ((ObjectNode) json).remove("version");
       return (TraceManifest) TYPE.readJson(json);
@@ -67,11 +78,11 @@ public record TraceManifest(
   }
 
   /** Replaces the manifest atomically, because several recorders may share {@code directory}. */
-  void writeTo(Path directory) throws IOException {
+  void writeTo(Path directory, int version) throws IOException {
     ObjectNode json =
         JsonLineCodec.MAPPER
             .createObjectNode()
-            .put("version", VERSION)
+            .put("version", version)
             .setAll(TYPE.writeJson(this));
     Path temporary = directory.resolve(FILE_NAME + "." + UUID.randomUUID());
     Files.writeString(

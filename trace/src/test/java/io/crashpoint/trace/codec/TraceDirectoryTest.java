@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -113,7 +114,7 @@ class TraceDirectoryTest {
         "A.ndjson|\"first_removed_index\":14|\"first_removed_index\":-1|A.ndjson:18: first_removed_index: expected an integer from 0",
         "A.ndjson|\"receiver\":\"C\"|\"receiver\":\"C1\"|A.ndjson:6: receiver: node name 'C1'",
         "A.ndjson|\"power_loss\":true|\"power_loss\":1|A.ndjson:30: power_loss: expected one of",
-        "manifest.json|\"version\" : 1|\"version\" : 2|manifest.json:2: unknown trace version 2",
+        "manifest.json|\"version\" : 1|\"version\" : 3|manifest.json:2: unknown trace version 3",
         "manifest.json|\"profile\" :|\"profile\"|manifest.json:3: Unexpected character"
       })
   void namesTheFileAndLineOfDamage(
@@ -214,13 +215,19 @@ class TraceDirectoryTest {
     List<Event> events = new ArrayList<>();
     assertThat(
             new TraceDirectoryReader(directory)
-                .readByStep((node, incarnation, sequence, event) -> events.add(event)))
+                .readByStep(
+                    (node, incarnation, sequence, event) -> events.add(event), events::clear))
         .isTrue();
     assertThat(events).isEqualTo(EVENTS);
     // The loss of the very last step would leave no hole.
     String file = "CBA".charAt((EVENTS.size() - 2) % 3) + ".ndjson";
     editFile(file, text -> text.substring(0, text.length() - 5));
-    assertThat(new TraceDirectoryReader(directory).readByStep(new TraceDigest())).isFalse();
+    var gapCount = new AtomicInteger();
+    new TraceDirectoryReader(directory).readByStep(new TraceDigest(), gapCount::incrementAndGet);
+    assertThat(gapCount).hasValue(1);
+    editFile("B.ndjson", text -> text.replace("\"step\":1,", "\"step\":0,"));
+    assertThat(new TraceDirectoryReader(directory).readByStep(new TraceDigest(), () -> {}))
+        .isFalse();
   }
 
   @Test

@@ -1,0 +1,104 @@
+package io.crashpoint.model.validation;
+
+import io.crashpoint.model.ValidationResult;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.model.Violation;
+import io.crashpoint.model.rules.ClientRules;
+import io.crashpoint.model.state.NodeState;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.EventSink;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.codec.TraceManifest;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Validates a trace with steps. While they are contiguous no event is missing, so a restart without
+ * a recorded crash follows a crash. A trace that lacks events is validated without an order. Its
+ * steps then only compare reads with earlier replies, and decide the part before the first skipped
+ * step.
+ */
+public final class OrderedValidator implements EventSink {
+  private record Position(int node, int incarnation, long sequence) {}
+
+  private final TraceManifest manifest;
+  private final TraceValidator validator;
+  private final Set<Long> sentMessageIds = new HashSet<>();
+
+  /** The recoveries whose result an unrecorded end of an earlier incarnation may explain. */
+  private final Set<Position> recoveriesAfterImpliedCrash = new HashSet<>();
+
+  private long nodesWithImpliedCrash;
+  private long nodesWithMissingSend;
+  private boolean positionSkipped;
+  private @Nullable Violation violationBeforeGap;
+
+  public OrderedValidator(TraceManifest manifest) {
+    this.manifest = manifest;
+    validator = new TraceValidator(manifest.profile(), manifest.initialConfiguration(), true);
+  }
+
+  @Override
+  public void accept(int node, int incarnation, long sequence, Event event) {
+    NodeState state = validator.getNode(node);
+    if (incarnation == state.incarnation) {
+      positionSkipped |= sequence != state.sequence + 1;
+    } else {
+      positionSkipped |= incarnation != state.incarnation + 1 || sequence != 0;
+      if (state.phase != NodeState.Phase.DOWN) {
+        nodesWithImpliedCrash |= NodeSet.createSingleton(node);
+        state.endIncarnation();
+      }
+    }
+    if (event instanceof Event.MessageSent sent) {
+      sentMessageIds.add(sent.messageId());
+    } else if (event instanceof Event.MessageReceived received
+        && !sentMessageIds.contains(received.messageId())) {
+      nodesWithMissingSend |= NodeSet.createSingleton(received.sender());
+    } else if (event instanceof Event.Recovered && NodeSet.contains(nodesWithImpliedCrash, node)) {
+      recoveriesAfterImpliedCrash.add(new Position(node, incarnation, sequence));
+    }
+    validator.accept(node, incarnation, sequence, event);
+  }
+
+  /** Records that steps are missing before the next event. */
+  public void skipSteps() {
+    if (!mayLackEvents()) {
+      violationBeforeGap = validator.getFirstViolation();
+    }
+    positionSkipped = true;
+  }
+
+  /** {@code source} supplies the events again, if one pass cannot decide them. */
+  public ValidationResult finishTrace(UnorderedValidator.TraceSource source) throws IOException {
+    ValidationResult ordered = validator.finishTrace();
+    if (!mayLackEvents() && (validator.isComplete() || ordered.verdict() == Verdict.VIOLATION)) {
+      return ordered;
+    }
+    ValidationResult unordered = UnorderedValidator.validateTrace(manifest, source);
+    List<Violation> proven =
+        ordered.violations().stream()
+            .filter(
+                violation ->
+                    violation.equals(violationBeforeGap)
+                        || violation.cause().equals(ClientRules.COMPLETED_OPERATION_MISSING))
+            .toList();
+    return proven.isEmpty() || unordered.verdict() == Verdict.VIOLATION
+        ? unordered
+        : new ValidationResult(
+            Verdict.VIOLATION, proven, unordered.coverage(), unordered.undecidedReasons());
+  }
+
+  /** Returns whether steps are missing, or seem to count only the recorded events. */
+  public boolean mayLackEvents() {
+    Violation first = validator.getFirstViolation();
+    return positionSkipped
+        || (nodesWithImpliedCrash & nodesWithMissingSend) != 0
+        || (first != null
+            && recoveriesAfterImpliedCrash.contains(
+                new Position(first.node(), first.incarnation(), first.sequence())));
+  }
+}

@@ -1,0 +1,67 @@
+package io.crashpoint.model;
+
+import static io.crashpoint.model.Script.A;
+import static io.crashpoint.model.Script.ABC;
+import static io.crashpoint.model.Script.B;
+import static io.crashpoint.model.Script.C;
+import static io.crashpoint.model.Script.createCluster;
+import static io.crashpoint.model.TraceAssertions.PASS;
+import static io.crashpoint.model.TraceAssertions.assertOrdered;
+
+import io.crashpoint.trace.ClaimLevel;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
+import io.crashpoint.trace.ProtocolProfile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The votes of a node whose disk was replaced. */
+class LostDiskVoteTest {
+  /** B votes for A in term 2, and loses its disk. */
+  private static Script loseVote(Script script) {
+    return script
+        .storeVote(A, 2, A)
+        .grantVote(B, A)
+        .crashNode(B)
+        .startNode(B, Event.DiskOrigin.REPLACED)
+        .recoverNode(B, 0);
+  }
+
+  @Test
+  void rejectsASecondVoteAfterAPairHasGrown() {
+    Script script =
+        new Script(ProtocolProfile.JOINT_CONSENSUS, new Configuration(0b11, 0, 0), 3)
+            .electLeader(A, 1, B)
+            .saveEntries(A, B)
+            .proposeConfiguration(A, ABC)
+            .saveEntries(A, B, C);
+    assertOrdered(loseVote(script).storeVote(C, 2, C).grantVote(B, C), "two-candidates");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectsASecondVoteWithoutALogUnlessALaterEntryMayBeSaved(boolean replicated) {
+    Script script =
+        loseVote(
+            createCluster(ProtocolProfile.JOINT_CONSENSUS.withClaimLevel(ClaimLevel.MESSAGES))
+                .emitEvent(A, new Event.ConfigurationApplied(1, ABC)));
+    if (replicated) {
+      script.deliverMessage(C, A, new Message(Message.Kind.APPEND_RESPONSE, 1, 2, 0, true));
+    }
+    assertOrdered(script.storeVote(C, 2, C).grantVote(B, C), replicated ? PASS : "two-candidates");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsAnElectionThatDoesNotNeedTheLeadersOwnVote(boolean ownVoteNeeded) {
+    Script script =
+        loseVote(new Script(ProtocolProfile.JOINT_CONSENSUS, new Configuration(0b11111, 0, 0), 5));
+    script.storeVote(B, 2, B).grantVote(C, B).grantVote(Script.D, B);
+    (ownVoteNeeded ? script : script.grantVote(Script.E, B))
+        .becomeLeader(B)
+        .saveEntries(B, C, Script.D);
+    assertOrdered(script, ownVoteNeeded ? "two-candidates" : PASS);
+  }
+}
