@@ -7,6 +7,7 @@ import static io.crashpoint.model.Script.C;
 import static io.crashpoint.model.Script.createCluster;
 import static io.crashpoint.model.TraceAssertions.PASS;
 import static io.crashpoint.model.TraceAssertions.assertOrdered;
+import static io.crashpoint.model.TraceAssertions.assertUnordered;
 
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Configuration;
@@ -63,5 +64,6 @@ class LostDiskVoteTest {
         .becomeLeader(B)
         .saveEntries(B, C, Script.D);
     assertOrdered(script, ownVoteNeeded ? "two-candidates" : PASS);
+    assertUnordered(script, ownVoteNeeded ? "two-candidates" : PASS);
   }
 }

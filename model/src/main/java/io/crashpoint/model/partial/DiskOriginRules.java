@@ -1,6 +1,7 @@
 package io.crashpoint.model.partial;
 
 import io.crashpoint.model.Rule;
+import io.crashpoint.model.rules.VoteRules;
 import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
@@ -12,6 +13,7 @@ import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.RecoveredState;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the events whose verdict depends on where a disk came from, or on when it was lost. */
 final class DiskOriginRules {
@@ -53,20 +55,28 @@ final class DiskOriginRules {
    * Runs after the rules have accepted a message of a node that lost a disk. A vote that conflicts
    * with that disk is legal or not depending on what was saved by then, which needs an order.
    */
-  static void checkVote(Model model, NodeState node, Event.MessageSent sent) {
-    Message request = sent.message();
-    int candidate = node.id;
-    if (request.kind() == Message.Kind.VOTE_RESPONSE && request.success()) {
-      candidate = sent.receiver();
-      VoteState.Request received = node.vote.requests[candidate];
-      request =
-          received != null && received.message().term() == request.term()
-              ? received.message()
-              : null;
-    } else if (request.kind() != Message.Kind.VOTE_REQUEST) {
-      return;
+  static void checkGrant(Model model, NodeState node, Event.MessageSent sent) {
+    Message message = sent.message();
+    if (message.kind() == Message.Kind.VOTE_RESPONSE && message.success()) {
+      VoteState.Request request = node.vote.requests[sent.receiver()];
+      checkVote(
+          model,
+          node,
+          sent.receiver(),
+          message.term(),
+          request != null && request.message().term() == message.term() ? request.message() : null);
     }
-    long term = sent.message().term();
+  }
+
+  /** The same for the node's own vote, if it may have needed that vote to lead {@code term}. */
+  static void checkElection(Model model, NodeState node, long term) {
+    if (!model.isLeaderAppointed() && model.history.getTerm(term).ownVoteMayCount) {
+      checkVote(model, node, node.id, term, VoteRules.createOwnRequest(node, term));
+    }
+  }
+
+  private static void checkVote(
+      Model model, NodeState node, int candidate, long term, @Nullable Message request) {
     String vote = "voted for " + NodeSet.formatNode(candidate) + " in term " + term;
     Entry owed =
         model.history.getCommonPrefix(

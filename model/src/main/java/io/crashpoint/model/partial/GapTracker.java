@@ -161,7 +161,7 @@ public final class GapTracker {
       model.history.getTerm(message.term()).nonCandidates |= NodeSet.createSingleton(node.id);
     }
     if (!model.complete && node.disk.everReplaced) {
-      DiskOriginRules.checkVote(model, node, sent);
+      DiskOriginRules.checkGrant(model, node, sent);
     }
     GapExpiryRules.recordSent(model, node, sent);
     LostTailRules.checkSent(model, node, sent);
@@ -191,6 +191,10 @@ public final class GapTracker {
     } else if (event instanceof Event.Committed committed) {
       LeaderGapRules.recordCommit(model, node, committed.index());
       GapExpiryRules.expireGaps(model, node);
+    } else if (event instanceof Event.BecameLeader leader
+        && !model.complete
+        && node.disk.everReplaced) {
+      DiskOriginRules.checkElection(model, node, leader.term());
     } else if (event instanceof Event.SteppedDown) {
       SingleGapRules.recordStepDown(node);
     } else if (event instanceof Event.ConfigurationChanged) {
