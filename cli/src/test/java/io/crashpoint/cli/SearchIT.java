@@ -18,9 +18,12 @@ import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.seed.SeedToken;
 import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
@@ -38,6 +41,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -292,9 +296,11 @@ steps:
   }
 
   @ParameterizedTest
-  @CsvSource({"ack-before-log-sync,POWER_LOSS,1", "unseen/failed-log-sync-retried,EIO,2"})
-  void keepsAnIoErrorOnlyIfTheFindingNeedsIt(
-      String mutantName, FaultKind expectedKind, int expectedFaultCount)
+  @CsvSource({
+    "ack-before-log-sync, POWER_LOSS",
+    "unseen/failed-log-sync-retried, EIO PROCESS_KILL"
+  })
+  void keepsAnIoErrorOnlyIfTheFindingNeedsIt(String mutantName, String expectedKinds)
       throws IOException, InterruptedException {
     String config =
 """
@@ -312,11 +318,18 @@ steps:
     try (LoadedTarget mutant = loadTarget(Launcher.buildMutant(mutantName))) {
       FindingGroup group = runCampaign(mutant, config).getFindingGroups().get(0);
       Finding finding = shrinkGroup(createExecutor(mutant, config), group);
-      assertThat(finding.faultCount()).isEqualTo(expectedFaultCount);
-      assertThat(finding.scenario().faults())
-          .extracting(fault -> fault.effect().kind())
-          // The shrinker may move the last step's kill to a storage call.
-          .isIn(List.of(expectedKind), List.of(expectedKind, FaultKind.PROCESS_KILL));
+      Stream<FaultEffect> stepEffects =
+          finding.scenario().steps().stream()
+              .flatMap(
+                  step ->
+                      step instanceof Step.Crash crash
+                          ? Stream.of(crash.getEffect())
+                          : Stream.empty());
+      assertThat(
+              Stream.concat(finding.scenario().faults().stream().map(Fault::effect), stepEffects))
+          .map(effect -> effect.kind().name())
+          .containsExactly(expectedKinds.split(" "))
+          .hasSize(finding.faultCount());
     }
   }
 

@@ -116,6 +116,36 @@ class ClusterRunTest {
         .isNotZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "cluster: {voters: 5}\nsteps: [{elect: A}, {write: 3}, {lose_disk: B}, {stall_disk: {nodes: A, duration: 5m, executor: 1}}]",
+        "steps: [{elect: A}, {write: 3}, {stall_disk: {nodes: C, duration: 5m, executor: 1}}, check_steady_state]"
+      })
+  void checkThatIsolatesNodesWaitsForTheEndOfAStall(String script) {
+    assertThat(runScript(CORRECT, script).verdict()).isEqualTo(Verdict.PASS);
+  }
+
+  @Test
+  void onlyVoterKeepsItsDiskWhicheverStepRemovedTheOthers() {
+    assertThat(
+            runScript(
+                    CORRECT,
+                    "steps: [{elect: A}, {settle_under_load: B}, {lose_disk: {nodes: B, older_copy: true, optional: true}}]")
+                .verdict())
+        .isEqualTo(Verdict.PASS);
+  }
+
+  @Test
+  void stepThatCompletesInNoRepetitionPreventsAPass() {
+    RunOutcome outcome =
+        runScript(
+            CORRECT,
+            "steps: [{elect: A}, {isolate: B}, {write: 20}, {snapshot: A}, start_cycle, {heal: B}, {wait_for: {event: install-end, nodes: B}}, {repeat_cycle: 2}]");
+
+    assertThat(outcome.message()).endsWith("step 7 completed in no repetition");
+  }
+
   @Test
   void singleRepetitionOfACycleFindsALeak() {
     LoadedTarget target =

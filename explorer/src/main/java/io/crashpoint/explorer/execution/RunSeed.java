@@ -4,6 +4,7 @@ import io.crashpoint.explorer.probe.ProbedCrash;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.Fault;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,23 @@ public final class RunSeed {
    */
   synchronized void startProbe(ProbedCrash crash) {
     probedCrash = crash;
+  }
+
+  /**
+   * Lets {@code locator} find the address of a second crash that has none, from the schedule
+   * without it.
+   */
+  void locateSecondCrash(BiFunction<ProbedCrash, Schedule, ProbedCrash> locator) {
+    ProbedCrash probed;
+    Schedule schedule;
+    synchronized (this) {
+      probed = probedCrash;
+      if (probed == null || probed.secondCrash() == null || probed.secondCall() != null) {
+        return;
+      }
+      schedule = probed.createSchedule(planned, chosenFaults);
+    }
+    startProbe(locator.apply(probed, schedule));
   }
 
   synchronized void finishProbes() {

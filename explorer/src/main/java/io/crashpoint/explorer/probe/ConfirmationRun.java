@@ -82,6 +82,33 @@ public final class ConfirmationRun implements RunListener {
     return result;
   }
 
+  /**
+   * Runs {@code schedule}, which has only the first crash of {@code probed}, and returns {@code
+   * probed} with the call at which its second crash is due.
+   */
+  public static ProbedCrash locateSecondCrash(
+      LoadedTarget target, ScenarioFactory factory, ProbedCrash probed, Schedule schedule) {
+    ConfirmationRun run =
+        new ConfirmationRun(
+            new UnconfirmedViolation(
+                "", probed.crashPoint(), probed.effect(), probed.secondCrash()),
+            /* crashesAtReads= */ false);
+    List<CallAddress> calls = new ArrayList<>();
+    Simulation.runScenario(
+        target,
+        factory.createScenario(schedule),
+        RunListener.NONE,
+        point -> {
+          if (run.chooseSecondCrash(point) != null) {
+            calls.add(point.address());
+          }
+          return null;
+        });
+    return calls.isEmpty()
+        ? probed
+        : new ProbedCrash(probed.crashPoint(), probed.effect(), probed.secondCrash(), calls.get(0));
+  }
+
   private Result repeatDisarmed(LoadedTarget target, ScenarioFactory factory, Schedule schedule) {
     Scenario scenario = factory.createScenario(schedule);
     Reduction identity = Reduction.createIdentity(scenario);

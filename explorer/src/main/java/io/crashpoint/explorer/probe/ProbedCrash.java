@@ -10,29 +10,41 @@ import io.crashpoint.simulator.node.IsolatedNode;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A crash with {@code effect} at {@code crashPoint}, whose recovery a probe executes. */
+/**
+ * A crash with {@code effect} at {@code crashPoint}, whose recovery a probe executes.
+ *
+ * @param secondCall the address of {@code secondCrash}; null if that follows the last call of the
+ *     recovery
+ */
 public record ProbedCrash(
-    CapturedCrashPoint crashPoint, FaultEffect effect, List<Fault> laterFaults) {
+    CapturedCrashPoint crashPoint,
+    FaultEffect effect,
+    UnconfirmedViolation.@Nullable SecondCrash secondCrash,
+    @Nullable CallAddress secondCall) {
   public ProbedCrash(CapturedCrashPoint crashPoint, FaultEffect effect) {
-    this(crashPoint, effect, List.of());
+    this(crashPoint, effect, null, null);
   }
 
-  /** Adds {@code crash} at {@code point} of the recovery, if that point has an address. */
+  /** Adds {@code crash} at {@code point} of the recovery. */
   ProbedCrash withSecondCrash(IsolatedNode.RecoveryPoint point, FaultEffect crash) {
     CallAddress call = point.nextCall();
-    if (call == null) {
-      return this;
-    }
     CallAddress address =
-        new CallAddress(
-            call.node(),
-            crashPoint.address().incarnation() + 1,
-            call.phase(),
-            call.role(),
-            call.call(),
-            call.occurrence());
-    return new ProbedCrash(crashPoint, effect, List.of(new Fault(address, crash)));
+        call == null
+            ? null
+            : new CallAddress(
+                call.node(),
+                crashPoint.address().incarnation() + 1,
+                call.phase(),
+                call.role(),
+                call.call(),
+                call.occurrence());
+    return new ProbedCrash(
+        crashPoint,
+        effect,
+        new UnconfirmedViolation.SecondCrash(point.callIndex(), crash),
+        address);
   }
 
   /**
@@ -51,6 +63,9 @@ public record ProbedCrash(
         .withFault(
             new Fault(crashPoint.address(), effect),
             new Branch(crashPoint.stepIndex() + 1, crashPoint.address().node(), 0))
-        .withAddedFaults(laterFaults);
+        .withAddedFaults(
+            secondCrash == null || secondCall == null
+                ? List.of()
+                : List.of(new Fault(secondCall, secondCrash.effect())));
   }
 }

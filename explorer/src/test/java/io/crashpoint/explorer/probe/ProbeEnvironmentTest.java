@@ -72,4 +72,30 @@ class ProbeEnvironmentTest {
     assertThatThrownBy(() -> replaySeed(executor, result.seed()))
         .isInstanceOf(OutOfMemoryError.class);
   }
+
+  /** The second start leaves an empty file if the power fails right after its recovery. */
+  @Test
+  void seedOfAnErrorIncludesACrashAtTheEndOfTheRecovery() {
+    LoadedTarget target =
+        addStartHook(
+            directory -> {
+              Path marker = directory.resolve("marker");
+              if (Files.exists(marker) && Files.size(marker) == 0) {
+                throw new OutOfMemoryError("test");
+              }
+              boolean restarted = Files.exists(directory.resolve("started"));
+              Files.write(restarted ? marker : directory.resolve("started"), new byte[0]);
+              syncPath(directory);
+              if (restarted) {
+                Files.write(marker, new byte[1]);
+              }
+            });
+    RunExecutor executor = createExecutor(target, "faults: {crashes: 0}\nsteps: [{write: 3}]");
+
+    RunResult result = executeFirstRun(executor);
+
+    assertThat(result.verdict()).isEqualTo(Verdict.ERROR);
+    assertThatThrownBy(() -> replaySeed(executor, result.seed()))
+        .isInstanceOf(OutOfMemoryError.class);
+  }
 }

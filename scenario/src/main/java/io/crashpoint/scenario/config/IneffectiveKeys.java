@@ -1,6 +1,8 @@
 package io.crashpoint.scenario.config;
 
+import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.LossKind;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Setting;
@@ -97,6 +99,13 @@ final class IneffectiveKeys {
     }
     profile.faults().forEach(fault -> effects.add(fault.effect()));
     for (FaultEffect effect : effects) {
+      if (Set.of(LossKind.FLIP_BIT, LossKind.ZERO_SECTOR).contains(effect.loss().kind())
+          && profile.script().strict()
+          && !profile.getChoices(Setting.DISK_MODEL).contains(DiskModel.CORRUPT)) {
+        throw new ConfigException(
+            "%s: profile '%s': loss: %s has no effect unless disk.model is corrupt"
+                .formatted(fileName, profile.name(), effect.loss()));
+      }
       boolean ignoresLoss =
           effect.kind() != FaultKind.POWER_LOSS
               && !effect.loss().equals(Loss.ALL)

@@ -76,6 +76,7 @@ class GivenSettingsTest {
         "{runs: 5, min_runs: 9} | min_runs: has no effect beside runs",
         "{sweep: {nodes: B}, search: {swarm_percent: 5}} | has no effect beside sweep",
         "{steps: [heal], search: {enlarged_percent: 5}} | has no effect without a generated profile",
+        "steps: [{crash: {nodes: B, loss: flip-bit}}] | unless disk.model is corrupt",
         "scripted_steps: 1 | has no effect without steps"
       })
   void refusesKeysThatNoRunCanSatisfy(String text, String message) {

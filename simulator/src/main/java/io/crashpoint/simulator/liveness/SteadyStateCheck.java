@@ -84,6 +84,7 @@ public final class SteadyStateCheck {
    * A follower that cannot reach the leader for a while must not depose it, then or on its return.
    */
   private void requireUndisturbedLeader() {
+    liveness.waitForUnblockedNodes();
     FaultMonitor faults = new FaultMonitor(context, cluster);
     for (int count = 1;
         faultFree && quietPeriod.areHeartbeatsTimely() && cluster.waitForLeader();

@@ -24,7 +24,11 @@ import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Repeats a cycle of steps, and reports a node whose resources grow with each repetition. */
@@ -92,12 +96,19 @@ final class FaultCycle {
             || steps.get(firstIndex - 1) instanceof Step.RepeatCycle)) {
       firstIndex--;
     }
+    SortedSet<Integer> incompleteIndexes =
+        IntStream.range(firstIndex, stepIndex)
+            .filter(index -> !steps.get(index).optional())
+            .boxed()
+            .collect(Collectors.toCollection(TreeSet::new));
     // Growth needs two samples.
     long repetitionCount = Math.max(2, step.count());
     for (long count = 1; count <= repetitionCount; count++) {
       repetitionNumber = count;
       for (int index = firstIndex; index < stepIndex; index++) {
-        dispatcher.runStep(steps.get(index), index);
+        if (dispatcher.runStep(steps.get(index), index) == null) {
+          incompleteIndexes.remove(index);
+        }
       }
       if (!step.heal()) {
         // A library may hold its log for a peer until a timeout.
@@ -116,7 +127,9 @@ final class FaultCycle {
         repetitionCount = checkGrowth(count, step.compact());
       }
     }
-    return null;
+    return incompleteIndexes.isEmpty()
+        ? null
+        : "step " + (incompleteIndexes.first() + 1) + " completed in no repetition";
   }
 
   private long computeEntryCount(Step.RepeatCycle step) {

@@ -241,4 +241,10 @@ class LivenessCheckTest {
 
     assertThat(outcome.verdict()).as(outcome.message()).isEqualTo(Verdict.PASS);
   }
+
+  @Test
+  void scriptedSteadyStateCheckNeedsItsCapability() {
+    assertThat(runScript("steps: [{write: 1}, check_steady_state]").message())
+        .endsWith("the target does not declare STEADY_STATE");
+  }
 }

@@ -1,0 +1,21 @@
+# A sweep skipped second crashes after new promises
+
+- State: fixed
+- Found by: an independent tester
+- Test: `SecondCrashFilterTest.unchangedDiskGetsARunForEachNewPromiseThatItBreaks`
+
+## Symptom
+
+The deciding case passed a library that trusts an unsynced snapshot after a kill, acknowledges it, and loses it in a power loss at
+its next storage call.
+
+## Cause
+
+Two filters compared only disks, on the premise that a recovering node promises nothing. The first call after the recovery can
+follow an acknowledgement.
+
+## Fix
+
+Both filters compare the disk and the promises. A recovery is cached by its disk, and checked at every point. A recovery that
+fails or violates is never a repeat of another, because the cluster may refute one and confirm the other. That costs more runs on
+a faulty library.
