@@ -12,6 +12,7 @@ import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.target.DeclaredStore;
 import io.crashpoint.trace.NodeSet;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -57,7 +58,10 @@ public final class DiskExport implements RunListener {
           directory
               + (export.crashImages.containsKey(entry.getKey())
                   ? ": at its last restart"
-                  : ": at the end of the run"));
+                  : ": at the end of the run")
+              + (Files.exists(directory.resolve(DeclaredStore.FILE_NAME))
+                  ? "; the library cannot open it, because its native store has no files in the simulation"
+                  : ""));
     }
     return lines;
   }

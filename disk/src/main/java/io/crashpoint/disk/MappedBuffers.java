@@ -16,9 +16,11 @@ public interface MappedBuffers {
   /**
    * Makes one write call for each page that changed since {@link #beginStore}.
    *
+   * @param index the index of the first stored byte
+   * @param length the number of stored bytes, or 0 if it is unknown
    * @throws InternalError if a call fails, as the JVM does on {@code SIGBUS}
    */
-  void endStore(Buffer buffer);
+  void endStore(Buffer buffer, int index, int length);
 
   /** Syncs the pages of the given range of {@code buffer}, as {@code msync} does. */
   void forceRange(ByteBuffer buffer, int index, int length) throws IOException;

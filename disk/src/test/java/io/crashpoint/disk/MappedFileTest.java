@@ -54,6 +54,28 @@ class MappedFileTest {
   }
 
   @Test
+  void garbageSparesTheSyncedBytesOfAStoredPage() throws IOException {
+    buffer.put(2000, TestDisk.encodeText("b*40").array());
+    assertGarbageOnlyInStore();
+    mappedBuffers.endStore(buffer, 2000, 40);
+    assertGarbageOnlyInStore();
+    mappedBuffers.forceRange(buffer, PAGE_SIZE, 1);
+    assertGarbageOnlyInStore();
+  }
+
+  private void assertGarbageOnlyInStore() throws IOException {
+    List<String> contents = new ArrayList<>();
+    for (int cut = 0; cut < 200; cut++) {
+      contents.add(
+          TestDisk.readFiles(disk.createImage(DiskModel.TORN, new Loss(LossKind.GARBAGE_TAIL, cut)))
+              .get("f"));
+    }
+    assertThat(contents)
+        .allMatch(content -> content.matches("(?s)a{2000}.{40}a{6152}"))
+        .anyMatch(content -> content.chars().anyMatch(character -> character > 127));
+  }
+
+  @Test
   void nextMappingReleasesTheReadOnlyMappingsOfADeletedFile() throws IOException {
     disk.runScript("append g b*100");
     ByteBuffer readOnly;
@@ -131,7 +153,7 @@ class MappedFileTest {
     buffer.put(0, (byte) 'X');
 
     mappedBuffers.beginStore(buffer);
-    mappedBuffers.endStore(buffer.put(1, (byte) 'Y'));
+    mappedBuffers.endStore(buffer.put(1, (byte) 'Y'), 1, 1);
 
     assertThat(images).hasSize(1);
     assertThat(TestDisk.describeImage(images.get(0))).isEqualTo("f=Xa*8191");
@@ -143,7 +165,7 @@ class MappedFileTest {
     disk.disk.setCopyOnWrite(fault == IoFault.ENOSPC);
     disk.interceptor = call -> fault;
 
-    assertThatThrownBy(() -> mappedBuffers.endStore(buffer.put(0, (byte) 'X')))
+    assertThatThrownBy(() -> mappedBuffers.endStore(buffer.put(0, (byte) 'X'), 0, 1))
         .isInstanceOf(InternalError.class);
 
     assertThat(disk.collectAllOutcomes(DiskModel.LINUX)).containsOnly("f=a*8192");

@@ -107,14 +107,26 @@ public final class DeclaredStore<C extends Enum<C>> {
     buffer.putInt(computeChecksum(buffer, 0, buffer.position())).flip();
     environment.setStorageRole(call.name().toLowerCase(Locale.ROOT).replace('_', '-'));
     try {
-      while (buffer.hasRemaining()) {
-        channel.write(buffer);
-      }
+      writeRecord(buffer);
       if (flush) {
         channel.force(false);
       }
     } finally {
       environment.setStorageRole(null);
+    }
+  }
+
+  /** After a failure, the next record overwrites the torn one, at which recovery would stop. */
+  private void writeRecord(ByteBuffer record) throws IOException {
+    try {
+      while (record.hasRemaining()) {
+        channel.write(record);
+      }
+    } catch (IOException exception) {
+      if (channel.isOpen()) {
+        channel.position(channel.position() - record.position());
+      }
+      throw exception;
     }
   }
 

@@ -3,6 +3,7 @@ package io.crashpoint.target;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.disk.Loss;
@@ -15,8 +16,10 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,9 +42,12 @@ class DeclaredStoreTest {
     final NodeEnvironment environment;
     DeclaredStore<Call> store;
     int durableCount;
+    CallKind failingKind;
+    final Queue<IoFault> faults = new ArrayDeque<>();
 
     Incarnation(DiskImage image) {
       disk = new SimulatedDisk(image, this::captureCrash);
+      disk.setRetryingPath(DeclaredStore.FILE_NAME);
       environment =
           (NodeEnvironment)
               Proxy.newProxyInstance(
@@ -55,7 +61,7 @@ class DeclaredStoreTest {
       if (store != null) {
         crashes.add(new Crash(disk.captureState(), durableCount, List.copyOf(calls)));
       }
-      return null;
+      return !faults.isEmpty() && call.kind() == failingKind ? faults.poll() : null;
     }
 
     Incarnation openStore(Atomicity atomicity) throws IOException {
@@ -83,6 +89,22 @@ class DeclaredStoreTest {
       }
       captureCrash(null);
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WRITE", "DATA_SYNC"})
+  void keepsACallThatIsFlushedAfterAFailure(CallKind failingKind) throws IOException {
+    Incarnation first = new Incarnation(formatDisk()).openStore(Atomicity.CALL);
+    first.failingKind = failingKind;
+    first.faults.addAll(
+        failingKind == CallKind.WRITE
+            ? List.of(IoFault.SHORT_WRITE, IoFault.EIO)
+            : List.of(IoFault.EIO));
+    assertThatThrownBy(() -> first.store.recordFlushingCall(Call.APPEND, new byte[100]))
+        .isInstanceOf(IOException.class);
+    first.store.recordFlushingCall(Call.COMMIT, new byte[0]);
+    DiskImage image = first.disk.captureState().createImage(DiskModel.LINUX, Loss.ALL);
+    assertThat(new Incarnation(image).openStore(Atomicity.CALL).calls).endsWith("COMMIT");
   }
 
   private static DiskImage formatDisk() throws IOException {

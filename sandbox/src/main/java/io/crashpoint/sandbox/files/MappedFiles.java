@@ -36,8 +36,17 @@ public final class MappedFiles {
   }
 
   public static void endStore(Buffer buffer) {
+    endStore(buffer, 0, 0);
+  }
+
+  /** Ends a store that has advanced the position of {@code buffer} from {@code startPosition}. */
+  public static void endStore(Buffer buffer, int startPosition) {
+    endStore(buffer, startPosition, buffer.position() - startPosition);
+  }
+
+  public static void endStore(Buffer buffer, int index, int length) {
     if (mayBeMapped(buffer)) {
-      getMappedBuffers().endStore(buffer);
+      getMappedBuffers().endStore(buffer, index, length);
     }
   }
 

@@ -64,6 +64,15 @@ public final class PathCalls {
         : environment.getDataDirectory().getFileSystem();
   }
 
+  /** Lets the node's other threads run; returns false if the caller belongs to no node. */
+  public static boolean yieldCaller() {
+    ThreadScheduler scheduler = ThreadScheduler.findCurrent();
+    if (scheduler != null) {
+      scheduler.yieldProcessor();
+    }
+    return scheduler != null;
+  }
+
   public static boolean isCallerInterrupted() {
     ThreadScheduler scheduler = ThreadScheduler.findCurrent();
     return scheduler != null && scheduler.getCurrentThread().isInterrupted();

@@ -3,12 +3,11 @@ package io.crashpoint.sandbox.files;
 import java.io.File;
 import java.io.FileWriter;
 import java.io.IOException;
-import java.io.OutputStreamWriter;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 
 /** Replaces {@link FileWriter}. The default charset is always UTF-8. */
-public class SimulatedFileWriter extends OutputStreamWriter {
+public class SimulatedFileWriter extends SimulatedStreamWriter {
   public SimulatedFileWriter(String name) throws IOException {
     this(name, false);
   }

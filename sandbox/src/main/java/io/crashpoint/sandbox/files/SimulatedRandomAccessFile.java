@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.crashpoint.disk.DiskChannel;
+import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.DataInput;
 import java.io.DataInputStream;
@@ -20,13 +21,11 @@ import java.nio.file.OpenOption;
 import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Replaces {@link RandomAccessFile}. It delegates to two data streams, neither of which buffers.
- */
+/** Replaces {@link RandomAccessFile}. As in Java 17, it writes a number one byte at a time. */
 public class SimulatedRandomAccessFile implements DataInput, DataOutput, Closeable {
   private final SimulatedFileDescriptor descriptor;
   private final DataInputStream input;
-  private final DataOutputStream output;
+  private final SimulatedFileOutputStream output;
 
   public SimulatedRandomAccessFile(String name, String mode) throws FileNotFoundException {
     this(new File(name), mode);
@@ -39,7 +38,7 @@ public class SimulatedRandomAccessFile implements DataInput, DataOutput, Closeab
   private SimulatedRandomAccessFile(SimulatedFileDescriptor descriptor) {
     input = new DataInputStream(new SimulatedFileInputStream(descriptor));
     this.descriptor = descriptor;
-    output = new DataOutputStream(new SimulatedFileOutputStream(descriptor));
+    output = new SimulatedFileOutputStream(descriptor);
   }
 
   private static OpenOption[] parseMode(String mode) {
@@ -205,56 +204,68 @@ public class SimulatedRandomAccessFile implements DataInput, DataOutput, Closeab
 
   @Override
   public void writeBoolean(boolean value) throws IOException {
-    output.writeBoolean(value);
+    write(value ? 1 : 0);
   }
 
   @Override
   public void writeByte(int value) throws IOException {
-    output.writeByte(value);
+    write(value);
   }
 
   @Override
   public void writeShort(int value) throws IOException {
-    output.writeShort(value);
+    writeEachByte(value, Short.BYTES);
   }
 
   @Override
   public void writeChar(int value) throws IOException {
-    output.writeChar(value);
+    writeEachByte(value, Character.BYTES);
   }
 
   @Override
   public void writeInt(int value) throws IOException {
-    output.writeInt(value);
+    writeEachByte(value, Integer.BYTES);
   }
 
   @Override
   public void writeLong(long value) throws IOException {
-    output.writeLong(value);
+    writeEachByte(value, Long.BYTES);
+  }
+
+  private void writeEachByte(long value, int byteCount) throws IOException {
+    for (int index = byteCount - 1; index >= 0; index--) {
+      write((int) (value >>> (index * Byte.SIZE)) & 0xFF);
+    }
   }
 
   @Override
   public void writeFloat(float value) throws IOException {
-    output.writeFloat(value);
+    writeInt(Float.floatToIntBits(value));
   }
 
   @Override
   public void writeDouble(double value) throws IOException {
-    output.writeDouble(value);
+    writeLong(Double.doubleToLongBits(value));
   }
 
   @Override
   public void writeBytes(String value) throws IOException {
-    output.writeBytes(value);
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    new DataOutputStream(bytes).writeBytes(value);
+    output.write(bytes.toByteArray());
   }
 
   @Override
   public void writeChars(String value) throws IOException {
-    output.writeChars(value);
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    new DataOutputStream(bytes).writeChars(value);
+    output.write(bytes.toByteArray());
   }
 
   @Override
   public void writeUTF(String value) throws IOException {
-    output.writeUTF(value);
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    new DataOutputStream(bytes).writeUTF(value);
+    write(bytes.toByteArray(), 0, bytes.size());
   }
 }

@@ -3,21 +3,27 @@ package io.crashpoint.sandbox.files;
 import io.crashpoint.disk.DiskChannel;
 import io.crashpoint.sandbox.runtime.Replaces;
 import java.io.ByteArrayOutputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.SeekableByteChannel;
+import java.nio.channels.WritableByteChannel;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.CopyOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * Replaces the bulk methods of {@link InputStream} and {@link Files}, whose buffer sizes differ
- * between JDK versions. A fault is addressed by the occurrence of a read, so every JDK must make
- * the same reads.
+ * between JDK versions. A fault is addressed by the occurrence of a call, so every JDK must make
+ * the same calls.
  */
 public final class StreamCalls {
   private static final int BUFFER_BYTES = 8192;
@@ -74,6 +80,42 @@ public final class StreamCalls {
   @Replaces(InputStream.class)
   public static long transferTo(InputStream input, OutputStream output) throws IOException {
     return copyBytes(input, output, Long.MAX_VALUE);
+  }
+
+  @Replaces(Files.class)
+  public static long copy(InputStream input, Path target, CopyOption... options)
+      throws IOException {
+    Objects.requireNonNull(input);
+    InputStream source =
+        new FilterInputStream(input) {
+          @Override
+          public long transferTo(OutputStream output) throws IOException {
+            return StreamCalls.transferTo(input, output);
+          }
+        };
+    return Files.copy(source, target, options);
+  }
+
+  @Replaces(Files.class)
+  public static long copy(Path source, OutputStream output) throws IOException {
+    try (InputStream input = Files.newInputStream(source)) {
+      return transferTo(input, output);
+    }
+  }
+
+  /** The JDK returns a file stream's own channel, but does not know the simulated class. */
+  @Replaces(Channels.class)
+  public static WritableByteChannel newChannel(OutputStream output) {
+    return output.getClass() == SimulatedFileOutputStream.class
+        ? ((SimulatedFileOutputStream) output).getChannel()
+        : Channels.newChannel(output);
+  }
+
+  @Replaces(Channels.class)
+  public static ReadableByteChannel newChannel(InputStream input) {
+    return input.getClass() == SimulatedFileInputStream.class
+        ? ((SimulatedFileInputStream) input).getChannel()
+        : Channels.newChannel(input);
   }
 
   private static long copyBytes(InputStream input, OutputStream output, long maxBytes)

@@ -4,6 +4,7 @@ import io.crashpoint.sandbox.files.MappedFiles;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.MethodInsnNode;
 
 /**
@@ -63,16 +64,60 @@ final class MappedBufferRewriter extends CallInstrumenter {
             "filterHandle",
             "(Ljava/lang/invoke/MethodHandle;)Ljava/lang/invoke/MethodHandle;");
       }
-      default -> {
-        int[] slots = storeArguments(call, next, freeSlot);
-        next.visitInsn(Opcodes.DUP);
-        emitHook(next, "beginStore", BUFFER_ARGUMENT);
-        loadArguments(call, next, slots);
-        // Each of these methods returns its receiver.
-        call.accept(next);
-        next.visitInsn(Opcodes.DUP);
-        emitHook(next, "endStore", BUFFER_ARGUMENT);
-      }
+      default -> emitStore(call, next, freeSlot);
+    }
+  }
+
+  private static void emitStore(MethodInsnNode call, MethodVisitor next, int freeSlot) {
+    Type[] types = Type.getArgumentTypes(call.desc);
+    int[] slots = storeArguments(call, next, freeSlot);
+    next.visitInsn(Opcodes.DUP);
+    emitHook(next, "beginStore", BUFFER_ARGUMENT);
+    boolean storesBytes = call.owner.endsWith("ByteBuffer") && types.length > 0;
+    boolean isRelative = storesBytes && (types.length == 1 || types[0].getSort() != Type.INT);
+    if (isRelative) {
+      // buffer -> position, buffer
+      next.visitInsn(Opcodes.DUP);
+      next.visitMethodInsn(Opcodes.INVOKEVIRTUAL, "java/nio/Buffer", "position", "()I", false);
+      next.visitInsn(Opcodes.SWAP);
+    }
+    loadArguments(call, next, slots);
+    // Each of these methods returns its receiver.
+    call.accept(next);
+    if (isRelative) {
+      // position, buffer -> buffer, buffer, position
+      next.visitInsn(Opcodes.DUP_X1);
+      next.visitInsn(Opcodes.SWAP);
+      emitHook(next, "endStore", "(Ljava/nio/Buffer;I)V");
+    } else if (storesBytes) {
+      next.visitInsn(Opcodes.DUP);
+      next.visitVarInsn(Opcodes.ILOAD, slots[0]);
+      emitStoreLength(next, types, slots);
+      emitHook(next, "endStore", "(Ljava/nio/Buffer;II)V");
+    } else {
+      next.visitInsn(Opcodes.DUP);
+      emitHook(next, "endStore", BUFFER_ARGUMENT);
+    }
+  }
+
+  /**
+   * Pushes the byte count of an absolute store, whose arguments have {@code types} and are in
+   * {@code slots}.
+   */
+  private static void emitStoreLength(MethodVisitor next, Type[] types, int[] slots) {
+    if (types.length == 4) {
+      next.visitVarInsn(Opcodes.ILOAD, slots[3]);
+    } else if (types[1].getSort() == Type.ARRAY) {
+      next.visitVarInsn(Opcodes.ALOAD, slots[1]);
+      next.visitInsn(Opcodes.ARRAYLENGTH);
+    } else {
+      next.visitIntInsn(
+          Opcodes.BIPUSH,
+          switch (types[1].getSort()) {
+            case Type.BYTE -> Byte.BYTES;
+            case Type.SHORT, Type.CHAR -> Short.BYTES;
+            default -> Integer.BYTES * types[1].getSize();
+          });
     }
   }
 

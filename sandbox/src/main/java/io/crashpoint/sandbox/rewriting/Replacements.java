@@ -9,6 +9,7 @@ import io.crashpoint.sandbox.files.SimulatedFileOutputStream;
 import io.crashpoint.sandbox.files.SimulatedFileReader;
 import io.crashpoint.sandbox.files.SimulatedFileWriter;
 import io.crashpoint.sandbox.files.SimulatedRandomAccessFile;
+import io.crashpoint.sandbox.files.SimulatedStreamWriter;
 import io.crashpoint.sandbox.files.StreamCalls;
 import io.crashpoint.sandbox.ordering.CollectionClasses;
 import io.crashpoint.sandbox.ordering.HashCodes;
@@ -31,6 +32,7 @@ import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.FileReader;
 import java.io.FileWriter;
+import java.io.OutputStreamWriter;
 import java.io.RandomAccessFile;
 import java.lang.reflect.Method;
 import java.security.SecureRandom;
@@ -56,6 +58,8 @@ final class Replacements {
               SimulatedCalendar.class,
               SimpleDateFormat.class,
               SimulatedDateFormat.class,
+              OutputStreamWriter.class,
+              SimulatedStreamWriter.class,
               Random.class,
               SimulatedRandom.class,
               SecureRandom.class,

@@ -18,6 +18,16 @@ public record Range(long start, long end) {
     return alignDown(offset + unit - 1, unit);
   }
 
+  public Range widenToBlocks() {
+    return new Range(alignDown(start, BLOCK_SIZE), alignUp(end, BLOCK_SIZE));
+  }
+
+  /** Returns the part of this range that is inside {@code limits}, which may be empty. */
+  public Range clipTo(Range limits) {
+    long clippedStart = Math.min(Math.max(start, limits.start), limits.end);
+    return new Range(clippedStart, Math.max(clippedStart, Math.min(end, limits.end)));
+  }
+
   /** Appends a range to {@code ranges}, merging it with the last one if it continues that one. */
   public static void appendRange(List<Range> ranges, long start, long end) {
     int lastIndex = ranges.size() - 1;

@@ -151,6 +151,11 @@ public final class DirectoryCalls {
     return names;
   }
 
+  /** Returns the descriptor that the call of {@link #listNames} has opened. */
+  public OpenFile openListedDirectory(Location location) throws IOException {
+    return new OpenFile(volume, location.requireInode());
+  }
+
   private record HashedName(long hash, String name) implements Comparable<HashedName> {
     @Override
     public int compareTo(HashedName other) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A file or directory of a running disk. */
 public final class Inode {
+  public final CallLock appendLock = new CallLock();
   final int id;
   final Map<String, Inode> children;
   final List<FileLock> locks = new ArrayList<>();

@@ -2,6 +2,7 @@ package io.crashpoint.disk.internal.live;
 
 import io.crashpoint.disk.internal.content.Content;
 import io.crashpoint.disk.internal.content.Range;
+import io.crashpoint.disk.internal.state.InodeState;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -109,6 +110,50 @@ final class Mapping {
       long pageStart = Range.alignDown(start + mismatch, Range.BLOCK_SIZE);
       start = Math.min(pageStart + Range.BLOCK_SIZE, limit);
       pages.add(new Range(Math.max(pageStart, range.start()), start));
+    }
+    return pages;
+  }
+
+  /** Returns the span of the changed bytes of {@code page}, which holds one store. */
+  Range findChangedSpan(Range page) {
+    ByteBuffer stored = sliceMemory(page);
+    ByteBuffer previous = slicePart(Objects.requireNonNull(fileBytes), page);
+    int start = Math.max(0, stored.mismatch(previous));
+    int end = stored.capacity();
+    while (end > start && stored.get(end - 1) == previous.get(end - 1)) {
+      end--;
+    }
+    return new Range(page.start() + start, page.start() + end);
+  }
+
+  /**
+   * Returns the first run of changed bytes of {@code page}, which may hold several stores with
+   * synced bytes between them.
+   */
+  Range findChangedRun(Range page) {
+    ByteBuffer stored = sliceMemory(page);
+    ByteBuffer previous = slicePart(Objects.requireNonNull(fileBytes), page);
+    int start = Math.max(0, stored.mismatch(previous));
+    int end = start;
+    while (end < stored.capacity() && stored.get(end) != previous.get(end)) {
+      end++;
+    }
+    return new Range(page.start() + start, page.start() + end);
+  }
+
+  /** Returns the pages of {@code part} that hold bytes which a failed sync has discarded. */
+  List<Range> listDiscardedPages(Range part) {
+    InodeState state = file.getInode().state;
+    Range limits = range.clipTo(new Range(0, state.visible().getSize()));
+    List<Range> pages = new ArrayList<>();
+    for (long start = part.start();
+        state.hasDiscardedBytes() && start < Math.min(part.end(), limits.end()); ) {
+      Range page = new Range(start, start + 1).widenToBlocks().clipTo(limits);
+      if (state.visible().hashRange(page.start(), page.end())
+          != state.current().hashRange(page.start(), page.end())) {
+        pages.add(page);
+      }
+      start = page.end();
     }
     return pages;
   }

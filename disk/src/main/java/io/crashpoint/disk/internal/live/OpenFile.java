@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
+import java.util.Arrays;
 import java.util.List;
 
 /** The system calls that take a file descriptor. */
@@ -28,6 +29,8 @@ public final class OpenFile {
 
   /** The file offset of the descriptor. */
   public long position;
+
+  public final CallLock positionLock = new CallLock();
 
   OpenFile(Volume volume, Inode inode) {
     this.volume = volume;
@@ -51,6 +54,10 @@ public final class OpenFile {
 
   public boolean isCallerInterrupted() {
     return volume.interruptStatus.getAsBoolean();
+  }
+
+  public void acquireLock(CallLock lock) {
+    lock.acquireLock(volume.threadYield);
   }
 
   public CallGate getGate() {
@@ -111,8 +118,24 @@ public final class OpenFile {
     IoFault fault = gate.interceptCall(createWrite(offset, length, needsSpaceAt(offset)));
     long storedCount = fault == null ? length : countStoredBytes(offset, length, fault);
     flushMappings();
-    storeBytes(offset, offset + storedCount, sources);
+    storeBytes(offset, offset + storedCount, new Range(offset, offset + storedCount), sources);
     return storedCount;
+  }
+
+  /** Writes as {@code O_DSYNC} or {@code O_SYNC} does: only the written pages are synced. */
+  public long writeAndSync(long offset, ByteBuffer[] sources, long length, boolean includesMetadata)
+      throws IOException {
+    int[] positions = Arrays.stream(sources).mapToInt(ByteBuffer::position).toArray();
+    long count = writeBytes(offset, sources, length);
+    try {
+      syncRange(new Range(offset, offset + count).widenToBlocks(), includesMetadata);
+    } catch (IOException exception) {
+      for (int index = 0; index < sources.length; index++) {
+        sources[index].position(positions[index]);
+      }
+      throw exception;
+    }
+    return count;
   }
 
   /** Returns the positive result of a write with {@code fault}, or throws its exception. */
@@ -147,24 +170,31 @@ public final class OpenFile {
 
   /** Extends the file by a hole, which needs no space. The call is a write of the last byte. */
   public void extendTo(long size) throws IOException {
-    writeWholly(createWrite(size - 1, 1, /* needsSpace= */ false), ByteBuffer.allocate(1));
+    writeWholly(
+        createWrite(size - 1, 1, /* needsSpace= */ false),
+        new Range(size - 1, size),
+        ByteBuffer.allocate(1));
   }
 
   /** Writes one page of a mapping as a storage call. */
-  void storePage(Range page, ByteBuffer source) throws IOException {
-    writeWholly(createWrite(page.start(), source.remaining(), needsSpaceAt(page.start())), source);
+  void storePage(Range page, Range modifiedRange, ByteBuffer source) throws IOException {
+    writeWholly(
+        createWrite(page.start(), source.remaining(), needsSpaceAt(page.start())),
+        modifiedRange,
+        source);
   }
 
   /** Makes a write call that cannot be short. */
-  private void writeWholly(StorageCall call, ByteBuffer source) throws IOException {
+  private void writeWholly(StorageCall call, Range modifiedRange, ByteBuffer source)
+      throws IOException {
     IoFault fault = gate.interceptCall(call);
     if (fault == IoFault.EIO || fault == IoFault.ENOSPC) {
       throw CallGate.createException(fault);
     }
-    storeBytes(call.offset(), call.offset() + call.length(), source);
+    storeBytes(call.offset(), call.offset() + call.length(), modifiedRange, source);
   }
 
-  void storeBytes(long start, long end, ByteBuffer... sources) {
+  void storeBytes(long start, long end, Range modifiedRange, ByteBuffer... sources) {
     Content content = inode.state.visible();
     long position = start;
     for (ByteBuffer source : sources) {
@@ -174,7 +204,8 @@ public final class OpenFile {
     }
     long transaction = volume.getJournal().getLastTransaction();
     volume.updateModificationTime(inode);
-    volume.updateInode(inode, inode.state.addWrite(content, start, end, transaction));
+    volume.updateInode(
+        inode, inode.state.addWrite(content, start, end, transaction, modifiedRange));
     updateMappings(start, end);
   }
 
@@ -233,6 +264,9 @@ public final class OpenFile {
     CallKind kind = includesMetadata ? CallKind.SYNC : CallKind.DATA_SYNC;
     StorageCall call = new StorageCall(kind, inode.path, null, 0, 0);
     IoFault fault = gate.interceptCall(call);
+    if (fault != null && inode.path.equals(volume.retryingPath)) {
+      throw CallGate.createException(fault);
+    }
     flushMappings();
     InodeState state = inode.state;
     if (fault == null || !state.isCoveredBy(range)) {

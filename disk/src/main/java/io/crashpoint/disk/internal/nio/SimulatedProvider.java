@@ -42,7 +42,6 @@ import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.spi.FileSystemProvider;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -137,14 +136,11 @@ public final class SimulatedProvider extends FileSystemProvider {
   @Override
   public DirectoryStream<Path> newDirectoryStream(
       Path directory, DirectoryStream.Filter<? super Path> filter) throws IOException {
-    List<Path> entries = new ArrayList<>();
-    for (String name : getCalls(directory).listNames(resolveDirectory(directory))) {
-      Path entry = directory.resolve(name);
-      if (filter.accept(entry)) {
-        entries.add(entry);
-      }
-    }
-    return new SimulatedDirectoryStream(entries);
+    Location location = resolveDirectory(directory);
+    List<Path> entries =
+        getCalls(directory).listNames(location).stream().map(directory::resolve).toList();
+    return new SimulatedDirectoryStream(
+        getCalls(directory).openListedDirectory(location), entries, filter);
   }
 
   @Override

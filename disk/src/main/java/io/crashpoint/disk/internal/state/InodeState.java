@@ -52,12 +52,11 @@ public record InodeState(
     return lastChange == null ? List.of() : lastChange.listHistory();
   }
 
-  /** Returns the state after a write to the given range made {@code written} visible. */
-  public InodeState addWrite(Content written, long start, long end, long transaction) {
-    return addWrite(written, start, end, transaction, new Range(start, end));
-  }
-
-  private InodeState addWrite(
+  /**
+   * Returns the state after a write to the given range made {@code written} visible. The program
+   * has written {@code modifiedRange}; the rest of the range is only written back with it.
+   */
+  public InodeState addWrite(
       Content written, long start, long end, long transaction, Range modifiedRange) {
     if (damage != null && start <= damage.laterBatchOffset()) {
       return undoDamage(damage)
@@ -74,7 +73,8 @@ public record InodeState(
           current.hasUnallocatedBlock(start, end) ? Change.Kind.FILL_HOLE : Change.Kind.OVERWRITE;
     }
     if (visible == current) {
-      return addChange(new Change(lastChange, kind, start, end, written, transaction), written);
+      return addChange(
+          new Change(lastChange, kind, start, end, written, transaction, modifiedRange), written);
     }
     // Write-back covers whole blocks, so it also stores bytes there that a failed sync discarded.
     long blockStart = Range.alignDown(start, Range.BLOCK_SIZE);
@@ -115,7 +115,15 @@ public record InodeState(
     Change last = null;
     for (Change change : listChanges()) {
       Content result = record.restoreContent(change.result);
-      last = new Change(last, change.kind, change.start, change.end, result, change.transaction);
+      last =
+          new Change(
+              last,
+              change.kind,
+              change.start,
+              change.end,
+              result,
+              change.transaction,
+              change.modifiedRange);
     }
     Content newCurrent = record.restoreContent(current);
     return new InodeState(
@@ -244,7 +252,15 @@ public record InodeState(
               new Range(write.start, Math.min(writeEnd, start)),
               new Range(Math.max(write.start, end), writeEnd))) {
         if (part.start() < part.end()) {
-          last = new Change(last, kind, part.start(), part.end(), result, write.transaction);
+          last =
+              new Change(
+                  last,
+                  kind,
+                  part.start(),
+                  part.end(),
+                  result,
+                  write.transaction,
+                  write.modifiedRange.clipTo(part));
         }
       }
     }

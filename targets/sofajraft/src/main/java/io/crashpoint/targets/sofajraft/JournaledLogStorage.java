@@ -10,9 +10,6 @@ import io.crashpoint.target.DeclaredStore;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.targets.sofajraft.JournaledDatabase.Call;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
@@ -59,10 +56,6 @@ final class JournaledLogStorage extends RocksDBLogStorage {
   }
 
   private DeclaredStore<Call> replayJournal(MemoryDatabase destination) throws IOException {
-    // After a failed sync, a record may be readable and yet never reach the disk. RocksDB writes
-    // what it recovers to a new file, so the journal is written again.
-    Path journal = environment.getDataDirectory().resolve(DeclaredStore.FILE_NAME);
-    Files.write(journal, Files.readAllBytes(journal), StandardOpenOption.WRITE);
     return DeclaredStore.openJournal(
         environment,
         Call.class,

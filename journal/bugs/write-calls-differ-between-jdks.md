@@ -1,0 +1,17 @@
+# `FileWriter` and `Files.copy` made other writes on JDK 25
+
+- State: fixed
+- Found by: an independent model tester of the simulation
+- Test: `WriteCallsTest.makesExpectedWrites`, on both JDKs
+
+## Symptom
+
+A finding of JDK 25 did not replay on JDK 17.
+
+## Cause
+
+Their buffer sizes came from the running JDK.
+
+## Fix
+
+`SimulatedStreamWriter` and the replacements of `Files.copy` write 8,192 bytes at a time.
