@@ -100,7 +100,7 @@ class DeclaredStoreTest {
         failingKind == CallKind.WRITE
             ? List.of(IoFault.SHORT_WRITE, IoFault.EIO)
             : List.of(IoFault.EIO));
-    assertThatThrownBy(() -> first.store.recordFlushingCall(Call.APPEND, new byte[100]))
+    assertThatThrownBy(() -> first.store.recordFlushingCall(Call.APPEND, new byte[10_000]))
         .isInstanceOf(IOException.class);
     first.store.recordFlushingCall(Call.COMMIT, new byte[0]);
     DiskImage image = first.disk.captureState().createImage(DiskModel.LINUX, Loss.ALL);
