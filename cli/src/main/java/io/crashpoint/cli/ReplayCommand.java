@@ -37,9 +37,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -105,7 +107,7 @@ final class ReplayCommand implements Callable<Integer> {
   @Option(
       names = "--bisect",
       description =
-          "For git bisect run: also tries variants of the scenario, and exits with 0 (good), 1 (bad) or 125 (skip).")
+          "For git bisect run: also tries variants of the scenario, and exits with 0 (good), 1 (bad), 125 (skip) or, for bad usage, 128 (abort).")
   private boolean bisect;
 
   @Override
@@ -116,15 +118,25 @@ final class ReplayCommand implements Callable<Integer> {
   private int judgeBuild() {
     CampaignConfig finding;
     try {
+      if (Stream.of(configFile, traceDirectory, snapshotBytes, diskDirectory)
+              .anyMatch(Objects::nonNull)
+          || printScenario
+          || keepGoing
+          || log
+          || json) {
+        throw new ConfigException("--bisect accepts only --target, --library and --upgrade-from");
+      }
       finding = ConfigReader.read(Path.of(source));
-    } catch (ConfigException exception) {
+      var unused = BisectCheck.readRule(finding);
+      targetOptions.checkTargetExists(finding);
+    } catch (IllegalArgumentException exception) {
       specification.commandLine().getErr().println("error: " + exception.getMessage());
       return ExitStatus.BISECT_ABORT;
     }
     BisectCheck.Result result;
     try (Build build = targetOptions.loadBuild(finding)) {
       result = BisectCheck.checkBuild(build, finding);
-    } catch (RuntimeException | LinkageError exception) {
+    } catch (RuntimeException | Error exception) {
       result =
           new BisectCheck.Result(BisectCheck.Answer.SKIP, String.valueOf(exception.getMessage()));
     }
@@ -212,7 +224,8 @@ final class ReplayCommand implements Callable<Integer> {
           .getOut()
           .println(
               json
-                  ? formatJson(build, evidence, outcome, sameBuild, later)
+                  ? formatJson(
+                      build, config.finding().get("id"), evidence, outcome, sameBuild, later)
                   : formatText(build, evidence, outcome, command, later));
       if (isFile
           && !json
@@ -292,6 +305,7 @@ final class ReplayCommand implements Callable<Integer> {
 
   private static String formatJson(
       Build build,
+      @Nullable String findingId,
       Evidence evidence,
       RunOutcome outcome,
       boolean sameBuild,
@@ -307,7 +321,12 @@ final class ReplayCommand implements Callable<Integer> {
             .put("same_build", sameBuild)
             .put("cpu_seconds", ProcessClock.getCpuSeconds());
     if (violation != null) {
-      Cause cause = build.findCauses(evidence).get(0);
+      List<Cause> causes = build.findCauses(evidence);
+      Cause cause =
+          causes.stream()
+              .filter(candidate -> candidate.id().equals(findingId))
+              .findFirst()
+              .orElse(causes.get(0));
       result
           .put("id", cause.id())
           .put("signature", cause.signature())

@@ -36,6 +36,21 @@ class BisectIT {
         () -> result.assertStatus(0));
   }
 
+  @Test
+  void badUsageAborts() throws IOException {
+    runBisect("steps: [elect]").assertStatus(128);
+    runBisect(HEADER + "steps: [elect]", "--target", "rafft").assertStatus(128);
+    runBisect(HEADER + "steps: [elect]", "--snapshot-bytes", "banana").assertStatus(128);
+  }
+
+  @Test
+  void aBuildThatIsMissingOrHasNoMemoryIsSkipped() throws IOException {
+    Path target = RaftVariantBundle.createBundle(directory, FailureStatusIT.ExhaustedTarget.class);
+
+    runBisect(HEADER + "steps: [elect]", "--library", "absent.jar").assertStatus(125);
+    runBisect(HEADER + "steps: [elect]", "--target", target).assertStatus(125);
+  }
+
   private Launcher.Result runBisect(String text, Object... options) throws IOException {
     Launcher launcher = new Launcher(directory);
     Stream<Object> command =

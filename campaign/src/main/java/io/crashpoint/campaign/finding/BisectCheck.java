@@ -59,11 +59,18 @@ public final class BisectCheck {
 
   private BisectCheck() {}
 
-  public static Result checkBuild(Build build, CampaignConfig finding) {
+  /** Returns the rule of {@code finding}; throws {@link ConfigException} if it is no finding. */
+  public static String readRule(CampaignConfig finding) {
     String rule = finding.finding().get("rule");
-    if (rule == null) {
-      throw new ConfigException("--bisect: expected a finding file, with finding.rule");
+    if (rule == null || !finding.isSingleScenario()) {
+      throw new ConfigException(
+          "--bisect: expected a finding file, with finding.rule and one scenario");
     }
+    return rule;
+  }
+
+  public static Result checkBuild(Build build, CampaignConfig finding) {
+    String rule = readRule(finding);
     String exceptionName = findExceptionName(finding.finding().getOrDefault("message", ""));
     RecordedScenario recorded = new RecordedScenario(build, finding, "bisect");
     Scenario ownScenario = build.createScenario(finding);
