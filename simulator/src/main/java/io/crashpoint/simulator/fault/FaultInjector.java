@@ -9,6 +9,7 @@ import io.crashpoint.scenario.step.Step;
 import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ public final class FaultInjector {
   private final List<Fault> pendingOptionalFaults = new ArrayList<>();
   private final List<ArmedCrash> armedCrashes = new ArrayList<>();
 
+  private final BitSet skippedSteps = new BitSet();
   private @Nullable String firstSkippedStep;
 
   /**
@@ -68,12 +70,18 @@ public final class FaultInjector {
     recordSkippedStep(countdown.getStep(), countdown.getStepIndex(), reason);
   }
 
-  /** Records that {@code step} injected no fault; ignores an optional step. */
+  /** Records that {@code step} injected no fault. */
   public void recordSkippedStep(Step step, int stepIndex, String reason) {
+    skippedSteps.set(stepIndex);
     if (firstSkippedStep == null && step.isFaultRequired()) {
       firstSkippedStep =
           "step " + (stepIndex + 1) + " (" + step.format() + ") injected no fault: " + reason;
     }
+  }
+
+  /** Returns the indexes of the steps that injected no fault, optional or not. */
+  public BitSet getSkippedSteps() {
+    return skippedSteps;
   }
 
   public boolean hasSkippedStep() {

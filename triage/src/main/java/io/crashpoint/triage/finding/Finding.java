@@ -27,6 +27,10 @@ public record Finding(
     return new Finding(group, otherCause, seed, scenario, violation, traceDigest, faultCount);
   }
 
+  public Finding withScenario(Scenario otherScenario) {
+    return new Finding(group, cause, seed, otherScenario, violation, traceDigest, faultCount);
+  }
+
   public Finding withSeed(String otherSeed) {
     return new Finding(group, cause, otherSeed, scenario, violation, traceDigest, faultCount);
   }

@@ -48,7 +48,13 @@ public final class Shrinker {
    *
    * @param symptomEventCount the events up to the violation, or until short timeouts show the stall
    */
-  public record Result(Finding finding, RunStatistics statistics, long symptomEventCount) {}
+  public record Result(Finding finding, RunStatistics statistics, long symptomEventCount) {
+    /** A fixed build need not reach a fault that the finding's own run did not inject. */
+    public Result {
+      finding =
+          finding.withScenario(finding.scenario().withOptionalFaults(statistics::isStepSkipped));
+    }
+  }
 
   private final Reproducer reproducer;
   private final ShrinkState state;
