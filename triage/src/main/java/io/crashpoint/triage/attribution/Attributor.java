@@ -51,6 +51,9 @@ public final class Attributor {
   private final ErrorTrials errorTrials;
   private final Set<Mask> masks = new LinkedHashSet<>();
 
+  /** False once the trials could not tell the cause from another one. */
+  private boolean proven = true;
+
   /** {@code history} has recorded the run of {@code outcome} up to {@code violation}. */
   private Attributor(
       LoadedTarget target,
@@ -187,11 +190,21 @@ public final class Attributor {
                 Optional.ofNullable(history.getOrigins().findOrigin(checkpoint, effect))
                     .map(NodeAction::getEventIndex)
                     .orElse(-1L)));
+    // An effect whose loss only hides the symptom stays in the trials, but is no cause.
+    boolean isDecidable = !trials.isUndecided(checkpoint, crash, kept);
+    List<LostEffect> causal = new ArrayList<>();
     for (int index = kept.size() - 1; index >= 0; index--) {
       LostEffect effect = kept.remove(index);
       if (trials.findSymptom(checkpoint, crash, kept) != null) {
         kept.add(index, effect);
+        causal.add(0, effect);
+      } else if (isDecidable && trials.isUndecided(checkpoint, crash, kept)) {
+        kept.add(index, effect);
       }
+    }
+    proven &= isDecidable && !causal.isEmpty();
+    if (!causal.isEmpty()) {
+      kept.retainAll(causal);
     }
     kept.forEach(effect -> masks.add(Mask.createSyncedFiles(trials.getRole(effect))));
     Set<String> sites = new HashSet<>();
@@ -334,6 +347,7 @@ public final class Attributor {
     }
     boolean needsPowerLoss = !trials.isViolated(first, CrashTrials.KILL);
     NodeAction error = errorTrials.findWindowError(first, action, firstSymptom, needsPowerLoss);
+    proven &= error == null || !errorTrials.mayBeIncidental(error, action);
     return List.of(
         error == null
             ? createBuilder().createWindow(first, action, firstSymptom, needsPowerLoss)
@@ -394,6 +408,6 @@ public final class Attributor {
   }
 
   private CauseBuilder createBuilder() {
-    return new CauseBuilder(history, symptom, masks);
+    return new CauseBuilder(history, symptom, masks, proven);
   }
 }

@@ -22,9 +22,12 @@ final class CauseBuilder {
   private final NodeHistory history;
   private final Symptom observed;
   private final List<Mask> masks;
+  private final boolean proven;
   private final List<Cause.Stack> stacks = new ArrayList<>();
 
-  CauseBuilder(NodeHistory history, Symptom observed, Collection<Mask> masks) {
+  /** A cause that is not {@code proven} keeps its signature, but is described as a suspicion. */
+  CauseBuilder(NodeHistory history, Symptom observed, Collection<Mask> masks, boolean proven) {
+    this.proven = proven;
     this.history = history;
     this.observed = observed;
     this.masks = List.copyOf(masks);
@@ -79,7 +82,7 @@ final class CauseBuilder {
             .formatted(
                 kind,
                 role,
-                origin == null ? " by formatting or through a mapping" : "",
+                origin == null ? " by an unrecorded call" : "",
                 reliance == null ? "the node relies on it" : "the " + reliance.getName(),
                 afterRestart ? " that follows a restart" : ""),
         afterRestart ? sync + " in the recovery" : sync + " after this " + kind);
@@ -253,11 +256,14 @@ final class CauseBuilder {
   }
 
   private Cause createCause(String signature, String defect, String summary, String repair) {
-    return finishCause(
-        signature,
-        defect + ": " + Consequences.describeViolation(observed.violation().rule()),
-        summary,
-        repair);
+    String consequence = Consequences.describeViolation(observed.violation().rule());
+    return proven
+        ? finishCause(signature, defect + ": " + consequence, summary, repair)
+        : finishCause(
+            signature,
+            "Cause unknown: " + consequence,
+            "No trial confirms this suspicion: " + summary,
+            "");
   }
 
   private Cause finishCause(String signature, String title, String summary, String repair) {

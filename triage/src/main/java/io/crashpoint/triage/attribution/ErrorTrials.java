@@ -97,16 +97,19 @@ final class ErrorTrials {
         return kept;
       }
     }
-    return mayBeIncidental(lastError, action) && hasWindowWithoutErrors(window) ? null : lastError;
+    return action.getCall() != null
+            && mayBeIncidental(lastError, action)
+            && hasWindowWithoutErrors(window)
+        ? null
+        : lastError;
   }
 
   /**
    * An error on another file, after which the node has served its peers, may only have led the run
    * into the window, as when it makes the node need an install.
    */
-  private boolean mayBeIncidental(NodeAction error, NodeAction action) {
-    return action.getCall() != null
-        && !action.getRole().equals(error.getRole())
+  boolean mayBeIncidental(NodeAction error, NodeAction action) {
+    return !action.getRole().equals(error.getRole())
         && history
             .streamActions()
             .anyMatch(

@@ -16,12 +16,17 @@ import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.target.ForwardingTarget;
 import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.NodeObserver;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.targets.raft.RaftTarget;
 import io.crashpoint.trace.Event;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.RecoveredState;
 import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.CodeLocation;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -138,6 +143,39 @@ class AttributorTest {
   }
 
   @Test
+  void failedSyncIsTheOneWhoseDataIsNeededEvenAfterARename() {
+    String fault = "{node: B, phase: recovery, role: %s, call: sync, occurrence: 1, kind: eio}";
+    String config =
+        "steps: [elect, "
+            + POWER_LOSS
+            + "]\naddressed_faults: "
+            + List.of(fault.formatted("identity.tmp"), fault.formatted("unused"));
+
+    assertThat(findCause(addBug(FaultyStorage::ignoreSyncErrors), config).signature())
+        .isEqualTo(
+            "mishandled-error: failed sync of identity.tmp in FaultyStorage.ignoreSyncErrors");
+  }
+
+  @Test
+  void lostVoteIsNotBlamedOnAnEffectThatOnlyMakesTheRecoveryThrow() {
+    LoadedTarget target =
+        raft.withTarget(
+            new ForwardingTarget(addBug(storage -> {}).getTarget()) {
+              @Override
+              public TargetNode startNode(NodeEnvironment environment) throws IOException {
+                boolean hasVote =
+                    new FaultyStorage(environment.getDataDirectory()).omitVoteAndSnapshotSync();
+                return super.startNode(hasVote ? environment : hideRecoveredVote(environment));
+              }
+            });
+
+    assertThat(
+            findCause(target, "disk: {model: portable}\nsteps: [{elect: B}, " + POWER_LOSS + "]")
+                .signature())
+        .isEqualTo("unsynced-write of identity in FaultyStorage.omitVoteAndSnapshotSync");
+  }
+
+  @Test
   void violationWithoutACrashIsNamedByItsRule() {
     LoadedTarget target =
         raft.withTarget(
@@ -167,6 +205,39 @@ class AttributorTest {
 
     assertThatThrownBy(() -> Attributor.findCauses(raft, scenario, outcome))
         .hasMessageContaining("not deterministic");
+  }
+
+  private static NodeEnvironment hideRecoveredVote(NodeEnvironment environment) {
+    NodeObserver observer =
+        createProxy(
+            NodeObserver.class,
+            (proxy, method, arguments) -> {
+              if (arguments[0] instanceof RecoveredState state) {
+                arguments[0] =
+                    new RecoveredState(
+                        state.term(),
+                        NodeSet.NO_NODE,
+                        state.snapshot(),
+                        state.logStartIndex(),
+                        state.entries(),
+                        state.lastIndex(),
+                        state.lastTerm(),
+                        state.commitIndex(),
+                        state.configuration(),
+                        state.state());
+              }
+              return method.invoke(environment.getObserver(), arguments);
+            });
+    return createProxy(
+        NodeEnvironment.class,
+        (proxy, method, arguments) ->
+            method.getName().equals("getObserver")
+                ? observer
+                : method.invoke(environment, arguments));
+  }
+
+  private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
   private static String formatFault(int incarnation, String role, String call, String kind) {

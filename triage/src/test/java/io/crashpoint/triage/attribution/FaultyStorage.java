@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Objects;
 
 /** Storage code with one bug a method. A node runs one of them at each start. */
@@ -67,6 +68,41 @@ final class FaultyStorage {
     }
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     syncPath(directory);
+  }
+
+  /** Ignores the failed syncs of two files, and needs only the first, under another name. */
+  void ignoreSyncErrors() throws IOException {
+    if (Files.exists(marker)) {
+      checkFile();
+      return;
+    }
+    for (Path path : List.of(temporaryFile, directory.resolve("unused"))) {
+      try {
+        writeDurably(path);
+      } catch (IOException ignored) { // The bug.
+      }
+    }
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    createMarker();
+  }
+
+  /**
+   * Leaves a vote and then a snapshot unsynced, and returns whether the vote has survived. A
+   * missing snapshot is legal, but an empty one is not.
+   */
+  boolean omitVoteAndSnapshotSync() throws IOException {
+    Path snapshot = Files.createDirectories(directory.resolve("state")).resolve("snapshot");
+    if (!Files.exists(marker)) {
+      Files.createFile(file);
+      createMarker();
+      Files.createFile(snapshot);
+      Files.writeString(file, CONTENT, StandardOpenOption.APPEND);
+      Files.writeString(snapshot, CONTENT, StandardOpenOption.APPEND);
+    }
+    if (Files.exists(snapshot) && Files.size(snapshot) == 0) {
+      throw new IOException("the snapshot is empty");
+    }
+    return Files.size(file) > 0;
   }
 
   private void checkFile() throws IOException {

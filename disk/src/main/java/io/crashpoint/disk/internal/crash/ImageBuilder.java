@@ -36,7 +36,10 @@ public final class ImageBuilder {
     return buildImage(state, model, loss, List.of());
   }
 
-  /** Applies {@code loss}, except to {@code keptEffects}. */
+  /**
+   * Applies {@code loss}, except to {@code keptEffects}. After a process kill, their files keep the
+   * bytes that a failed sync discarded.
+   */
   public static VolumeState buildImage(
       VolumeState state, DiskModel model, Loss loss, List<LostEffect> keptEffects) {
     long lineageHash =
@@ -47,7 +50,8 @@ public final class ImageBuilder {
     if (model == DiskModel.PROCESS) {
       List<InodeState> inodes = new ArrayList<>(state.getInodes());
       if (evictsDiscardedBytes(model, loss)) {
-        inodes.replaceAll(InodeState::evictDiscardedBytes);
+        BitSet keptIds = findInodes(state, keptEffects);
+        inodes.replaceAll(inode -> keptIds.get(inode.id()) ? inode : inode.evictDiscardedBytes());
       }
       return new VolumeState(
           state.getJournal(), inodes, state.getNextInodeId(), lineageHash, state.isDamaged());
@@ -70,5 +74,17 @@ public final class ImageBuilder {
     inodes.sort(Comparator.comparingInt(InodeState::id));
     Journal journal = Journal.createClean(namespace, state.getJournal().getLastTransaction());
     return new VolumeState(journal, inodes, state.getNextInodeId(), lineageHash, isDamaged);
+  }
+
+  private static BitSet findInodes(VolumeState state, List<LostEffect> effects) {
+    BitSet ids = new BitSet();
+    for (LostEffect effect : effects) {
+      for (Namespace.Link link : state.getJournal().getCurrentNamespace().listLinks()) {
+        if (link.path().equals(effect.path())) {
+          ids.set(link.inode());
+        }
+      }
+    }
+    return ids;
   }
 }
