@@ -104,7 +104,8 @@ class SecondCrashFilterTest {
   }
 
   private InjectedFault createFirstCrash() {
-    return new InjectedFault(1, FIRST_CRASH, KILL, -1, points.get(0).disk());
+    return new InjectedFault(
+        1, FIRST_CRASH, KILL, -1, points.get(0).disk(), DiskModel.PROCESS, List.of());
   }
 
   private void runScenario(Consumer<CrashPoint> pointListener) {

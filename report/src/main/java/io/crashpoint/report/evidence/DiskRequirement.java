@@ -4,6 +4,7 @@ import io.crashpoint.disk.CrashRequirement;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.target.DeclaredStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,21 +23,17 @@ public record DiskRequirement(DiskModel model, CrashRequirement crash, boolean d
 
   /** Returns the requirement of a run that also has {@code evidence}. */
   DiskRequirement addFault(FaultEvidence evidence) {
+    InjectedFault fault = evidence.fault();
     CrashRequirement added =
-        evidence.model() == DiskModel.PROCESS
-            ? CrashRequirement.PROCESS_KILL
-            : evidence
-                .fault()
-                .disk()
-                .classifyLoss(evidence.model(), evidence.fault().effect().loss());
+        fault.disk().classifyLoss(fault.model(), fault.effect().loss(), fault.keptEffects());
     if (added == CrashRequirement.PROCESS_KILL) {
       return this;
     }
     boolean hasJournal =
-        evidence.fault().disk().listFiles().stream()
+        fault.disk().listFiles().stream()
             .anyMatch(file -> file.path().equals(DeclaredStore.FILE_NAME));
     return new DiskRequirement(
-        evidence.model(), added.compareTo(crash) > 0 ? added : crash, declaredStore || hasJournal);
+        fault.model(), added.compareTo(crash) > 0 ? added : crash, declaredStore || hasJournal);
   }
 
   /**

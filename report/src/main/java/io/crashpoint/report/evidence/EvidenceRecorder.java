@@ -1,7 +1,6 @@
 package io.crashpoint.report.evidence;
 
 import io.crashpoint.disk.CallKind;
-import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.model.Violation;
@@ -85,7 +84,6 @@ final class EvidenceRecorder implements RunListener {
     faults.add(
         new FaultEvidence(
             fault,
-            powerLoss ? scenario.settings().getDiskModel() : DiskModel.PROCESS,
             getMutations(fault.node()).stream().map(this::resolveCall).toList(),
             fault.address() == null || pendingCall == null ? null : resolveCall(pendingCall),
             List.of(),
@@ -192,6 +190,10 @@ final class EvidenceRecorder implements RunListener {
   private List<TracedCall> listUnsyncedWrites(InjectedFault fault) {
     return fault.disk().listFiles().stream()
         .filter(file -> file.unsyncedBytes() > 0)
+        .filter(
+            file ->
+                fault.keptEffects().stream()
+                    .noneMatch(kept -> kept.operation() == null && kept.path().equals(file.path())))
         .flatMap(file -> Stream.ofNullable(lastWrites.get(new NodeFile(fault.node(), file.path()))))
         .limit(MAX_PRECEDING_CALL_COUNT)
         .map(this::resolveCall)

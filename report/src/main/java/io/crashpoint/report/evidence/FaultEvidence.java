@@ -1,6 +1,5 @@
 package io.crashpoint.report.evidence;
 
-import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.FileSummary;
 import io.crashpoint.model.NodeView;
 import io.crashpoint.scenario.step.CallAddress;
@@ -27,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record FaultEvidence(
     InjectedFault fault,
-    DiskModel model,
     List<TracedCall> precedingCalls,
     @Nullable TracedCall faultedCall,
     List<TracedCall> followingCalls,
@@ -73,7 +71,10 @@ public record FaultEvidence(
   /** Returns one line for each lost operation and each affected file. */
   public List<String> describeLoss() {
     return isCrash()
-        ? fault.disk().describeLoss(model, fault.effect().loss()).stream()
+        ? fault
+            .disk()
+            .describeLoss(fault.model(), fault.effect().loss(), fault.keptEffects())
+            .stream()
             .map(line -> line.replaceFirst("^lost: ", ""))
             .toList()
         : List.of();
@@ -85,7 +86,11 @@ public record FaultEvidence(
     for (FileSummary file : fault.disk().listFiles()) {
       changes.put(file.path(), new FileChange(file.path(), file, null));
     }
-    for (FileSummary file : fault.disk().createImage(model, fault.effect().loss()).listFiles()) {
+    for (FileSummary file :
+        fault
+            .disk()
+            .createImage(fault.model(), fault.effect().loss(), fault.keptEffects())
+            .listFiles()) {
       changes.merge(
           file.path(),
           new FileChange(file.path(), null, file),
@@ -96,19 +101,12 @@ public record FaultEvidence(
 
   FaultEvidence withRecovered(RecoveredState state) {
     return new FaultEvidence(
-        fault,
-        model,
-        precedingCalls,
-        faultedCall,
-        followingCalls,
-        unsyncedWrites,
-        viewBefore,
-        state);
+        fault, precedingCalls, faultedCall, followingCalls, unsyncedWrites, viewBefore, state);
   }
 
   FaultEvidence withFollowingCall(TracedCall call) {
     List<TracedCall> calls = Stream.concat(followingCalls.stream(), Stream.of(call)).toList();
     return new FaultEvidence(
-        fault, model, precedingCalls, faultedCall, calls, unsyncedWrites, viewBefore, recovered);
+        fault, precedingCalls, faultedCall, calls, unsyncedWrites, viewBefore, recovered);
   }
 }

@@ -1,0 +1,108 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.campaign.library.Build;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.step.Mask;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.triage.attribution.Attributor;
+import io.crashpoint.triage.finding.Cause;
+import io.crashpoint.triage.finding.Finding;
+import io.crashpoint.triage.finding.FindingGroup;
+import io.crashpoint.triage.finding.FindingId;
+import io.crashpoint.triage.shrink.Shrinker;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A finding's report and file say what happened in its run. */
+class FindingEvidenceIT {
+  /** Loses a snapshot and an acknowledged entry in one power loss. */
+  private static final String TWO_LOSSES =
+      "scenario_seed: 1\nsteps: [{elect: A}, {write: 2}, {snapshot: B}, {write: 4}, {wait: 1s}, {crash: {nodes: B, at_call: 2}}, {write: 1}]\n";
+
+  @TempDir Path directory;
+
+  @Test
+  void theLostEffectsOmitWhatAMaskKeeps() throws IOException {
+    assertThat(replayFile(TWO_LOSSES).output()).contains(".snapshot: 0 bytes long");
+
+    assertThat(
+            replayFile(
+                    TWO_LOSSES + "masks: [" + Mask.createSyncedFiles("snapshot/N.snapshot") + "]")
+                .output())
+        .contains(".log: ")
+        .doesNotContain(".snapshot: 0 bytes long", "unsynced  write data/snapshot/");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "log/N.log in WriteAheadLog.writeBatch",
+        "snapshot/N.snapshot.tmp in TemporaryFile.appendBytes"
+      })
+  void theJsonOfARunWithTwoCausesNamesThatOfTheFile(String write) throws IOException {
+    String signature = "unsynced-write of " + write;
+    String header = "finding: {id: " + FindingId.hashSignature(signature) + "}\n";
+
+    assertThat(replayFile(header + TWO_LOSSES, "--json").parseOutput().get("signature").asText())
+        .isEqualTo(signature);
+  }
+
+  @Test
+  void aStepThatInjectsNothingOnTheFaultyBuildIsNotRequiredOfTheFixedOne() {
+    CampaignConfig config =
+        ConfigReader.parse(
+            "test",
+            "steps: [{write: 2}, {snapshot: B}, {write: 4}, {crash: {nodes: B, downtime: 1s}}, {crash: B}]\nscripted_steps: 0");
+    Path mutant = Launcher.buildMutant("snapshot-published-unsynced");
+    try (Build faulty =
+            Build.loadBuild(TargetBundle.locate(Main.getHome(), "raft", List.of(mutant)));
+        Build fixed = Build.loadBuild(TargetBundle.locate(Main.getHome(), "raft", List.of()))) {
+      Scenario scenario = faulty.createScenario(config);
+      RunOutcome outcome = Simulation.runScenario(faulty.target(), scenario, RunListener.NONE);
+      Cause cause = Attributor.findCauses(faulty.target(), scenario, outcome).get(0);
+      Finding finding =
+          new Finding(
+              FindingGroup.create(cause.createFinding("seed", outcome), 0, "test"),
+              cause,
+              "seed",
+              scenario,
+              outcome.violation(),
+              outcome.traceDigest(),
+              1);
+
+      String fileText =
+          new Shrinker.Result(finding, outcome.statistics(), 0)
+              .finding()
+              .formatFile("raft", faulty.id());
+
+      Scenario saved = fixed.createScenario(ConfigReader.parse("finding", fileText));
+      assertThat(Simulation.runScenario(fixed.target(), saved, RunListener.NONE).verdict())
+          .isEqualTo(Verdict.PASS);
+      assertThat(fileText).containsOnlyOnce("optional: true");
+    }
+  }
+
+  private Launcher.Result replayFile(String text, Object... options) throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path library = Launcher.buildMutant("ack-before-log-sync", "snapshot-published-unsynced");
+    Stream<Object> command =
+        Stream.of("replay", launcher.writeFile("scenario.yaml", text), "--library", library);
+    return launcher
+        .runCommand(Stream.concat(command, Stream.of(options)).toArray())
+        .assertStatus(1);
+  }
+}
