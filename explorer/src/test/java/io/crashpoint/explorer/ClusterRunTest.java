@@ -120,7 +120,7 @@ class ClusterRunTest {
   @ValueSource(
       strings = {
         "cluster: {voters: 5}\nsteps: [{elect: A}, {write: 3}, {lose_disk: B}, {stall_disk: {nodes: A, duration: 5m, executor: 1}}]",
-        "steps: [{elect: A}, {write: 3}, {stall_disk: {nodes: C, duration: 5m, executor: 1}}, check_steady_state]"
+        "{cluster: {spares: 2, upgrade_from: 0, voters: 2}, scenario_seed: 339330943338438, scripted_steps: 0, snapshot: {bytes: 2KB, chunk_bytes: 256, interval: 1}, steps: [{change_voters: {to: [A, C, D], until: first-committed}}, {elect: all}, {write_sized: 4KiB}, {stall_disk: {duration: 5m, executor: 1, nodes: D}}, {elect: B}, check_steady_state, settle]}"
       })
   void checkThatIsolatesNodesWaitsForTheEndOfAStall(String script) {
     assertThat(runScript(CORRECT, script).verdict()).isEqualTo(Verdict.PASS);

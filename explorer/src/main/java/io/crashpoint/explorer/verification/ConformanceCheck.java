@@ -9,12 +9,14 @@ import io.crashpoint.model.Rule;
 import io.crashpoint.model.Violation;
 import io.crashpoint.target.Capability;
 import io.crashpoint.trace.ClaimLevel;
+import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.Message.Kind;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -119,7 +121,10 @@ record ConformanceCheck(
               true,
               "steps: [{elect: A}, {write: 3}, {change_voters: {to: [A, B, D], optional: true}}]",
               new ExpectedEvent(
-                  event -> NodeSet.contains(getVoters(event), 3),
+                  event ->
+                      findConfiguration(event)
+                          .filter(configuration -> NodeSet.contains(configuration.voters(), 3))
+                          .isPresent(),
                   "TargetNode.changeVoters never led to "
                       + (level == ClaimLevel.LOG ? "an entry" : "a ConfigurationApplied claim")
                       + " whose configuration holds the new voter",
@@ -169,8 +174,15 @@ record ConformanceCheck(
       checks.add(
           createCheck(
               "learners",
-              false,
-              "steps: [{elect: A}, {write: 3}, {change_learners: D}, {change_learners: none}]"));
+              true,
+              "steps: [{elect: A}, {write: 3}, {change_learners: {learners: D, optional: true}}]",
+              new ExpectedEvent(
+                  event ->
+                      findConfiguration(event)
+                          .filter(configuration -> configuration.learners() != 0)
+                          .isPresent(),
+                  "with the default settings, TargetNode.addLearner never led to a configuration with a learner",
+                  ClaimLevel.VOTERS)));
     }
     return checks;
   }
@@ -181,14 +193,14 @@ record ConformanceCheck(
             || (message.kind() == Kind.APPEND_RESPONSE && message.success()));
   }
 
-  /** Returns the voters of the configuration entry that {@code event} reports, if any. */
-  private static long getVoters(Event event) {
-    if (event instanceof Event.EntryAppended appended && appended.entry().configuration() != null) {
-      return appended.entry().configuration().voters();
+  /** Returns the configuration of the entry that {@code event} reports, if any. */
+  private static Optional<Configuration> findConfiguration(Event event) {
+    if (event instanceof Event.EntryAppended appended) {
+      return Optional.ofNullable(appended.entry().configuration());
     }
     return event instanceof Event.ConfigurationApplied applied
-        ? applied.configuration().voters()
-        : 0;
+        ? Optional.of(applied.configuration())
+        : Optional.empty();
   }
 
   private static ConformanceCheck createCheck(

@@ -304,7 +304,7 @@ public final class TargetVerifier {
     int index = Arrays.mismatch(first, second);
     return index < 0
         ? null
-        : "two runs of seed %s differ at event %d: %s against %s"
+        : "two runs of seed %s differ at event %s: %s against %s"
             .formatted(seed, index, formatEvent(first, index), formatEvent(second, index));
   }
 

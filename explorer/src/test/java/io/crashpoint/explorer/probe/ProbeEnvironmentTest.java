@@ -9,9 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.TestTargets;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.step.Phase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,6 +95,11 @@ class ProbeEnvironmentTest {
     RunExecutor executor = createExecutor(target, "faults: {crashes: 0}\nsteps: [{write: 3}]");
 
     RunResult result = executeFirstRun(executor);
+
+    assertThat(TestTargets.parseSeed(executor, result.seed()).faults())
+        .hasSize(2)
+        .last()
+        .matches(crash -> crash.address().phase() != Phase.RECOVERY);
 
     assertThat(result.verdict()).isEqualTo(Verdict.ERROR);
     assertThatThrownBy(() -> replaySeed(executor, result.seed()))
