@@ -35,9 +35,14 @@ public final class FreePorts {
         .toList();
   }
 
-  static boolean reservePort(int port) {
-    try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return LOCKS.add(new DatagramSocket(socket.getLocalSocketAddress()));
+  /** Reserves {@code port} until this JVM exits; returns false if it is reserved or in use. */
+  public static boolean reservePort(int port) {
+    InetAddress address = InetAddress.getLoopbackAddress();
+    try {
+      // The lock comes first: a probe of the TCP port would fail its owner's concurrent bind.
+      LOCKS.add(new DatagramSocket(port, address));
+      new ServerSocket(port, 1, address).close();
+      return true;
     } catch (BindException exception) {
       return false;
     } catch (IOException exception) {
