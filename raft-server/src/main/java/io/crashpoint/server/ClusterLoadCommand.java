@@ -7,12 +7,14 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crashpoint.server.config.ClusterDirectory;
 import io.crashpoint.server.config.NodeAddress;
 import io.crashpoint.server.load.LinearizabilityChecker;
+import io.crashpoint.server.load.LinearizabilityChecker.Verdict;
 import io.crashpoint.server.load.LoadGenerator;
 import io.crashpoint.server.load.LoadStatistics;
 import io.crashpoint.server.load.Operation;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
@@ -56,6 +58,12 @@ final class ClusterLoadCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--seconds must be positive, and --clients from 1 to " + MAX_CLIENT_COUNT);
     }
+    if (historyFile != null
+        && (Files.exists(historyFile, LinkOption.NOFOLLOW_LINKS)
+            || !Files.isWritable(historyFile.toAbsolutePath().resolveSibling(".")))) {
+      throw new IllegalArgumentException(
+          "--history-output " + historyFile + " must be a new file in a writable directory");
+    }
     ClusterDirectory directory = data.getDirectory();
     List<String> urls =
         directory.readConfig().getAddresses().values().stream()
@@ -66,29 +74,53 @@ final class ClusterLoadCommand implements Callable<Integer> {
         new LoadGenerator(
             directory.readClientToken(), urls, clientCount, new SecureRandom().nextLong())) {
       Thread.sleep(duration.toMillis());
-      ObjectNode json =
-          MAPPER.valueToTree(LoadStatistics.computeStatistics(load.stopLoad(), duration));
-      List<Operation> history = load.readAllKeys();
-      LinearizabilityChecker.Result result = LinearizabilityChecker.checkHistory(history);
-      json.put("verdict", result.verdict().name().toLowerCase(Locale.ROOT));
-      json.set("blocking_operation", MAPPER.valueToTree(result.blockingOperation()));
-      System.out.println(json);
-      if (result.verdict() == LinearizabilityChecker.Verdict.PASS) {
-        return 0;
+      LoadStatistics statistics =
+          LoadStatistics.computeStatistics(load.stopLoad(), load.getStartNanos(), duration);
+      boolean complete = readWrittenKeys(load, statistics);
+      return reportVerdict(statistics, load.collectHistory(), complete);
+    }
+  }
+
+  /** Returns whether the history is complete enough for a pass. */
+  private static boolean readWrittenKeys(LoadGenerator load, LoadStatistics statistics)
+      throws InterruptedException {
+    try {
+      if (statistics.acknowledgedWriteCount() == 0) {
+        load.requireNoFailure();
+        throw new IllegalStateException("no write was acknowledged; is the cluster down or full?");
       }
-      if (historyFile != null) {
-        try (Writer writer = Files.newBufferedWriter(historyFile, StandardOpenOption.CREATE_NEW)) {
-          MAPPER
-              .writer()
-              .withRootValueSeparator("\n")
-              .writeValues(writer)
-              .writeAll(history)
-              .close();
-        }
-      }
-      return result.verdict() == LinearizabilityChecker.Verdict.VIOLATION
-          ? Main.VIOLATION_STATUS
-          : Main.ERROR_STATUS;
+      load.readAllKeys();
+      return true;
+    } catch (IllegalStateException exception) {
+      System.err.println("error: " + exception.getMessage());
+      return false;
+    }
+  }
+
+  private int reportVerdict(LoadStatistics statistics, List<Operation> history, boolean complete) {
+    LinearizabilityChecker.Result result = LinearizabilityChecker.checkHistory(history);
+    Verdict verdict =
+        result.verdict() == Verdict.PASS && !complete ? Verdict.INCONCLUSIVE : result.verdict();
+    ObjectNode json = MAPPER.valueToTree(statistics);
+    json.put("verdict", verdict.name().toLowerCase(Locale.ROOT));
+    json.set("blocking_operation", MAPPER.valueToTree(result.blockingOperation()));
+    System.out.println(json);
+    if (verdict != Verdict.PASS && historyFile != null) {
+      writeHistory(historyFile, history);
+    }
+    return switch (verdict) {
+      case PASS -> 0;
+      case VIOLATION -> Main.VIOLATION_STATUS;
+      case INCONCLUSIVE -> Main.ERROR_STATUS;
+    };
+  }
+
+  /** A failure does not change the exit status, which would hide a violation. */
+  private static void writeHistory(Path file, List<Operation> history) {
+    try (Writer writer = Files.newBufferedWriter(file, StandardOpenOption.CREATE_NEW)) {
+      MAPPER.writer().withRootValueSeparator("\n").writeValues(writer).writeAll(history).close();
+    } catch (IOException exception) {
+      System.err.println("error: cannot write --history-output: " + exception);
     }
   }
 }

@@ -83,6 +83,8 @@ final class ClusterUpCommand implements Callable<Integer> {
           ClusterInitCommand.createConfig(count, findAddresses(count + spareCount)));
     }
     ClusterConfig config = directory.readConfig();
+    // If a port of a resumed cluster is taken, its node reports that.
+    config.getAddresses().values().forEach(address -> FreePorts.reservePort(address.port()));
     int initialCount = config.initialVoters().size();
     if (voterCount != null && voterCount != initialCount) {
       throw new IllegalArgumentException(

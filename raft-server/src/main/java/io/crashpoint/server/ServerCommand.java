@@ -1,21 +1,25 @@
 package io.crashpoint.server;
 
 import io.crashpoint.launcher.AccessToken;
-import io.crashpoint.launcher.PrivateDirectories;
 import io.crashpoint.launcher.ProcessSupervisor;
 import io.crashpoint.raft.StartMode;
 import io.crashpoint.server.config.AddressResolver;
 import io.crashpoint.server.config.ClusterConfig;
 import io.crashpoint.server.config.ClusterDirectory;
+import io.crashpoint.server.config.MemoryLimits;
 import io.crashpoint.server.config.NodeAddress;
 import io.crashpoint.server.config.NodeNames;
+import io.crashpoint.server.http.ClientLimits;
 import io.crashpoint.server.http.HttpApi;
 import io.crashpoint.server.http.HttpConnection;
 import io.crashpoint.server.network.NodeListener;
 import io.crashpoint.server.network.PeerConnections;
 import io.crashpoint.server.network.PeerReceiver;
+import io.crashpoint.server.node.CopyDetector;
 import io.crashpoint.server.node.KeyValueNode;
+import io.crashpoint.server.node.LearnerRemover;
 import io.crashpoint.server.node.TraceRecorder;
+import io.crashpoint.trace.Event;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -24,11 +28,11 @@ import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -41,6 +45,7 @@ import picocli.CommandLine.Option;
 final class ServerCommand implements Callable<Integer> {
   private static final long CONNECT_INTERVAL_MILLIS = 100;
   private static final long RELOAD_INTERVAL_MILLIS = 1000;
+  private static final Duration EXIT_FLUSH_TIMEOUT = Duration.ofSeconds(2);
 
   @Mixin private DataOption data = new DataOption();
 
@@ -73,7 +78,8 @@ final class ServerCommand implements Callable<Integer> {
       names = "--trust-disk",
       description =
           "Count this node in a bare majority at once, to start with fewer voters. Acknowledged"
-              + " writes can be lost if its directory is an older copy. Use it for one start only.")
+              + " writes can be lost if its directory is an older copy, so a detected copy also"
+              + " needs --restored. Use it for one start only.")
   private boolean diskTrusted;
 
   @Override
@@ -100,55 +106,80 @@ final class ServerCommand implements Callable<Integer> {
     }
   }
 
-  private StartMode chooseStartMode() {
-    if (diskTrusted) {
-      LoggerFactory.getLogger(ServerCommand.class)
-          .warn("--trust-disk turns off the protection against an older copy for this start");
-      return StartMode.TRUSTED;
-    }
-    return restored ? StartMode.RESTORED : StartMode.NORMAL;
-  }
-
   @SuppressWarnings("FutureReturnValueIgnored") // The periodic tasks run until the process ends.
   private KeyValueNode startNode(
       ClusterDirectory directory, ClusterConfig config, int nodeId, NodeAddress address)
       throws IOException {
     AccessToken token = AccessToken.readFile(directory.getTokenFile());
     AccessToken peerKey = AccessToken.readFile(directory.getPeerKeyFile());
-    Path nodeDirectory = PrivateDirectories.createDirectory(directory.getNodeDirectory(nodeId));
+    Path nodeDirectory = directory.prepareNodeDirectory(nodeId, peerKey);
+    CopyDetector copyDetector = new CopyDetector(nodeDirectory);
+    StartMode startMode = copyDetector.chooseStartMode(restored, diskTrusted);
+    if (diskTrusted) {
+      LoggerFactory.getLogger(ServerCommand.class)
+          .warn("--trust-disk turns off the protection against an older copy for this start");
+    }
     TraceRecorder recorder =
         TraceRecorder.startRecorder(
             nodeId,
             config,
             nodeDirectory,
             Objects.requireNonNullElse(traceDirectory, directory.getTraceDirectory()),
-            restored);
-    Runtime.getRuntime().addShutdownHook(new Thread(recorder::flushEvents));
+            restored ? Event.DiskOrigin.REPLACED : copyDetector.getDiskOrigin());
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> recorder.flushWithTimeout(EXIT_FLUSH_TIMEOUT)));
+    copyDetector.renewMarkers();
 
     EventLoopGroup eventLoops =
         new MultiThreadIoEventLoopGroup(
             Math.min(4, Runtime.getRuntime().availableProcessors()), NioIoHandler.newFactory());
     AddressResolver addresses = new AddressResolver(directory, config);
-    PeerConnections peers = new PeerConnections(nodeId, peerKey, addresses, eventLoops);
+    MemoryLimits limits = new MemoryLimits(Runtime.getRuntime().maxMemory());
+    PeerConnections peers =
+        new PeerConnections(nodeId, peerKey, addresses, eventLoops, limits.getMessageQueueBytes());
     KeyValueNode node =
         new KeyValueNode(
-            nodeId, nodeDirectory, chooseStartMode(), config.settings(), recorder, peers);
-    HttpApi api = new HttpApi(nodeId, node, addresses, token);
-    Semaphore connectionPermits = new Semaphore(HttpConnection.MAX_CONNECTION_COUNT);
+            nodeId,
+            nodeDirectory,
+            startMode,
+            copyDetector,
+            config.settings(),
+            limits,
+            recorder,
+            peers);
+    HttpApi api = new HttpApi(nodeId, node, addresses, token, peers::isAuthenticated);
+    ClientLimits clientLimits = new ClientLimits(limits.getRequestBytes());
     NodeListener.bindPort(
         new InetSocketAddress(
             Objects.requireNonNullElse(listenHost, address.host()), address.port()),
         eventLoops,
-        pipeline -> PeerReceiver.addHandlers(pipeline, nodeId, peerKey, node::receiveMessage),
-        pipeline -> HttpConnection.addHandlers(pipeline, api, token, connectionPermits));
+        (pipeline, onAdmitted) ->
+            PeerReceiver.addHandlers(pipeline, nodeId, peerKey, node::receiveMessage, onAdmitted),
+        (pipeline, onAdmitted) ->
+            HttpConnection.addHandlers(pipeline, api, token, clientLimits, onAdmitted));
 
-    ScheduledExecutorService timers = Executors.newScheduledThreadPool(2);
+    ScheduledExecutorService timers = Executors.newScheduledThreadPool(4);
     timers.scheduleWithFixedDelay(
         peers::connectToPeers, 0, CONNECT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     timers.scheduleWithFixedDelay(
         addresses::reloadAddresses, 0, RELOAD_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    timers.scheduleWithFixedDelay(() -> renewMarkers(copyDetector, node), 1, 1, TimeUnit.SECONDS);
+    LearnerRemover learners = new LearnerRemover(node.getRaftNode());
+    timers.scheduleWithFixedDelay(
+        () -> learners.removeExpiredLearners(TimeUnit.NANOSECONDS.toMillis(System.nanoTime())),
+        1,
+        1,
+        TimeUnit.SECONDS);
     LoggerFactory.getLogger(ServerCommand.class)
         .info("node {} listens at {}", NodeNames.formatName(nodeId), address.formatUrl());
     return node;
+  }
+
+  private static void renewMarkers(CopyDetector copyDetector, KeyValueNode node) {
+    try {
+      copyDetector.renewMarkers();
+    } catch (IOException exception) {
+      node.reportFailure(exception);
+    }
   }
 }

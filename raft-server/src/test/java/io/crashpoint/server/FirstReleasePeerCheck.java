@@ -12,8 +12,8 @@ class FirstReleasePeerCheck extends RollbackFixture {
 
   @Test
   void replacedNodeAndOldCopyGrantNoSecondLock() throws Exception {
-    String firstHome = TestCluster.getHome("crashpoint.firstHome");
-    String previousHome = TestCluster.getHome("crashpoint.previousHome");
+    String firstHome = TestCluster.getHome("0.1.0");
+    String previousHome = TestCluster.getHome("0.2.0");
     startVoters(List.of(previousHome, previousHome, firstHome));
     cluster.waitUntilConfirmed(A, B);
     cluster.waitForLeader(C);
@@ -26,13 +26,15 @@ class FirstReleasePeerCheck extends RollbackFixture {
         "its log can win against the copy",
         status -> status.get("applied_index").asLong() >= copiedIndex);
     cluster.killNodes(C);
-    startSpares(D);
+    cluster.addNode(D);
+    proxy.addNode(D, cluster.getAddress(D).port());
+    startNode(previousHome, D, false);
     cluster.retryRequest(A, "PUT", "/v1/voters", "A,B,D");
-    for (int nodeId : new int[] {A, B}) {
-      cluster.killNodes(nodeId);
+    cluster.killNodes(A, B, D);
+    for (int nodeId : new int[] {A, B, D}) {
       startNode(nodeId, false);
-      cluster.waitUntilConfirmed(nodeId);
     }
+    cluster.waitUntilConfirmed(A, B, D);
     cluster.retryRequest(A, "PUT", LOCK, "first owner");
 
     proxy.separateNodes(B, C);
@@ -42,7 +44,7 @@ class FirstReleasePeerCheck extends RollbackFixture {
     assertNeverAnswers(200, C, "PUT", LOCK);
     assertNeverAnswers(200, B, "PUT", LOCK);
     TestCluster.waitUntil(
-        "B logs why it refuses C", () -> readLog(B).contains("protocol of release 0.1.0"));
+        "B logs why it refuses C", () -> readLog(B).contains("protocol version is 1"));
     proxy.separateNodes();
     assertValue(B, "first owner");
   }

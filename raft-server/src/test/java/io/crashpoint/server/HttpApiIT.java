@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
@@ -94,15 +95,53 @@ class HttpApiIT {
   void refusesPutsWhileStoreExceedsItsShareOfHeap() throws Exception {
     int keyCount = 260;
     for (int key = 0; key < keyCount; key++) {
-      assertResponse(200, "index", "PUT", "/v1/keys/large" + key, "x".repeat(65_536));
+      assertThat(
+              cluster
+                  .sendRequest(follower, "PUT", "/v1/keys/large" + key, "x".repeat(65_536))
+                  .statusCode())
+          .isIn(key < 240 ? List.of(200) : List.of(200, 507));
     }
-    assertResponse(200, "index", "POST", "/v1/snapshot", "");
     assertResponse(507, "delete keys", "PUT", "/v1/keys/d", "x");
     for (int key = 0; key < keyCount / 2; key++) {
       assertResponse(200, "index", "DELETE", "/v1/keys/large" + key, "");
     }
     assertResponse(200, "index", "POST", "/v1/snapshot", "");
     assertResponse(200, "index", "PUT", "/v1/keys/d", "x");
+  }
+
+  @Test
+  void refusesAmbiguousTargetsAndOversizedExpectedValue() throws Exception {
+    assertResponse(200, "index", "PUT", "/v1/keys/e", "a b");
+    assertResponse(400, "%2B", "PUT", "/v1/keys/e?expected=a+b", "x");
+    assertThat(sendBytes(formatRequest("PUT /v1/keys/e#7?absent=true", "x")))
+        .contains(" 400 ", "%23");
+    assertResponse(413, "65536", "PUT", "/v1/keys/e?expected=" + "x".repeat(65_537), "x");
+    assertResponse(200, "a b", "GET", "/v1/keys/e", "");
+  }
+
+  @Test
+  void leavesConnectionsOfLeaderFreeAfterForwardedBurst() throws Exception {
+    int leader = 1 - follower;
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      List<Socket> burst = openSockets(follower, sockets);
+      cluster.signalNode(leader, "STOP");
+      sendOnEachSocket(burst, "GET /v1/keys/ready");
+      Thread.sleep(500);
+      cluster.signalNode(leader, "CONT");
+      for (Socket socket : burst) {
+        assertThat(socket.getInputStream().read()).isEqualTo('H');
+      }
+      List<Socket> clients = openSockets(leader, sockets);
+      sendOnEachSocket(clients, "GET /v1/status");
+      for (Socket socket : clients) {
+        assertThat(socket.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
+      }
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
   }
 
   @Test
@@ -173,6 +212,23 @@ class HttpApiIT {
     }
     assertThat(responseCount).isGreaterThan(500);
     assertResponse(200, "", "GET", "/v1/keys/ready", "");
+  }
+
+  private static List<Socket> openSockets(int nodeId, List<Socket> allSockets) throws IOException {
+    NodeAddress address = cluster.getAddress(nodeId);
+    int firstIndex = allSockets.size();
+    while (allSockets.size() < firstIndex + 750) {
+      allSockets.add(new Socket(address.host(), address.port()));
+    }
+    return List.copyOf(allSockets.subList(firstIndex, allSockets.size()));
+  }
+
+  private static void sendOnEachSocket(List<Socket> sockets, String methodAndTarget)
+      throws IOException {
+    String request = formatRequest(methodAndTarget, "").replace("Connection: close\r\n", "");
+    for (Socket socket : sockets) {
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.ISO_8859_1));
+    }
   }
 
   private static String formatRequest(String methodAndTarget, String body) {

@@ -34,7 +34,7 @@ class LostDiskIT {
       cluster.startNodes(0);
       cluster.waitUntilConfirmed(1, 2);
       cluster.killNodes(0);
-      cluster.retryRequest(1, "PUT", "/v1/keys/key?expected=saved+on+A+and+B", "next");
+      cluster.retryRequest(1, "PUT", "/v1/keys/key?expected=saved%20on%20A%20and%20B", "next");
     }
   }
 }

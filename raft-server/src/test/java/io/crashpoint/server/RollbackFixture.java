@@ -62,10 +62,10 @@ abstract class RollbackFixture {
     cluster.startNode(home, nodeId, options);
   }
 
+  /** Restores the copy like a volume snapshot, which the server cannot detect. */
   void restoreNode(int nodeId, boolean announced) throws Exception {
     cluster.killNodes(nodeId);
-    cluster.deleteNodeData(nodeId);
-    Files.move(getCopyDirectory(nodeId), cluster.directory.getNodeDirectory(nodeId));
+    cluster.restoreVolumeSnapshot(nodeId, getCopyDirectory(nodeId));
     startNode(nodeId, announced);
     cluster.waitForStatus(nodeId, "it runs", status -> true);
   }

@@ -44,21 +44,37 @@ final class TestCluster implements AutoCloseable {
   private final SortedMap<Integer, Process> processes = new TreeMap<>();
   private ClusterConfig config;
 
-  TestCluster(Path path, int voterCount, ServerSettings settings) throws IOException {
+  TestCluster(Path path, int voterCount, ServerSettings settings) throws Exception {
+    this(HOME, path, voterCount, settings);
+  }
+
+  /** Lets the build in {@code home} create the cluster. */
+  TestCluster(String home, Path path, int voterCount, ServerSettings settings) throws Exception {
     ClusterConfig defaults =
         ClusterInitCommand.createConfig(
             voterCount,
             FreePorts.reservePorts(voterCount).stream().map(port -> "127.0.0.1:" + port).toList());
     config = new ClusterConfig(1, defaults.initialVoters(), defaults.nodes(), settings);
     directory = new ClusterDirectory(path);
-    directory.createCluster(config);
+    if (home.equals(HOME)) {
+      directory.createCluster(config);
+    } else {
+      ProcessBuilder builder =
+          createProcess(home, List.of("cluster", "init", "--data", path.toString()));
+      builder.command().addAll(config.nodes().values());
+      assertThat(builder.start().waitFor()).isZero();
+      directory.writeConfig(config);
+    }
     token = AccessToken.readFile(directory.getTokenFile());
     client = new ApiClient(token);
   }
 
-  /** Returns the build directory that the system property {@code name} gives. */
-  static String getHome(String name) {
-    return Objects.requireNonNull(System.getProperty(name), name + " is not set");
+  /** Returns the build directory of {@code release}, such as 0.1.0. */
+  static String getHome(String release) {
+    String releases = System.getProperty("crashpoint.releases");
+    return Path.of(
+            Objects.requireNonNull(releases, "crashpoint.releases is not set"), release, "build")
+        .toString();
   }
 
   /** Returns a builder that runs the packaged service with {@code arguments}. */
@@ -142,6 +158,26 @@ final class TestCluster implements AutoCloseable {
       }
     }
     signalNode(nodeId, "CONT");
+  }
+
+  void restoreFileCopy(int nodeId, Path copy) throws IOException {
+    deleteNodeData(nodeId);
+    Files.move(copy, directory.getNodeDirectory(nodeId));
+  }
+
+  /** Restores {@code copy} without the file by which the server would detect it. */
+  void restoreVolumeSnapshot(int nodeId, Path copy) throws IOException {
+    Files.deleteIfExists(copy.resolve("marker-state"));
+    restoreFileCopy(nodeId, copy);
+  }
+
+  void assertStartRefused(int nodeId, String option, String expectedMessage) throws Exception {
+    startNode(HOME, nodeId, List.of(option));
+    waitUntil(
+        "the node exits or serves",
+        () -> !processes.get(nodeId).isAlive() || client.findStatus(getAddress(nodeId)) != null);
+    assertThat(Files.readString(getLogFile(nodeId))).contains(expectedMessage);
+    assertThat(processes.get(nodeId).exitValue()).isEqualTo(Main.BAD_INPUT_STATUS);
   }
 
   void deleteNodeData(int nodeId) throws IOException {

@@ -7,6 +7,7 @@ import io.crashpoint.trace.StateDigest;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +82,11 @@ public final class KeyValueStateMachine {
   /** Returns the value of {@code key}, or null if it is absent. */
   public synchronized byte @Nullable [] getValue(String key) {
     return values.get(key);
+  }
+
+  /** Passes each key and its value, which must not be modified, to {@code action}. */
+  public synchronized void forEachValue(BiConsumer<String, byte[]> action) {
+    values.forEach(action);
   }
 
   /** Returns the size to which snapshots are padded. */

@@ -1,11 +1,17 @@
 package io.crashpoint.server.config;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of {@code cluster.json}.
@@ -32,6 +38,19 @@ public record ClusterConfig(
       throw new IllegalArgumentException("nodes repeats a name or an address: " + nodes);
     }
     settings.createRaftSettings();
+  }
+
+  @JsonCreator
+  static ClusterConfig createConfig(
+      @JsonProperty(value = "version", required = true) int version,
+      @JsonProperty(value = "initial_voters", required = true) List<String> initialVoters,
+      @JsonProperty(value = "nodes", required = true) SortedMap<String, String> nodes,
+      @JsonProperty("settings") @JsonSetter(nulls = Nulls.SET) @Nullable ServerSettings settings) {
+    return new ClusterConfig(
+        version,
+        initialVoters,
+        nodes,
+        Objects.requireNonNullElse(settings, ServerSettings.DEFAULTS));
   }
 
   /** Returns the address of each node by id. */

@@ -8,16 +8,23 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.cfg.CoercionAction;
+import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
+import com.fasterxml.jackson.databind.exc.PropertyBindingException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.type.LogicalType;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.launcher.AtomicFiles;
 import io.crashpoint.launcher.PrivateDirectories;
 import io.crashpoint.raft.RaftNode;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.nio.file.StandardOpenOption;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -31,7 +38,14 @@ public record ClusterDirectory(Path path) {
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
-          .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+          .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .withCoercionConfig(
+              LogicalType.Integer,
+              coercions ->
+                  coercions
+                      .setCoercion(CoercionInputShape.String, CoercionAction.Fail)
+                      .setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .defaultSetterInfo(JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
           .build();
@@ -79,6 +93,9 @@ public record ClusterDirectory(Path path) {
           exception instanceof ValueInstantiationException && exception.getCause() != null
               ? exception.getCause().getMessage()
               : exception.getOriginalMessage();
+      if (exception instanceof PropertyBindingException unknownKey) {
+        reason += unknownKey.getMessageSuffix();
+      }
       int line = exception.getLocation() == null ? 1 : exception.getLocation().getLineNr();
       throw new IllegalArgumentException(file + ":" + line + ": " + reason, exception);
     }
@@ -90,29 +107,92 @@ public record ClusterDirectory(Path path) {
   }
 
   /**
+   * Returns the directory of {@code nodeId}, and refuses one of another cluster. A cluster's id is
+   * a hash of its peer key. A directory without an id, such as an empty one, gets that of this
+   * cluster.
+   */
+  public Path prepareNodeDirectory(int nodeId, AccessToken peerKey) throws IOException {
+    Path nodeDirectory = PrivateDirectories.createDirectory(getNodeDirectory(nodeId));
+    Path idFile = nodeDirectory.resolve("cluster-id");
+    byte[] clusterId = Hmac.computeHmac(peerKey, "cluster-id".getBytes(StandardCharsets.UTF_8));
+    String expectedLine = "1 " + HexFormat.of().formatHex(clusterId);
+    if (Files.notExists(idFile)) {
+      AtomicFiles.replaceFile(idFile, expectedLine + "\n");
+    } else if (!Files.readString(idFile, StandardCharsets.ISO_8859_1)
+        .strip()
+        .equals(expectedLine)) {
+      throw new IllegalArgumentException(
+          nodeDirectory
+              + " belongs to another cluster: its cluster-id does not match "
+              + getPeerKeyFile()
+              + ". Restore this cluster's files, or start without the node directory. If you"
+              + " changed this cluster's peer-key, delete "
+              + idFile);
+    }
+    return nodeDirectory;
+  }
+
+  /**
    * Creates a new cluster. This is the only code that formats a node, and it does so with a new
-   * peer key, so no formatted node can join a cluster that has already run.
+   * peer key, so no formatted node can join a cluster that has already run. The file {@code
+   * creation-in-progress} exists meanwhile, and lets a repetition delete an interrupted attempt.
    */
   public void createCluster(ClusterConfig config) throws IOException {
-    List<Path> reservedPaths =
-        new ArrayList<>(List.of(getConfigFile(), getPeerKeyFile(), getTraceDirectory()));
-    IntStream.range(0, io.crashpoint.trace.NodeSet.MAX_NODE_COUNT)
-        .forEach(nodeId -> reservedPaths.add(getNodeDirectory(nodeId)));
+    Path progressFile = path.resolve("creation-in-progress");
+    List<Path> nodeDirectories =
+        IntStream.range(0, io.crashpoint.trace.NodeSet.MAX_NODE_COUNT)
+            .mapToObj(this::getNodeDirectory)
+            .toList();
+    if (!Files.exists(progressFile)) {
+      requireAbsent(List.of(getConfigFile(), getPeerKeyFile(), getTraceDirectory()));
+      requireAbsent(nodeDirectories);
+    }
+    Files.createDirectories(path);
+    try (FileChannel channel =
+        FileChannel.open(progressFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      if (channel.tryLock() == null) {
+        throw new IllegalArgumentException("another process is creating a cluster in " + path);
+      }
+      syncDirectory(path);
+      syncDirectory(path.resolve(".."));
+      requireAbsent(List.of(getConfigFile(), getTraceDirectory()));
+      // Every node that has run has this file.
+      requireAbsent(nodeDirectories.stream().map(node -> node.resolve("incarnation")).toList());
+      for (Path nodeDirectory : nodeDirectories) {
+        if (Files.exists(nodeDirectory)) {
+          Files.delete(PrivateDirectories.createEmptyDirectory(nodeDirectory));
+        }
+      }
+      Files.deleteIfExists(getPeerKeyFile());
+      writeClusterFiles(config);
+      Files.delete(progressFile);
+    }
+  }
+
+  private void writeClusterFiles(ClusterConfig config) throws IOException {
+    AccessToken.readOrCreateFile(getTokenFile());
+    AccessToken peerKey = AccessToken.readOrCreateFile(getPeerKeyFile());
+    for (int nodeId : config.getAddresses().keySet()) {
+      RaftNode.formatStorage(
+          nodeId,
+          prepareNodeDirectory(nodeId, peerKey),
+          NodeNames.parseNames(config.initialVoters()));
+    }
+    writeConfig(config);
+  }
+
+  private void requireAbsent(List<Path> reservedPaths) {
     for (Path reservedPath : reservedPaths) {
       if (Files.exists(reservedPath)) {
         throw new IllegalArgumentException(
             "cannot create a cluster in " + path + ": " + reservedPath + " already exists");
       }
     }
-    Files.createDirectories(path);
-    AccessToken.readOrCreateFile(getTokenFile());
-    AccessToken.readOrCreateFile(getPeerKeyFile());
-    for (int nodeId : config.getAddresses().keySet()) {
-      RaftNode.formatStorage(
-          nodeId,
-          PrivateDirectories.createDirectory(getNodeDirectory(nodeId)),
-          NodeNames.parseNames(config.initialVoters()));
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
     }
-    writeConfig(config);
   }
 }

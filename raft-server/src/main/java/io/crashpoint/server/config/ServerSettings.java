@@ -1,5 +1,7 @@
 package io.crashpoint.server.config;
 
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonCreator;
 import io.crashpoint.raft.RaftSettings;
 import io.crashpoint.trace.codec.TraceEncoding;
 
@@ -17,14 +19,37 @@ public record ServerSettings(
     long snapshotPaddingBytes,
     TraceEncoding traceEncoding,
     long traceLimitBytes) {
-  public static final ServerSettings DEFAULTS =
-      new ServerSettings(100, 1000, 100_000, 2048, 0, TraceEncoding.BINARY, 1L << 30);
+  public static final ServerSettings DEFAULTS = createSettings(new Fields());
+
+  /** The defaults, which the keys in the file overwrite. */
+  @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+  static final class Fields {
+    int heartbeatIntervalMillis = 100;
+    int electionTimeoutMillis = 1000;
+    long snapshotIntervalEntries = 100_000;
+    long retainedEntries = 2048;
+    long snapshotPaddingBytes;
+    TraceEncoding traceEncoding = TraceEncoding.BINARY;
+    long traceLimitBytes = 1L << 30;
+  }
 
   public ServerSettings {
     if (snapshotPaddingBytes < 0 || traceLimitBytes < 0) {
       throw new IllegalArgumentException(
           "snapshot_padding_bytes and trace_limit_bytes must not be negative");
     }
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static ServerSettings createSettings(Fields fields) {
+    return new ServerSettings(
+        fields.heartbeatIntervalMillis,
+        fields.electionTimeoutMillis,
+        fields.snapshotIntervalEntries,
+        fields.retainedEntries,
+        fields.snapshotPaddingBytes,
+        fields.traceEncoding,
+        fields.traceLimitBytes);
   }
 
   /** Throws {@link IllegalArgumentException} if the library refuses a value. */

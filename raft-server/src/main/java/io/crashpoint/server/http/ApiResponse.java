@@ -2,6 +2,14 @@ package io.crashpoint.server.http;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
@@ -26,5 +34,26 @@ record ApiResponse(int status, String contentType, byte[] body, @Nullable String
 
   static ApiResponse createError(int status, @Nullable String message) {
     return createJson(status, createObject().put("error", message));
+  }
+
+  FullHttpResponse createMessage(boolean keepAlive, boolean bodyIncluded) {
+    FullHttpResponse message =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(status),
+            bodyIncluded ? Unpooled.wrappedBuffer(body) : Unpooled.EMPTY_BUFFER);
+    HttpHeaders headers = message.headers();
+    headers.set(HttpHeaderNames.CONTENT_TYPE, contentType);
+    headers.setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
+    headers.set(
+        HttpHeaderNames.CONNECTION,
+        keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
+    if (leaderUrl != null) {
+      headers.set(HttpConnection.LEADER_HEADER, leaderUrl);
+    }
+    if (status == 401) {
+      headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    }
+    return message;
   }
 }

@@ -8,6 +8,7 @@ import io.crashpoint.raft.RaftNode;
 import io.crashpoint.server.config.AddressResolver;
 import io.crashpoint.server.config.NodeNames;
 import io.crashpoint.server.node.KeyValueNode;
+import io.crashpoint.server.node.LearnerRemover;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
@@ -51,8 +52,12 @@ final class ClusterEndpoints {
             400, "node " + NodeNames.formatName(voterId) + " has no address in cluster.json");
       }
     }
-    return node.getRaftNode()
-        .changeVoters(voters)
+    RaftNode raftNode = node.getRaftNode();
+    return raftNode
+        .getStatus()
+        .thenApply(status -> status.configuration().learners().withoutAll(voters))
+        .thenCompose(learners -> LearnerRemover.removeLearners(raftNode, learners))
+        .thenCompose(result -> raftNode.changeVoters(voters))
         .thenApply(
             configuration ->
                 ApiResponse.createJson(

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,10 +36,16 @@ public final class HttpApi {
   private final ClusterEndpoints cluster;
   private final LeaderForwarder forwarder;
 
-  public HttpApi(int nodeId, KeyValueNode node, AddressResolver addresses, AccessToken token) {
+  public HttpApi(
+      int nodeId,
+      KeyValueNode node,
+      AddressResolver addresses,
+      AccessToken token,
+      IntPredicate authenticatedPeers) {
     keys = new KeyEndpoints(node);
     cluster = new ClusterEndpoints(node, addresses);
-    forwarder = new LeaderForwarder(nodeId, node.getRaftNode(), addresses, token);
+    forwarder =
+        new LeaderForwarder(nodeId, node.getRaftNode(), addresses, token, authenticatedPeers);
   }
 
   /** Returns a future that never fails. */
@@ -70,6 +77,7 @@ public final class HttpApi {
   }
 
   private CompletableFuture<ApiResponse> routeRequest(ApiRequest request) {
+    rejectAmbiguousTarget(request.uri());
     String path;
     Map<String, List<String>> parameters;
     try {
@@ -96,6 +104,17 @@ public final class HttpApi {
               "unknown endpoint; expected GET, PUT or DELETE /v1/keys/KEY, GET /v1/status,"
                   + " PUT /v1/voters or POST /v1/snapshot");
     };
+  }
+
+  /** A form encoder means a space by a plus sign in a query, and other clients mean the sign. */
+  private static void rejectAmbiguousTarget(String target) {
+    if (target.contains("#")) {
+      throw new ApiException(400, "the URL contains '#'; percent-encode it as %23");
+    }
+    if (target.contains("?") && target.lastIndexOf('+') > target.indexOf('?')) {
+      throw new ApiException(
+          400, "the query contains '+'; write %20 for a space, or %2B for a plus sign");
+    }
   }
 
   /** The library rejects a request for a key only because a backlog is full. */

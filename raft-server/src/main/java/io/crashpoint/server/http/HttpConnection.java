@@ -1,113 +1,123 @@
 package io.crashpoint.server.http;
 
 import io.crashpoint.launcher.AccessToken;
-import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
-import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpMessage;
-import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.timeout.ReadTimeoutHandler;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import io.netty.util.ReferenceCountUtil;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One client connection: authenticates and bounds its requests, and answers them in order. */
+/**
+ * One client connection. It decodes a request only after it has written the previous response, and
+ * suspends reading meanwhile, so TCP holds back a client that pipelines or does not read.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
-public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
-  public static final int MAX_CONNECTION_COUNT = 1024;
+public final class HttpConnection extends ChannelInboundHandlerAdapter {
+  /** Applies separately to the wait for a request, to its upload, and to its response. */
   public static final int IDLE_TIMEOUT_SECONDS = 120;
+
   public static final String LEADER_HEADER = "Crashpoint-Leader";
-  static final int MAX_VALUE_BYTES = 64 << 10;
+  static final int PERMIT_TIMEOUT_SECONDS = 10;
+  private static final int LINGER_TIMEOUT_SECONDS = 5;
 
-  /** Fits a percent-encoded key and expected value of the largest size. */
-  private static final int MAX_REQUEST_LINE_BYTES = 4 * MAX_VALUE_BYTES;
-
-  private static final int MAX_PIPELINED_REQUESTS = 16;
+  private enum State {
+    READING,
+    WAITING_FOR_PERMIT,
+    RESPONDING,
+    /** The response is written; the rest of a refused body is still to be skipped. */
+    ANSWERED,
+    CLOSING
+  }
 
   private final Function<ApiRequest, CompletableFuture<ApiResponse>> api;
   private final AccessToken token;
-  private final boolean admitted;
-  private final Deque<Runnable> pendingRequests = new ArrayDeque<>();
+  private final ClientLimits limits;
+  private final Runnable onAdmitted;
+  private State state = State.READING;
+  private RequestReader reader = new RequestReader();
+  private ByteBuf input = Unpooled.EMPTY_BUFFER;
   private boolean inputClosed;
+  private @Nullable CompletableFuture<Void> permit;
+  private @Nullable Future<?> timer;
 
-  private HttpConnection(
+  HttpConnection(
       Function<ApiRequest, CompletableFuture<ApiResponse>> api,
       AccessToken token,
-      boolean admitted) {
+      ClientLimits limits,
+      Runnable onAdmitted) {
     this.api = api;
     this.token = token;
-    this.admitted = admitted;
+    this.limits = limits;
+    this.onAdmitted = onAdmitted;
   }
 
-  /** Serves {@code api} on {@code pipeline}, if {@code connectionPermits} has a permit left. */
+  /**
+   * Serves {@code api} and runs {@code onAdmitted}, if {@code limits} allows another connection.
+   */
   public static void addHandlers(
-      ChannelPipeline pipeline, HttpApi api, AccessToken token, Semaphore connectionPermits) {
-    boolean admitted = connectionPermits.tryAcquire();
-    if (admitted) {
-      pipeline.channel().closeFuture().addListener(future -> connectionPermits.release());
-    }
-    // A client may close its sending half and still expect the responses.
-    pipeline.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-    pipeline.addLast(
-        new HttpServerCodec(
-            new HttpDecoderConfig().setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)),
-        new HttpServerKeepAliveHandler(),
-        new BodyAggregator(),
-        // It follows the aggregator, so that only a complete request counts as activity.
-        new ReadTimeoutHandler(admitted ? IDLE_TIMEOUT_SECONDS : 1),
-        new HttpConnection(api::handleRequest, token, admitted));
+      ChannelPipeline pipeline,
+      HttpApi api,
+      AccessToken token,
+      ClientLimits limits,
+      Runnable onAdmitted) {
+    pipeline.addLast(new HttpConnection(api::handleRequest, token, limits, onAdmitted));
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-    if (pendingRequests.size() == MAX_PIPELINED_REQUESTS) {
-      context.close();
+  public void handlerAdded(ChannelHandlerContext context) {
+    // A client may close its sending half and still expect the responses.
+    context.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    context.pipeline().addFirst(new HttpResponseEncoder());
+    if (limits.connectionPermits.tryAcquire()) {
+      context.channel().closeFuture().addListener(future -> limits.connectionPermits.release());
+      onAdmitted.run();
+      restartTimer(context, IDLE_TIMEOUT_SECONDS);
+    } else {
+      String message = ClientLimits.MAX_CONNECTION_COUNT + " connections are already open";
+      sendResponse(context, ApiResponse.createError(503, message), false);
+    }
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    discardInput();
+    cancelTimer();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (state == State.CLOSING) {
+      ReferenceCountUtil.release(message);
       return;
     }
-    ApiResponse refusal = findRefusal(request);
-    if (refusal == null) {
-      ApiRequest apiRequest =
-          new ApiRequest(
-              request.method().name(),
-              request.uri(),
-              ByteBufUtil.getBytes(request.content()),
-              request.headers().contains(LeaderForwarder.FORWARDED_HEADER));
-      pendingRequests.addLast(
-          () ->
-              api.apply(apiRequest)
-                  .thenAcceptAsync(
-                      response -> sendResponse(context, response, true), context.executor()));
-    } else {
-      pendingRequests.addLast(() -> sendResponse(context, refusal, false));
+    if (countRequestBytes() == 0) {
+      restartTimer(context, IDLE_TIMEOUT_SECONDS);
     }
-    if (pendingRequests.size() == 1) {
-      pendingRequests.getFirst().run();
-    }
+    input =
+        ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
+    processInput(context);
   }
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    inputClosed |= event instanceof ChannelInputShutdownEvent;
-    if (inputClosed && pendingRequests.isEmpty()) {
-      context.close();
+    if (event instanceof ChannelInputShutdownEvent) {
+      inputClosed = true;
+      processInput(context);
     }
   }
 
@@ -116,85 +126,155 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     context.close();
   }
 
-  private @Nullable ApiResponse findRefusal(FullHttpRequest request) {
-    if (request.decoderResult().isFailure()) {
-      return ApiResponse.createError(
-          400, "malformed request: " + request.decoderResult().cause().getMessage());
+  private long countRequestBytes() {
+    return reader.getByteCount() + input.readableBytes();
+  }
+
+  private void processInput(ChannelHandlerContext context) {
+    if (state == State.ANSWERED) {
+      finishRequest(context);
     }
-    if (!token.matchesHeader(request.headers().get(HttpHeaderNames.AUTHORIZATION))) {
-      return ApiResponse.createError(
-          401, "send the header 'Authorization: Bearer TOKEN' with the cluster's token");
+    if (state == State.READING) {
+      readRequest(context);
     }
-    return admitted
-        ? null
-        : ApiResponse.createError(503, MAX_CONNECTION_COUNT + " connections are already open");
+    if (input.isReadable()) {
+      input.discardSomeReadBytes();
+    } else {
+      releaseInput();
+    }
+    if (inputClosed && state != State.RESPONDING) {
+      context.close();
+    }
+    boolean suspended =
+        state == State.WAITING_FOR_PERMIT || (state == State.RESPONDING && input.isReadable());
+    context.channel().config().setAutoRead(!suspended);
+  }
+
+  private void readRequest(ChannelHandlerContext context) {
+    reader.readBytes(context, input);
+    ApiResponse refusal = reader.findRefusal(token);
+    if (refusal != null) {
+      sendResponse(context, refusal, refusal.status() == 413 && reader.allowsNextRequest());
+    } else if (reader.isComplete()) {
+      state = State.RESPONDING;
+      cancelTimer();
+      api.apply(reader.createRequest())
+          .thenAccept(
+              response ->
+                  runInState(
+                      context,
+                      State.RESPONDING,
+                      () -> sendResponse(context, response, reader.allowsNextRequest())));
+    } else {
+      if (reader.takeContinueExpectation()) {
+        context.writeAndFlush(
+            new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      }
+      if (permit == null && countRequestBytes() > limits.bytesPerConnection) {
+        waitForPermit(context);
+      }
+    }
+  }
+
+  private void waitForPermit(ChannelHandlerContext context) {
+    state = State.WAITING_FOR_PERMIT;
+    restartTimer(context, PERMIT_TIMEOUT_SECONDS);
+    permit = limits.largeRequestPermits.requestPermit();
+    permit.thenRun(
+        () -> runInState(context, State.WAITING_FOR_PERMIT, () -> startReading(context)));
+  }
+
+  private void startReading(ChannelHandlerContext context) {
+    state = State.READING;
+    restartTimer(context, IDLE_TIMEOUT_SECONDS);
   }
 
   private void sendResponse(
       ChannelHandlerContext context, ApiResponse response, boolean keepAlive) {
+    state = State.RESPONDING;
+    restartTimer(context, IDLE_TIMEOUT_SECONDS);
+    Runnable onWritten = keepAlive ? () -> state = State.ANSWERED : () -> closeOutput(context);
     context
-        .writeAndFlush(convertResponse(response, keepAlive))
-        .addListener(
-            future -> {
-              if (!future.isSuccess()
-                  || !keepAlive
-                  || (inputClosed && pendingRequests.size() == 1)) {
-                context.close();
-                return;
-              }
-              pendingRequests.removeFirst();
-              if (!pendingRequests.isEmpty() && context.channel().isActive()) {
-                pendingRequests.getFirst().run();
+        .writeAndFlush(response.createMessage(keepAlive, !reader.isHeadRequest()))
+        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
+        .addListener(future -> runInState(context, State.RESPONDING, onWritten));
+  }
+
+  private void finishRequest(ChannelHandlerContext context) {
+    reader.readBytes(context, input);
+    if (!reader.allowsNextRequest()) {
+      closeOutput(context);
+    } else if (reader.isComplete()) {
+      if (permit != null) {
+        // The buffer has grown to the size of the request line.
+        ByteBuf remainder = input.copy();
+        input.release();
+        input = remainder;
+      }
+      releaseRequest();
+      startReading(context);
+    }
+  }
+
+  /** A close with unread input would reset the connection, and the client could lose a response. */
+  private void closeOutput(ChannelHandlerContext context) {
+    discardInput();
+    restartTimer(context, LINGER_TIMEOUT_SECONDS);
+    if (context.channel() instanceof DuplexChannel channel) {
+      channel.shutdownOutput();
+    }
+  }
+
+  /** Runs {@code action} as a new task of the event loop, and then continues with the input. */
+  private void runInState(ChannelHandlerContext context, State expectedState, Runnable action) {
+    context
+        .executor()
+        .execute(
+            () -> {
+              if (state == expectedState && context.channel().isActive()) {
+                action.run();
+                processInput(context);
               }
             });
   }
 
-  private static FullHttpResponse convertResponse(ApiResponse response, boolean keepAlive) {
-    FullHttpResponse message =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1,
-            HttpResponseStatus.valueOf(response.status()),
-            Unpooled.wrappedBuffer(response.body()));
-    HttpHeaders headers = message.headers();
-    headers.set(HttpHeaderNames.CONTENT_TYPE, response.contentType());
-    headers.setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length);
-    if (response.leaderUrl() != null) {
-      headers.set(LEADER_HEADER, response.leaderUrl());
-    }
-    if (response.status() == 401) {
-      headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
-    }
-    HttpUtil.setKeepAlive(message, keepAlive);
-    return message;
+  private void restartTimer(ChannelHandlerContext context, int timeoutSeconds) {
+    cancelTimer();
+    timer =
+        context.executor().schedule(() -> handleTimeout(context), timeoutSeconds, TimeUnit.SECONDS);
   }
 
-  /** Names the limit when it refuses a body; Netty's own 413 response is empty. */
-  private static final class BodyAggregator extends HttpObjectAggregator {
-    BodyAggregator() {
-      super(MAX_VALUE_BYTES);
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel(false);
     }
+  }
 
-    @Override
-    protected @Nullable Object newContinueResponse(
-        HttpMessage start, int maxContentLength, ChannelPipeline pipeline) {
-      return isContentLengthInvalid(start, maxContentLength)
-          ? null
-          : super.newContinueResponse(start, maxContentLength, pipeline);
+  private void handleTimeout(ChannelHandlerContext context) {
+    if (state == State.WAITING_FOR_PERMIT) {
+      String message = "too many large requests are in progress; retry";
+      sendResponse(context, ApiResponse.createError(503, message), false);
+    } else {
+      context.close();
     }
+  }
 
-    @Override
-    protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage message) {
-      HttpConnection connection = context.pipeline().get(HttpConnection.class);
-      if (!connection.pendingRequests.isEmpty()) {
-        context.close();
-        return;
-      }
-      // The connection stays open and the body is discarded: closing it with unread bytes would
-      // reset it, and the client could lose this response.
-      context.writeAndFlush(
-          convertResponse(
-              ApiResponse.createError(413, "the body exceeds " + MAX_VALUE_BYTES + " bytes"),
-              !HttpUtil.is100ContinueExpected(message)));
+  private void discardInput() {
+    state = State.CLOSING;
+    releaseRequest();
+    releaseInput();
+  }
+
+  private void releaseRequest() {
+    reader = new RequestReader();
+    if (permit != null) {
+      limits.largeRequestPermits.releasePermit(permit);
+      permit = null;
     }
+  }
+
+  private void releaseInput() {
+    input.release();
+    input = Unpooled.EMPTY_BUFFER;
   }
 }

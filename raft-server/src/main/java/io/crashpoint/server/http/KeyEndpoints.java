@@ -47,8 +47,10 @@ final class KeyEndpoints {
       throw new ApiException(
           507,
           "the store exceeds "
-              + node.getStoreLimitBytes()
-              + " bytes; delete keys and POST /v1/snapshot to each node, or raise -Xmx");
+              + node.getLimits().getStoreBytes()
+              + " bytes or "
+              + node.getLimits().getKeyCount()
+              + " keys; delete keys, or raise -Xmx on every node");
     }
     if (parameters.isEmpty()) {
       return writeKey(Command.Operation.PUT, key, null, value);
@@ -61,6 +63,10 @@ final class KeyEndpoints {
       throw new ApiException(400, "the query must be either expected=VALUE or absent=true");
     }
     byte[] expectedValue = expectedValues.get(0).getBytes(StandardCharsets.ISO_8859_1);
+    if (expectedValue.length > ClientLimits.MAX_VALUE_BYTES) {
+      throw new ApiException(
+          413, "the expected value exceeds " + ClientLimits.MAX_VALUE_BYTES + " bytes");
+    }
     return writeKey(Command.Operation.COMPARE_AND_SET, key, expectedValue, value);
   }
 

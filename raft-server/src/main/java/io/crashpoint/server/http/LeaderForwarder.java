@@ -4,7 +4,9 @@ import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.raft.RaftNode;
 import io.crashpoint.server.config.AddressResolver;
 import io.crashpoint.server.config.NodeAddress;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -14,8 +16,9 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 
 /**
  * Repeats a request at the leader. A redirect would not do: HTTP clients drop the token when they
@@ -23,6 +26,9 @@ import java.util.concurrent.TimeUnit;
  */
 final class LeaderForwarder {
   static final String FORWARDED_HEADER = "Crashpoint-Forwarded";
+
+  /** The leader's connections that all other nodes together may use, and keep in their pools. */
+  private static final int MAX_TOTAL_CONNECTIONS = ClientLimits.MAX_CONNECTION_COUNT / 4;
 
   private static final Executor POLL_DELAY =
       CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS, Runnable::run);
@@ -36,15 +42,29 @@ final class LeaderForwarder {
   private final RaftNode raftNode;
   private final AddressResolver addresses;
   private final AccessToken token;
+  private final IntPredicate authenticatedPeers;
+  private final AsyncSemaphore connectionPermits;
+  private final Executor releaseExecutor =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("forwarder", true));
   private final HttpClient client = ApiClient.createHttpClient();
 
-  LeaderForwarder(int nodeId, RaftNode raftNode, AddressResolver addresses, AccessToken token) {
+  LeaderForwarder(
+      int nodeId,
+      RaftNode raftNode,
+      AddressResolver addresses,
+      AccessToken token,
+      IntPredicate authenticatedPeers) {
     this.raftNode = raftNode;
     this.nodeId = nodeId;
     this.addresses = addresses;
     this.token = token;
+    this.authenticatedPeers = authenticatedPeers;
+    connectionPermits =
+        new AsyncSemaphore(
+            () -> MAX_TOTAL_CONNECTIONS / Math.max(1, addresses.getNodeIds().size() - 1));
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // Every outcome completes the answer.
   CompletableFuture<ApiResponse> forwardRequest(
       ApiRequest request, int leaderId, Duration timeout) {
     NodeAddress leader = addresses.findAddress(leaderId);
@@ -52,25 +72,49 @@ final class LeaderForwarder {
       throw new ApiException(
           503, "this node knows no leader: it is no member, has no quorum, or awaits an election");
     }
+    CompletableFuture<ApiResponse> answer =
+        new CompletableFuture<ApiResponse>().orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    CompletableFuture<Void> permit = connectionPermits.requestPermit();
+    permit
+        .thenCompose(granted -> sendRequest(request, leaderId, leader, answer))
+        .thenApply(answer::complete)
+        .exceptionally(answer::completeExceptionally);
+    // Asynchronous, so that a queue of requests that fail at once does not recurse.
+    answer.whenCompleteAsync(
+        (response, failure) -> connectionPermits.releasePermit(permit), releaseExecutor);
+    watchLeader(leaderId, answer);
+    return answer;
+  }
+
+  /** Sends {@code request}, and cancels the exchange if {@code answer} completes before it. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows the cancellation.
+  private CompletableFuture<ApiResponse> sendRequest(
+      ApiRequest request, int leaderId, NodeAddress leader, CompletableFuture<ApiResponse> answer) {
+    // Another process may have taken the port of a stopped leader, and must not get the token.
+    if (!authenticatedPeers.test(leaderId)) {
+      return CompletableFuture.failedFuture(new ConnectException());
+    }
     HttpRequest forwardedRequest =
         HttpRequest.newBuilder(URI.create(leader.formatUrl() + escapeTarget(request.uri())))
             .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.body()))
             .header("Authorization", token.formatHeader())
             .header(FORWARDED_HEADER, "true")
-            .timeout(timeout)
             .build();
     CompletableFuture<HttpResponse<byte[]>> exchange =
         client.sendAsync(forwardedRequest, HttpResponse.BodyHandlers.ofByteArray());
-    CompletableFuture<ApiResponse> answer =
-        exchange.thenApply(
-            response ->
-                new ApiResponse(
-                    response.statusCode(),
-                    response.headers().firstValue("Content-Type").orElse("application/json"),
-                    response.body(),
-                    leader.formatUrl()));
-    watchLeader(leaderId, answer, exchange);
-    return answer;
+    answer.whenComplete(
+        (response, failure) -> {
+          if (failure != null) {
+            exchange.cancel(true);
+          }
+        });
+    return exchange.thenApply(
+        response ->
+            new ApiResponse(
+                response.statusCode(),
+                response.headers().firstValue("Content-Type").orElse("application/json"),
+                response.body(),
+                leader.formatUrl()));
   }
 
   /**
@@ -79,8 +123,7 @@ final class LeaderForwarder {
    */
   @SuppressWarnings(
       "FutureReturnValueIgnored") // If the status fails, the request's timeout ends it.
-  private void watchLeader(
-      int leaderId, CompletableFuture<ApiResponse> answer, Future<?> exchange) {
+  private void watchLeader(int leaderId, CompletableFuture<ApiResponse> answer) {
     POLL_DELAY.execute(
         () -> {
           if (answer.isDone()) {
@@ -91,13 +134,10 @@ final class LeaderForwarder {
               .thenAccept(
                   status -> {
                     if (status.leaderId() == leaderId || status.leaderId() == RaftNode.NO_NODE) {
-                      watchLeader(leaderId, answer, exchange);
+                      watchLeader(leaderId, answer);
                     } else {
                       POLL_DELAY.execute(
-                          () -> {
-                            answer.completeExceptionally(new LeaderReplacedException());
-                            exchange.cancel(true);
-                          });
+                          () -> answer.completeExceptionally(new LeaderReplacedException()));
                     }
                   });
         });

@@ -1,10 +1,12 @@
 package io.crashpoint.server.load;
 
+import io.crashpoint.server.config.NodeAddress;
 import io.crashpoint.server.http.ApiClient;
 import io.crashpoint.server.http.HttpConnection;
 import io.crashpoint.server.load.Operation.Kind;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.URI;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -56,6 +58,11 @@ final class LoadClient {
     return history;
   }
 
+  /** Loads the HTTP client's classes, which would otherwise appear as an outage at the start. */
+  void warmUpClient() {
+    client.findStatus(NodeAddress.parseAddress(URI.create(url).getAuthority()));
+  }
+
   /**
    * Makes a random request. The hottest key gets a tenth of the traffic. One request in ten writes
    * a key that is never overwritten, so that the final reads reveal any lost stretch of the log.
@@ -99,7 +106,7 @@ final class LoadClient {
           client.sendRequest(
               method, target, Objects.requireNonNullElse(value, ""), REQUEST_TIMEOUT);
       int status = response.statusCode();
-      if (status != 503 && status != 504) {
+      if (status != 503 && status != 504 && status != 507) {
         Operation request =
             new Operation(kind, key, expected, value, startNanos, System.nanoTime());
         Operation result = parseResponse(request, response);
@@ -115,20 +122,28 @@ final class LoadClient {
               || exception instanceof HttpConnectTimeoutException);
     }
     if (outcomeUnknown && kind != Kind.READ) {
-      history.add(new Operation(kind, key, expected, value, startNanos, Operation.NO_RESPONSE));
+      addUnknownWrite(kind, key, expected, value, startNanos);
     }
     chooseRandomNode();
     Thread.sleep(RETRY_DELAY_MILLIS);
     return false;
   }
 
-  private static Operation parseResponse(Operation request, HttpResponse<String> response) {
+  private Operation parseResponse(Operation request, HttpResponse<String> response) {
     int status = response.statusCode();
     if (status == 200 && request.isWrite()) {
       return request;
     }
     boolean read = request.kind() == Kind.READ;
     if (!request.isConditional() || (status != 404 && status != (read ? 200 : 412))) {
+      if (!read) {
+        addUnknownWrite(
+            request.kind(),
+            request.key(),
+            request.expected(),
+            request.value(),
+            request.startNanos());
+      }
       throw new IllegalStateException(
           response.request() + " returned " + status + ": " + response.body().strip());
     }
@@ -139,6 +154,11 @@ final class LoadClient {
         status == 404 ? null : response.body(),
         request.startNanos(),
         request.endNanos());
+  }
+
+  private void addUnknownWrite(
+      Kind kind, String key, @Nullable String expected, @Nullable String value, long startNanos) {
+    history.add(new Operation(kind, key, expected, value, startNanos, Operation.NO_RESPONSE));
   }
 
   private void chooseRandomNode() {

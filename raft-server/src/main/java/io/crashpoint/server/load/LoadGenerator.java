@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -25,7 +26,9 @@ public final class LoadGenerator implements AutoCloseable {
   private final List<LoadClient> clients = new ArrayList<>();
   private final List<Future<?>> tasks = new ArrayList<>();
   private final ExecutorService threads;
+  private final long startNanos;
   private volatile boolean running = true;
+  private @Nullable ExecutionException firstFailure;
 
   /** Starts {@code clientCount} clients. */
   public LoadGenerator(AccessToken token, List<String> urls, int clientCount, long seed) {
@@ -34,10 +37,13 @@ public final class LoadGenerator implements AutoCloseable {
     SplittableRandom random = new SplittableRandom(seed);
     Map<String, @Nullable String> lastSeenValues = Collections.synchronizedMap(new HashMap<>());
     for (int clientId = 0; clientId < clientCount; clientId++) {
-      LoadClient client =
+      clients.add(
           new LoadClient(
-              new ApiClient(token), urls, keyPrefix, clientId, random.split(), lastSeenValues);
-      clients.add(client);
+              new ApiClient(token), urls, keyPrefix, clientId, random.split(), lastSeenValues));
+    }
+    clients.get(0).warmUpClient();
+    startNanos = System.nanoTime();
+    for (LoadClient client : clients) {
       tasks.add(
           threads.submit(
               () -> {
@@ -49,6 +55,10 @@ public final class LoadGenerator implements AutoCloseable {
     }
   }
 
+  public long getStartNanos() {
+    return startNanos;
+  }
+
   /** Stops the load and returns its operations. */
   public List<Operation> stopLoad() throws InterruptedException {
     running = false;
@@ -56,7 +66,11 @@ public final class LoadGenerator implements AutoCloseable {
     return collectHistory();
   }
 
-  /** Reads every key that the load used, and returns the whole history. */
+  /**
+   * Reads every key that the load used, and returns the whole history.
+   *
+   * @throws IllegalStateException if a client has failed; {@link #collectHistory} remains valid
+   */
   public List<Operation> readAllKeys() throws InterruptedException {
     Queue<String> keys =
         new ConcurrentLinkedQueue<>(stopLoad().stream().map(Operation::key).distinct().toList());
@@ -71,7 +85,16 @@ public final class LoadGenerator implements AutoCloseable {
               }));
     }
     waitForTasks();
+    requireNoFailure();
     return collectHistory();
+  }
+
+  /** Throws {@link IllegalStateException} if a client of the stopped load has failed. */
+  public void requireNoFailure() {
+    if (firstFailure != null) {
+      throw new IllegalStateException(
+          "a client failed: " + firstFailure.getMessage(), firstFailure);
+    }
   }
 
   @Override
@@ -91,16 +114,17 @@ public final class LoadGenerator implements AutoCloseable {
   }
 
   private void waitForTasks() throws InterruptedException {
-    try {
-      for (Future<?> task : tasks) {
+    for (Future<?> task : tasks) {
+      try {
         task.get();
+      } catch (ExecutionException exception) {
+        firstFailure = Objects.requireNonNullElse(firstFailure, exception);
       }
-    } catch (ExecutionException exception) {
-      throw new IllegalStateException("a client failed: " + exception.getMessage(), exception);
     }
   }
 
-  private List<Operation> collectHistory() {
+  /** Returns the operations so far. The load must be stopped. */
+  public List<Operation> collectHistory() {
     return clients.stream().flatMap(client -> client.getHistory().stream()).toList();
   }
 }

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * The throughput and latency of a load.
  *
- * @param outages each interval of 250 ms or more between two acknowledged writes
+ * @param outages each interval of 250 ms or more without an acknowledged write
  */
 public record LoadStatistics(
     long operationCount,
@@ -22,27 +22,26 @@ public record LoadStatistics(
   /** {@code startMillis} counts from the first request. */
   public record Outage(long startMillis, long durationMillis) {}
 
-  /** Throws {@link IllegalStateException} if {@code history} holds no acknowledged write. */
-  public static LoadStatistics computeStatistics(List<Operation> history, Duration duration) {
+  /** The load lasts for {@code duration} from {@code startNanos}. */
+  public static LoadStatistics computeStatistics(
+      List<Operation> history, long startNanos, Duration duration) {
     List<Operation> writes =
         history.stream()
             .filter(operation -> operation.isWrite() && operation.hasResponse())
             .toList();
-    if (writes.isEmpty()) {
-      throw new IllegalStateException("no write was acknowledged; is the cluster running?");
-    }
     long[] latencies =
         writes.stream()
             .mapToLong(write -> write.endNanos() - write.startNanos())
             .sorted()
             .toArray();
-    long[] ends = writes.stream().mapToLong(Operation::endNanos).sorted().toArray();
-    long startNanos = history.stream().mapToLong(Operation::startNanos).min().orElseThrow();
+    long[] ends =
+        writes.stream().mapToLong(write -> write.endNanos() - startNanos).sorted().toArray();
     List<Outage> outages = new ArrayList<>();
-    for (int index = 1; index < ends.length; index++) {
-      long gapNanos = ends[index] - ends[index - 1];
+    for (int index = 0; index <= ends.length; index++) {
+      long gapStartNanos = index == 0 ? 0 : ends[index - 1];
+      long gapNanos = (index == ends.length ? duration.toNanos() : ends[index]) - gapStartNanos;
       if (gapNanos >= MIN_OUTAGE_NANOS) {
-        outages.add(new Outage((ends[index - 1] - startNanos) / 1_000_000, gapNanos / 1_000_000));
+        outages.add(new Outage(gapStartNanos / 1_000_000, gapNanos / 1_000_000));
       }
     }
     return new LoadStatistics(
@@ -50,8 +49,14 @@ public record LoadStatistics(
         writes.size(),
         history.stream().filter(operation -> !operation.hasResponse()).count(),
         writes.size() * 1000L / duration.toMillis(),
-        Math.round(latencies[latencies.length / 2] / 1e3) / 1e3,
-        Math.round(latencies[(int) (latencies.length * 0.99)] / 1e3) / 1e3,
+        getQuantileMillis(latencies, 0.5),
+        getQuantileMillis(latencies, 0.99),
         outages);
+  }
+
+  private static double getQuantileMillis(long[] sortedNanos, double quantile) {
+    return sortedNanos.length == 0
+        ? 0
+        : Math.round(sortedNanos[(int) (sortedNanos.length * quantile)] / 1e3) / 1e3;
   }
 }

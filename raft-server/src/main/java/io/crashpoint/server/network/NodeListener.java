@@ -1,8 +1,10 @@
 package io.crashpoint.server.network;
 
+import io.crashpoint.server.http.ClientLimits;
 import io.crashpoint.server.http.HttpConnection;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -16,31 +18,48 @@ import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** Accepts connections on a node's port, and tells peers from HTTP clients by their first byte. */
 public final class NodeListener {
+  static final int MAX_PENDING_COUNT = ClientLimits.MAX_CONNECTION_COUNT * 3 / 2;
+
+  /** A connection that stops reading holds at most this many bytes beyond its limit. */
+  private static final int MAX_READ_BYTES = 16 << 10;
+
+  /** Serves one kind of connection. */
+  @FunctionalInterface
+  public interface Protocol {
+    /** Runs {@code onAdmitted} once the connection is authenticated or counts in another limit. */
+    void addHandlers(ChannelPipeline pipeline, Runnable onAdmitted);
+  }
+
   private NodeListener() {}
 
-  /** Binds {@code address}. Each consumer adds the handlers of its protocol to a pipeline. */
   public static void bindPort(
       InetSocketAddress address,
       EventLoopGroup eventLoops,
-      Consumer<ChannelPipeline> peerProtocol,
-      Consumer<ChannelPipeline> httpProtocol)
+      Protocol peerProtocol,
+      Protocol httpProtocol)
       throws IOException {
+    PendingConnections pending = new PendingConnections(MAX_PENDING_COUNT);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoops)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(64, 2048, MAX_READ_BYTES))
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    pending.addChannel(channel);
+                    Runnable onAdmitted = () -> pending.removeChannel(channel);
                     channel
                         .pipeline()
-                        .addLast(new ProtocolDetector(channel, peerProtocol, httpProtocol));
+                        .addLast(
+                            new ProtocolDetector(channel, peerProtocol, httpProtocol, onAdmitted));
                   }
                 })
             .bind(address)
@@ -51,13 +70,13 @@ public final class NodeListener {
   }
 
   private static final class ProtocolDetector extends ByteToMessageDecoder {
-    private final Consumer<ChannelPipeline> peerProtocol;
-    private final Consumer<ChannelPipeline> httpProtocol;
+    private final Protocol peerProtocol;
+    private final Protocol httpProtocol;
+    private final Runnable onAdmitted;
 
     ProtocolDetector(
-        Channel channel,
-        Consumer<ChannelPipeline> peerProtocol,
-        Consumer<ChannelPipeline> httpProtocol) {
+        Channel channel, Protocol peerProtocol, Protocol httpProtocol, Runnable onAdmitted) {
+      this.onAdmitted = onAdmitted;
       this.peerProtocol = peerProtocol;
       this.httpProtocol = httpProtocol;
       channel.pipeline().addFirst(new ReadTimeoutHandler(HttpConnection.IDLE_TIMEOUT_SECONDS));
@@ -66,7 +85,8 @@ public final class NodeListener {
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
       ChannelPipeline pipeline = context.pipeline();
-      (input.getByte(input.readerIndex()) == 0 ? peerProtocol : httpProtocol).accept(pipeline);
+      (input.getByte(input.readerIndex()) == 0 ? peerProtocol : httpProtocol)
+          .addHandlers(pipeline, onAdmitted);
       pipeline.remove(ReadTimeoutHandler.class);
       pipeline.remove(this);
     }

@@ -8,7 +8,6 @@ import io.crashpoint.server.config.NodeAddress;
 import io.crashpoint.server.node.PeerSender;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -18,9 +17,11 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.util.AttributeKey;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 public final class PeerConnections implements PeerSender {
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
-  private static final int MAX_QUEUED_BYTES = 32 << 20;
   private static final int MAX_WRITES_PER_FLUSH = 256;
+  private static final AttributeKey<NodeAddress> ADDRESS = AttributeKey.valueOf("peer-address");
 
   private final int nodeId;
   private final AccessToken peerKey;
@@ -40,7 +41,11 @@ public final class PeerConnections implements PeerSender {
   private final Map<Integer, Channel> authenticatedChannels = new ConcurrentHashMap<>();
 
   public PeerConnections(
-      int nodeId, AccessToken peerKey, AddressResolver addresses, EventLoopGroup eventLoops) {
+      int nodeId,
+      AccessToken peerKey,
+      AddressResolver addresses,
+      EventLoopGroup eventLoops,
+      int maxQueuedBytes) {
     this.nodeId = nodeId;
     this.peerKey = peerKey;
     this.addresses = addresses;
@@ -51,7 +56,7 @@ public final class PeerConnections implements PeerSender {
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .option(
                 ChannelOption.WRITE_BUFFER_WATER_MARK,
-                new WriteBufferWaterMark(MAX_QUEUED_BYTES / 2, MAX_QUEUED_BYTES));
+                new WriteBufferWaterMark(maxQueuedBytes / 2, maxQueuedBytes));
   }
 
   /** Connects to each peer that has no connection. It resolves names, so it may block. */
@@ -59,15 +64,34 @@ public final class PeerConnections implements PeerSender {
     for (int peerId : addresses.getNodeIds()) {
       Channel channel = openChannels.get(peerId);
       NodeAddress address = addresses.findAddress(peerId);
-      if (peerId != nodeId && address != null && (channel == null || !channel.isOpen())) {
+      if (peerId != nodeId && address != null && (channel == null || !isCurrent(channel, peerId))) {
+        if (channel != null && channel.isOpen()) {
+          channel.close();
+        }
         InetSocketAddress socketAddress = new InetSocketAddress(address.host(), address.port());
         if (!socketAddress.isUnresolved()) {
           openChannels.put(
               peerId,
-              bootstrap.clone().handler(new Handshake(peerId)).connect(socketAddress).channel());
+              bootstrap
+                  .clone()
+                  .attr(ADDRESS, address)
+                  .handler(new Handshake(peerId))
+                  .connect(socketAddress)
+                  .channel());
         }
       }
     }
+  }
+
+  /** Returns whether the process at the address of {@code peerId} has proved the peer key. */
+  public boolean isAuthenticated(int peerId) {
+    Channel channel = authenticatedChannels.get(peerId);
+    return channel != null && isCurrent(channel, peerId);
+  }
+
+  private boolean isCurrent(Channel channel, int peerId) {
+    return channel.isOpen()
+        && Objects.equals(channel.attr(ADDRESS).get(), addresses.findAddress(peerId));
   }
 
   @Override
@@ -84,6 +108,10 @@ public final class PeerConnections implements PeerSender {
   /** The sending end of a {@link PeerProtocol} connection. */
   private final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     private final int peerId;
+    private final byte[] challenge = PeerProtocol.createChallenge();
+    private PeerProtocol.@Nullable Transcript transcript;
+
+    /** Null once the receiver has proved the key; later frames are keep-alives. */
     private @Nullable Future<?> handshakeTimer;
 
     Handshake(int peerId) {
@@ -99,16 +127,21 @@ public final class PeerConnections implements PeerSender {
               PeerProtocol.createFrameDecoder(PeerProtocol.MAX_HANDSHAKE_FRAME_BYTES),
               PeerProtocol.createFrameEncoder());
       handshakeTimer = PeerProtocol.scheduleClose(context.channel());
-      context.writeAndFlush(Unpooled.copyInt(PeerProtocol.VERSION, nodeId));
+      context.writeAndFlush(Unpooled.copyInt(PeerProtocol.VERSION, nodeId).writeBytes(challenge));
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-      // Only the challenge finds the timer running; later frames are keep-alives.
-      if (handshakeTimer != null && handshakeTimer.cancel(false)) {
-        byte[] challenge = ByteBufUtil.getBytes(frame);
+      if (transcript == null) {
+        transcript =
+            new PeerProtocol.Transcript(
+                nodeId, peerId, challenge, PeerProtocol.readChallenge(frame));
         context.writeAndFlush(
-            Unpooled.wrappedBuffer(PeerProtocol.computeProof(peerKey, challenge, nodeId, peerId)));
+            Unpooled.wrappedBuffer(transcript.computeProof(peerKey, PeerProtocol.Role.SENDER)));
+      } else if (handshakeTimer != null) {
+        transcript.verifyProof(peerKey, PeerProtocol.Role.RECEIVER, frame);
+        handshakeTimer.cancel(false);
+        handshakeTimer = null;
         context.pipeline().addFirst(PeerProtocol.createKeepAliveHandler());
         authenticatedChannels.put(peerId, context.channel());
       }

@@ -2,6 +2,9 @@ package io.crashpoint.server.network;
 
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.raft.MessageCodec;
+import io.crashpoint.server.config.Hmac;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
@@ -12,21 +15,21 @@ import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 
 /**
  * The one-way connection from a node to a peer. Each frame has a 4-byte length, so the first byte
  * is 0, which no HTTP request starts with.
  *
  * <ol>
- *   <li>The sender sends a hello frame with the protocol version and its id.
- *   <li>The receiver answers with a random challenge.
- *   <li>The sender proves that it has the peer key: an HMAC of the challenge and both ids.
+ *   <li>The sender sends a hello frame with the protocol version, its id and a random challenge.
+ *   <li>The receiver answers with a challenge of its own.
+ *   <li>The sender proves that it has the peer key: an HMAC of its role, both ids and both
+ *       challenges.
+ *   <li>The receiver proves it in the same way.
  *   <li>The sender sends frames of a message id and an encoded message.
  * </ol>
  *
@@ -34,25 +37,57 @@ import javax.crypto.spec.SecretKeySpec;
  * alone would take minutes to notice a lost peer, or to resume after a partition.
  */
 final class PeerProtocol {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
   static final int CHALLENGE_BYTES = 32;
   static final int MAX_HANDSHAKE_FRAME_BYTES = 64;
   static final int MAX_FRAME_BYTES = Integer.BYTES + Long.BYTES + MessageCodec.MAX_MESSAGE_BYTES;
   static final int SILENCE_TIMEOUT_MILLIS = 3000;
   private static final int KEEP_ALIVE_INTERVAL_MILLIS = 500;
-  private static final String MAC_ALGORITHM = "HmacSHA256";
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** An end of a connection. It is part of a proof, so that the other end cannot echo that. */
+  enum Role {
+    SENDER,
+    RECEIVER
+  }
+
+  /** What both ends know once they have exchanged their challenges. */
+  static final class Transcript {
+    private final byte[] bytes;
+
+    Transcript(int senderId, int receiverId, byte[] senderChallenge, byte[] receiverChallenge) {
+      bytes =
+          ByteBuffer.allocate(2 * (Integer.BYTES + CHALLENGE_BYTES))
+              .putInt(senderId)
+              .putInt(receiverId)
+              .put(senderChallenge)
+              .put(receiverChallenge)
+              .array();
+    }
+
+    byte[] computeProof(AccessToken key, Role role) {
+      byte roleByte = (byte) (role == Role.SENDER ? 0 : 1);
+      return Hmac.computeHmac(
+          key, ByteBuffer.allocate(1 + bytes.length).put(roleByte).put(bytes).array());
+    }
+
+    void verifyProof(AccessToken key, Role role, ByteBuf proof) {
+      if (!MessageDigest.isEqual(ByteBufUtil.getBytes(proof), computeProof(key, role))) {
+        throw new IllegalArgumentException("it has another peer-key, or meant another node");
+      }
+    }
+  }
 
   private PeerProtocol() {}
 
-  static byte[] computeProof(AccessToken key, byte[] challenge, int senderId, int receiverId) {
-    try {
-      Mac mac = Mac.getInstance(MAC_ALGORITHM);
-      mac.init(new SecretKeySpec(key.getValue().getBytes(StandardCharsets.UTF_8), MAC_ALGORITHM));
-      mac.update(challenge);
-      return mac.doFinal(ByteBuffer.allocate(8).putInt(senderId).putInt(receiverId).array());
-    } catch (GeneralSecurityException exception) {
-      throw new IllegalStateException("every JDK provides " + MAC_ALGORITHM, exception);
-    }
+  static byte[] createChallenge() {
+    byte[] challenge = new byte[CHALLENGE_BYTES];
+    RANDOM.nextBytes(challenge);
+    return challenge;
+  }
+
+  static byte[] readChallenge(ByteBuf frame) {
+    return ByteBufUtil.getBytes(frame.readSlice(CHALLENGE_BYTES));
   }
 
   static ChannelHandler createFrameDecoder(int maxFrameBytes) {

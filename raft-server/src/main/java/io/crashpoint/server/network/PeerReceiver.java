@@ -10,9 +10,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
-import java.security.MessageDigest;
-import java.security.SecureRandom;
+import java.util.Objects;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,7 +20,6 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 public final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(PeerReceiver.class);
-  private static final SecureRandom RANDOM = new SecureRandom();
   private static final String DECODER_NAME = "frame-decoder";
 
   /** Takes the messages of authenticated peers. */
@@ -40,33 +39,43 @@ public final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
   private final AccessToken peerKey;
   private final MessageConsumer consumer;
   private final Future<?> handshakeTimer;
-  private final byte[] challenge = new byte[PeerProtocol.CHALLENGE_BYTES];
+  private final Runnable onAuthenticated;
+  private PeerProtocol.@Nullable Transcript transcript;
   private Stage stage = Stage.HELLO;
   private int senderId;
 
   private PeerReceiver(
-      int nodeId, AccessToken peerKey, MessageConsumer consumer, Future<?> handshakeTimer) {
+      int nodeId,
+      AccessToken peerKey,
+      MessageConsumer consumer,
+      Future<?> handshakeTimer,
+      Runnable onAuthenticated) {
     this.nodeId = nodeId;
     this.peerKey = peerKey;
     this.consumer = consumer;
     this.handshakeTimer = handshakeTimer;
+    this.onAuthenticated = onAuthenticated;
   }
 
   public static void addHandlers(
-      ChannelPipeline pipeline, int nodeId, AccessToken peerKey, MessageConsumer consumer) {
+      ChannelPipeline pipeline,
+      int nodeId,
+      AccessToken peerKey,
+      MessageConsumer consumer,
+      Runnable onAuthenticated) {
     Future<?> handshakeTimer = PeerProtocol.scheduleClose(pipeline.channel());
     pipeline
         .addLast(
             DECODER_NAME, PeerProtocol.createFrameDecoder(PeerProtocol.MAX_HANDSHAKE_FRAME_BYTES))
         .addLast(PeerProtocol.createFrameEncoder())
-        .addLast(new PeerReceiver(nodeId, peerKey, consumer, handshakeTimer));
+        .addLast(new PeerReceiver(nodeId, peerKey, consumer, handshakeTimer, onAuthenticated));
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
     switch (stage) {
       case HELLO -> handleHello(context, frame);
-      case PROOF -> verifyProof(context.pipeline(), ByteBufUtil.getBytes(frame));
+      case PROOF -> verifyProof(context.pipeline(), Objects.requireNonNull(transcript), frame);
       case MESSAGES -> deliverMessage(frame);
       case CLOSED -> {}
     }
@@ -86,19 +95,26 @@ public final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
     int version = frame.readInt();
     if (version != PeerProtocol.VERSION) {
       throw new IllegalArgumentException(
-          "protocol version is " + version + ", expected " + PeerProtocol.VERSION);
+          "protocol version is "
+              + version
+              + ", expected "
+              + PeerProtocol.VERSION
+              + "; upgrade all nodes");
     }
     senderId = frame.readInt();
-    RANDOM.nextBytes(challenge);
+    byte[] challenge = PeerProtocol.createChallenge();
+    transcript =
+        new PeerProtocol.Transcript(senderId, nodeId, PeerProtocol.readChallenge(frame), challenge);
     stage = Stage.PROOF;
     context.writeAndFlush(Unpooled.wrappedBuffer(challenge));
   }
 
-  private void verifyProof(ChannelPipeline pipeline, byte[] proof) {
-    if (!MessageDigest.isEqual(
-        proof, PeerProtocol.computeProof(peerKey, challenge, senderId, nodeId))) {
-      throw new IllegalArgumentException("it has another peer-key, or meant another node");
-    }
+  private void verifyProof(
+      ChannelPipeline pipeline, PeerProtocol.Transcript handshake, ByteBuf proof) {
+    handshake.verifyProof(peerKey, PeerProtocol.Role.SENDER, proof);
+    pipeline.writeAndFlush(
+        Unpooled.wrappedBuffer(handshake.computeProof(peerKey, PeerProtocol.Role.RECEIVER)));
+    onAuthenticated.run();
     stage = Stage.MESSAGES;
     handshakeTimer.cancel(false);
     pipeline.addFirst(PeerProtocol.createKeepAliveHandler());

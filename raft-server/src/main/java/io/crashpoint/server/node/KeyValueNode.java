@@ -5,12 +5,14 @@ import io.crashpoint.raft.ProtocolExecutor;
 import io.crashpoint.raft.RaftEnvironment;
 import io.crashpoint.raft.RaftNode;
 import io.crashpoint.raft.StartMode;
+import io.crashpoint.server.config.MemoryLimits;
 import io.crashpoint.server.config.ServerSettings;
 import io.crashpoint.target.Command;
 import io.crashpoint.targets.raft.TraceConversions;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.StateDigest;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -18,26 +20,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One incarnation of a node. It records the same events as the simulator, at the same points. */
 public final class KeyValueNode {
-  /** Restoring a snapshot holds several copies of the state, beside the retained log. */
-  private static final int HEAP_TO_STORE_RATIO = 16;
-
-  private static final int MAX_QUEUED_MESSAGE_BYTES = 64 << 20;
+  private static final long SNAPSHOT_POLL_MILLIS = 5;
   private static final int MESSAGE_OVERHEAD_BYTES = 512;
 
   /** Message, call and command ids. A random start keeps them unique even if all disks are lost. */
   private final AtomicLong nextId = new AtomicLong(new SecureRandom().nextLong() >>> 2);
 
-  private final Semaphore messageCapacity = new Semaphore(MAX_QUEUED_MESSAGE_BYTES);
+  private final Semaphore messageCapacity;
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private final TraceRecorder recorder;
   private final ProtocolExecutor protocolExecutor;
   private final KeyValueStore store;
-  private final long storeLimitBytes;
+  private final MemoryLimits limits;
   private final RaftNode raftNode;
 
   /** Starts recovery from {@code nodeDirectory}, which is never formatted here. */
@@ -45,18 +45,18 @@ public final class KeyValueNode {
       int nodeId,
       Path nodeDirectory,
       StartMode startMode,
+      CopyDetector copyDetector,
       ServerSettings settings,
+      MemoryLimits limits,
       TraceRecorder recorder,
       PeerSender sender) {
     this.recorder = recorder;
     protocolExecutor = new SerialExecutor("protocol", failure::complete);
+    this.limits = limits;
+    messageCapacity = new Semaphore(limits.getMessageQueueBytes());
     store =
         new KeyValueStore(
-            settings.snapshotPaddingBytes(), recorder::recordEvent, this::requestSnapshot);
-    storeLimitBytes =
-        Math.max(
-            settings.snapshotPaddingBytes(),
-            Math.min(1 << 30, Runtime.getRuntime().maxMemory() / HEAP_TO_STORE_RATIO));
+            settings.snapshotPaddingBytes(), limits, recorder::recordEvent, this::requestSnapshot);
     RaftEnvironment environment =
         new RaftEnvironment(
             protocolExecutor,
@@ -77,11 +77,11 @@ public final class KeyValueNode {
             nodeId,
             nodeDirectory,
             startMode,
-            settings.createRaftSettings(),
+            settings.createRaftSettings().withMaxBacklogBytes(limits.getBacklogBytes()),
             environment,
             store,
             new StorageLoggingListener(
-                new RecordingObserver(recorder, failure), store.getStateMachine()));
+                new RecordingObserver(recorder, failure), store.getStateMachine(), copyDetector));
   }
 
   public RaftNode getRaftNode() {
@@ -97,13 +97,18 @@ public final class KeyValueNode {
     return failure.join();
   }
 
-  public long getStoreLimitBytes() {
-    return storeLimitBytes;
+  /** Ends {@link #waitForFailure} because of a storage error outside the library. */
+  public void reportFailure(IOException cause) {
+    failure.complete(cause);
   }
 
-  /** Returns whether the last snapshot was larger than {@link #getStoreLimitBytes}. */
+  public MemoryLimits getLimits() {
+    return limits;
+  }
+
+  /** Returns whether the applied state exceeds its limits. Pending writes can add one backlog. */
   public boolean isStoreFull() {
-    return store.getSnapshotBytes() > storeLimitBytes;
+    return store.isFull();
   }
 
   /** Hands over a message of {@code byteCount} bytes, or drops it if too many are queued. */
@@ -164,8 +169,19 @@ public final class KeyValueNode {
         .thenApply(KeyValueStore::decodeResult);
   }
 
+  /**
+   * Blocks the apply executor until the snapshot of {@code capturedIndex} is saved. Behind a slow
+   * snapshot, the library then limits its backlog, and the log stops growing. It polls the status,
+   * which fails once the node stops, because the failure callback waits for this executor.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // A failed snapshot stops the node.
-  private void requestSnapshot() {
+  private void requestSnapshot(long capturedIndex) {
+    while (raftNode
+        .getStatus()
+        .handle((status, cause) -> cause == null && status.snapshotIndex() < capturedIndex)
+        .join()) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(SNAPSHOT_POLL_MILLIS));
+    }
     raftNode.takeSnapshot();
   }
 }

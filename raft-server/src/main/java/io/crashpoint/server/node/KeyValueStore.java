@@ -3,6 +3,7 @@ package io.crashpoint.server.node;
 import io.crashpoint.raft.LogEntry;
 import io.crashpoint.raft.SnapshotMetadata;
 import io.crashpoint.raft.StateMachine;
+import io.crashpoint.server.config.MemoryLimits;
 import io.crashpoint.target.Command;
 import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.SnapshotSink;
@@ -10,10 +11,12 @@ import io.crashpoint.target.SnapshotSource;
 import io.crashpoint.targets.raft.KeyValueAdapter;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.StateDigest;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,26 +27,29 @@ final class KeyValueStore implements StateMachine {
   private static final byte VALUE_VERSION = 1;
   private static final int RESULT_HEADER_BYTES = 2 * Long.BYTES + 2;
 
-  /** The retained log is held in memory, so large commands trigger a snapshot early. */
-  private static final long SNAPSHOT_INTERVAL_BYTES = 64 << 20;
+  /** The heap that a log entry needs beside its command. */
+  private static final int ENTRY_OVERHEAD_BYTES = 128;
 
   private final KeyValueStateMachine stateMachine;
   private final KeyValueAdapter adapter;
-  private final Runnable snapshotRequester;
+  private final MemoryLimits limits;
+  private final LongConsumer snapshotRequester;
+  private long capturedIndex;
   private long commandBytes;
-  private volatile long snapshotBytes;
+  private volatile StoreSize size = new StoreSize();
 
-  KeyValueStore(long paddingBytes, Consumer<Event> recorder, Runnable snapshotRequester) {
+  /**
+   * The log is held in memory, so {@code snapshotRequester} runs whenever it has grown by a
+   * backlog. It gets the index of the last command in the previous capture, or 0.
+   */
+  KeyValueStore(
+      long paddingBytes,
+      MemoryLimits limits,
+      Consumer<Event> recorder,
+      LongConsumer snapshotRequester) {
+    this.limits = limits;
     this.snapshotRequester = snapshotRequester;
-    stateMachine =
-        new KeyValueStateMachine(
-            paddingBytes,
-            event -> {
-              if (event instanceof Event.SnapshotRestored restored) {
-                snapshotBytes = restored.byteCount();
-              }
-              recorder.accept(event);
-            });
+    stateMachine = new KeyValueStateMachine(paddingBytes, recorder);
     adapter = new KeyValueAdapter(stateMachine);
   }
 
@@ -73,23 +79,24 @@ final class KeyValueStore implements StateMachine {
     return stateMachine;
   }
 
-  /** Returns the size of the snapshot that was last captured or restored. */
-  long getSnapshotBytes() {
-    return snapshotBytes;
+  boolean isFull() {
+    return size.exceedsLimits(limits);
   }
 
   @Override
   public byte[] applyCommand(LogEntry.Command command) {
-    commandBytes += command.payload().length;
-    if (commandBytes >= SNAPSHOT_INTERVAL_BYTES) {
+    commandBytes += command.payload().length + ENTRY_OVERHEAD_BYTES;
+    if (commandBytes >= limits.getBacklogBytes()) {
       commandBytes = 0;
-      snapshotRequester.run();
-    }
-    if (stateMachine.applyCommand(command.index(), command.payload())) {
-      return encodeResult(true, null);
+      snapshotRequester.accept(capturedIndex);
     }
     String key = Objects.requireNonNull(Command.decode(command.payload())).key();
-    return encodeResult(false, stateMachine.getValue(key));
+    byte[] oldValue = stateMachine.getValue(key);
+    if (!stateMachine.applyCommand(command.index(), command.payload())) {
+      return encodeResult(false, oldValue);
+    }
+    size.replaceValue(key, oldValue, stateMachine.getValue(key));
+    return encodeResult(true, null);
   }
 
   @Override
@@ -101,13 +108,27 @@ final class KeyValueStore implements StateMachine {
   public SnapshotSource captureSnapshot() {
     io.crashpoint.target.SnapshotSource source = stateMachine.captureSnapshot();
     commandBytes = 0;
-    snapshotBytes = source.getTotalBytes();
+    capturedIndex = stateMachine.getDigest().lastCommandIndex();
     return source::readBytes;
   }
 
   @Override
   public SnapshotSink beginRestore(SnapshotMetadata metadata) {
-    return adapter.beginRestore(metadata);
+    SnapshotSink sink = adapter.beginRestore(metadata);
+    return new SnapshotSink() {
+      @Override
+      public void writeBytes(ByteBuffer buffer) throws IOException {
+        sink.writeBytes(buffer);
+      }
+
+      @Override
+      public void finishRestore() throws IOException {
+        sink.finishRestore();
+        StoreSize restoredSize = new StoreSize();
+        stateMachine.forEachValue((key, value) -> restoredSize.replaceValue(key, null, value));
+        size = restoredSize;
+      }
+    };
   }
 
   private byte[] encodeResult(boolean successful, byte @Nullable [] storedValue) {

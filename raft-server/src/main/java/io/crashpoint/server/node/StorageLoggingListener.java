@@ -5,6 +5,8 @@ import io.crashpoint.server.config.NodeNames;
 import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.NodeObserver;
 import io.crashpoint.targets.raft.ObservingListener;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,19 +15,31 @@ import org.slf4j.LoggerFactory;
 final class StorageLoggingListener extends ObservingListener {
   private static final Logger LOG = LoggerFactory.getLogger(StorageLoggingListener.class);
 
+  private final CopyDetector copyDetector;
   private List<NodeSet> lastLoggedVoters = List.of();
 
-  StorageLoggingListener(NodeObserver observer, KeyValueStateMachine stateMachine) {
+  StorageLoggingListener(
+      NodeObserver observer, KeyValueStateMachine stateMachine, CopyDetector copyDetector) {
     super(observer, stateMachine);
+    this.copyDetector = copyDetector;
   }
 
   @Override
   public void onCatchUpStarted() {
-    LOG.warn("the data directory is an older copy; this node abstains until it catches up");
+    LOG.warn(
+        "the data directory may be an older copy; this node is lost until it catches up. If a"
+            + " majority of the voters is lost, start those nodes once with --restored"
+            + " --trust-disk, which loses the writes that their directories lack");
   }
 
   @Override
   public void onStorageConfirmed() {
+    // This blocks once after a restore. A later write would let a confirmed node restart as lost.
+    try {
+      copyDetector.confirmStorage();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
     LOG.info("storage is confirmed; this node counts in majorities");
   }
 

@@ -1,23 +1,21 @@
 package io.crashpoint.server.node;
 
-import io.crashpoint.launcher.PrivateDirectories;
 import io.crashpoint.server.config.ClusterConfig;
-import io.crashpoint.server.config.NodeNames;
-import io.crashpoint.targets.raft.RaftTarget;
-import io.crashpoint.targets.raft.TraceConversions;
-import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
-import io.crashpoint.trace.codec.TraceDirectoryWriter;
-import io.crashpoint.trace.codec.TraceManifest;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,11 +27,12 @@ public final class TraceRecorder {
   private static final Logger LOG = LoggerFactory.getLogger(TraceRecorder.class);
   static final int QUEUE_CAPACITY = 1 << 17;
   private static final long SYNC_INTERVAL_MILLIS = 50;
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
 
   /** Stores batches of events. */
   interface TraceOutput {
-    /** Makes {@code events} durable; returns false if the trace has reached its size limit. */
-    boolean saveEvents(List<NumberedEvent> events) throws IOException;
+    /** Makes {@code events} durable; returns how many it dropped. An exception ends the trace. */
+    int saveEvents(List<NumberedEvent> events) throws IOException;
   }
 
   record NumberedEvent(long sequence, Event event) {}
@@ -51,51 +50,35 @@ public final class TraceRecorder {
 
   /** Counts the start of a node, and records it unless tracing is off or fails. */
   public static TraceRecorder startRecorder(
-      int nodeId, ClusterConfig config, Path nodeDirectory, Path traceDirectory, boolean restored)
+      int nodeId,
+      ClusterConfig config,
+      Path nodeDirectory,
+      Path traceDirectory,
+      Event.DiskOrigin assumedOrigin)
       throws IOException {
-    String name = NodeNames.formatName(nodeId);
-    Path numberFile = traceDirectory.resolve(name + ".incarnation");
-    long limitBytes = config.settings().traceLimitBytes();
-    TraceDirectoryWriter writer = null;
-    int tracedNumber = 0;
-    try {
-      if (limitBytes > 0) {
-        writer = openWriter(config, traceDirectory);
-        tracedNumber =
-            Files.exists(numberFile)
-                ? Incarnation.readNumber(numberFile)
-                : writer.findLastIncarnation(nodeId);
-      }
-    } catch (IOException exception) {
-      LOG.warn("running without a trace: {}", exception.toString());
-      writer = null;
-    }
-    Incarnation incarnation = Incarnation.countStart(nodeDirectory, tracedNumber, restored);
-    if (writer == null) {
-      TraceRecorder recorder = new TraceRecorder(events -> false);
+    TraceFile file =
+        config.settings().traceLimitBytes() == 0
+            ? null
+            : callWithTimeout(
+                () -> new TraceFile(nodeId, config, traceDirectory),
+                START_TIMEOUT,
+                "running without a trace");
+    Incarnation incarnation =
+        Incarnation.countStart(
+            nodeDirectory,
+            file == null ? TracePosition.NONE : file.getInitialPosition(),
+            assumedOrigin);
+    if (file == null) {
+      TraceRecorder recorder = new TraceRecorder(List::size);
       recorder.recording = false;
       return recorder;
     }
-    TraceDirectoryWriter openWriter = writer;
     TraceRecorder recorder =
-        new TraceRecorder(
-            events -> {
-              if (measureTraceBytes(traceDirectory, name) >= limitBytes) {
-                return false;
-              }
-              if (events.get(0).sequence() == 0) {
-                Incarnation.writeNumber(numberFile, incarnation.number());
-              }
-              for (NumberedEvent event : events) {
-                openWriter.accept(nodeId, incarnation.number(), event.sequence(), event.event());
-              }
-              openWriter.syncEvents();
-              return true;
-            });
+        new TraceRecorder(events -> file.saveEvents(nodeDirectory, incarnation.number(), events));
     // Without this event the validator cannot hold the node to its earlier promises.
     recorder.recordEvent(new Event.Started(incarnation.diskOrigin()));
-    recorder.flushEvents();
-    new DefaultThreadFactory("recorder", true).newThread(recorder::flushPeriodically).start();
+    recorder.flushWithTimeout(START_TIMEOUT);
+    startThread(recorder::flushPeriodically);
     return recorder;
   }
 
@@ -112,14 +95,18 @@ public final class TraceRecorder {
     }
   }
 
+  /** Makes the queued events durable, unless that takes longer than {@code timeout}. */
+  public void flushWithTimeout(Duration timeout) {
+    callWithTimeout(Executors.callable(this::flushEvents), timeout, "not waiting for the trace");
+  }
+
   /** Makes the queued events durable, on the calling thread. */
-  public void flushEvents() {
+  void flushEvents() {
     synchronized (outputLock) {
       List<NumberedEvent> events = takeEvents();
       try {
-        if (recording && !events.isEmpty() && !output.saveEvents(events)) {
-          recording = false;
-          LOG.warn("the trace has reached trace_limit_bytes and ends here");
+        if (recording && !events.isEmpty()) {
+          countDroppedEvents(output.saveEvents(events));
         }
       } catch (IOException | RuntimeException exception) {
         recording = false;
@@ -149,31 +136,28 @@ public final class TraceRecorder {
     }
   }
 
-  private static TraceDirectoryWriter openWriter(ClusterConfig config, Path traceDirectory)
-      throws IOException {
-    if (!Files.exists(traceDirectory)) {
-      PrivateDirectories.createDirectory(traceDirectory);
-    }
-    Configuration initialConfiguration =
-        TraceConversions.convertConfiguration(
-            io.crashpoint.raft.Configuration.ofVoters(
-                NodeNames.parseNames(config.initialVoters())));
-    return TraceDirectoryWriter.openForAppend(
-        traceDirectory,
-        new TraceManifest(
-            new RaftTarget().getProtocolProfile(),
-            initialConfiguration,
-            /* orderedMessageIds= */ true),
-        config.settings().traceEncoding());
+  private synchronized void countDroppedEvents(int count) {
+    droppedEventCount += count;
   }
 
-  private static long measureTraceBytes(Path traceDirectory, String name) throws IOException {
-    long byteCount = 0;
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(traceDirectory, name + ".*")) {
-      for (Path file : files) {
-        byteCount += Files.size(file);
-      }
+  /** Runs {@code task} on a thread of its own; returns null if it fails or times out. */
+  private static <T> @Nullable T callWithTimeout(
+      Callable<T> task, Duration timeout, String failureMessage) {
+    FutureTask<T> future = new FutureTask<>(task);
+    startThread(future);
+    try {
+      return future.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (ExecutionException exception) {
+      LOG.warn("{}: {}", failureMessage, exception.getMessage());
+    } catch (TimeoutException exception) {
+      LOG.warn("{}: its disk did not respond in {} s", failureMessage, timeout.toSeconds());
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
     }
-    return byteCount;
+    return null;
+  }
+
+  private static void startThread(Runnable task) {
+    new DefaultThreadFactory("recorder", true).newThread(task).start();
   }
 }

@@ -50,6 +50,11 @@ class ClusterDirectoryTest {
     "'\"B\"', '\"node2\"', not a letter",
     "'\"[::1]:7002\"', null, null",
     "'millis\" : 1000', 'millis\" : 10', electionTimeoutMillis is 10",
+    "'millis\" : 1000', 'millis\" : 1500.7', 1500.7",
+    "': 2048', ': \"\"', empty String",
+    "': 2048', ': null', null",
+    "'\"BINARY\"', 1, TraceEncoding",
+    "'\"version\" : 1,', '', version",
   })
   void namesCauseOfInvalidFile(String original, String replacement, String expectedMessage)
       throws IOException {
@@ -58,6 +63,35 @@ class ClusterDirectoryTest {
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("cluster.json:")
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void appliesDefaultsOfOmittedSettings() throws IOException {
+    String prefix = text.substring(0, text.lastIndexOf(',', text.indexOf("\"settings\"")));
+    for (String suffix :
+        List.of("}", ",\"settings\":{}}", ",\"settings\":{\"retained_entries\":2048}}")) {
+      Files.writeString(directory.getConfigFile(), prefix + suffix);
+      assertThat(directory.readConfig()).isEqualTo(CONFIG);
+    }
+  }
+
+  @Test
+  void repeatsInterruptedCreationWithNewPeerKey() throws IOException {
+    String firstKey = Files.readString(directory.getPeerKeyFile());
+    Files.move(directory.getConfigFile(), directory.path().resolve("creation-in-progress"));
+    directory.createCluster(CONFIG);
+    assertThat(directory.readConfig()).isEqualTo(CONFIG);
+    assertThat(Files.readString(directory.getPeerKeyFile())).isNotEqualTo(firstKey);
+    assertThat(directory.path().resolve("creation-in-progress")).doesNotExist();
+  }
+
+  @Test
+  void neverDeletesNodeThatHasRun() throws IOException {
+    Files.move(directory.getConfigFile(), directory.path().resolve("creation-in-progress"));
+    Files.writeString(directory.getNodeDirectory(1).resolve("incarnation"), "1 1");
+    assertThatThrownBy(() -> directory.createCluster(CONFIG))
+        .hasMessageContaining("already exists");
+    assertThat(directory.getNodeDirectory(0).resolve("hard-state")).exists();
   }
 
   @Test

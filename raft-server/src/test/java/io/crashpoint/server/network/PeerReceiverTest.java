@@ -79,16 +79,27 @@ class PeerReceiverTest {
   private EmbeddedChannel createChannel() {
     EmbeddedChannel channel = new EmbeddedChannel();
     PeerReceiver.addHandlers(
-        channel.pipeline(), RECEIVER, peerKey, (id, message, size) -> received.add(message));
+        channel.pipeline(),
+        RECEIVER,
+        peerKey,
+        (id, message, size) -> received.add(message),
+        () -> {});
     return channel;
   }
 
   private EmbeddedChannel openChannel(AccessToken key, int receiverId) {
     EmbeddedChannel channel = createChannel();
-    writeFrame(channel, ByteBufUtil.getBytes(Unpooled.copyInt(PeerProtocol.VERSION, SENDER)));
+    byte[] ownChallenge = PeerProtocol.createChallenge();
+    writeFrame(
+        channel,
+        ByteBufUtil.getBytes(
+            Unpooled.copyInt(PeerProtocol.VERSION, SENDER).writeBytes(ownChallenge)));
     assertThat(channel.<ByteBuf>readOutbound().readInt()).isEqualTo(PeerProtocol.CHALLENGE_BYTES);
     byte[] challenge = ByteBufUtil.getBytes(channel.readOutbound());
-    writeFrame(channel, PeerProtocol.computeProof(key, challenge, SENDER, receiverId));
+    writeFrame(
+        channel,
+        new PeerProtocol.Transcript(SENDER, receiverId, ownChallenge, challenge)
+            .computeProof(key, PeerProtocol.Role.SENDER));
     return channel;
   }
 

@@ -14,7 +14,12 @@ class RecordingObserverTest {
   private static void assertRecordedFailure(
       Exception cause, Event.FailureKind expectedKind, boolean faultInjected) {
     List<Event> recorded = new ArrayList<>();
-    var recorder = new TraceRecorder(events -> recorded.add(events.get(0).event()));
+    var recorder =
+        new TraceRecorder(
+            events -> {
+              recorded.add(events.get(0).event());
+              return 0;
+            });
     new RecordingObserver(recorder, new CompletableFuture<>()).reportFailure(cause);
     recorder.flushEvents();
     assertThat(recorded)

@@ -6,12 +6,15 @@ import io.crashpoint.raft.NodeSet;
 import io.crashpoint.raft.RaftNode;
 import io.crashpoint.trace.Event;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,7 +35,7 @@ class TraceRecorderTest {
               entered.release();
               released.acquireUninterruptibly();
               events.forEach(event -> sequences.add(event.sequence()));
-              return true;
+              return 0;
             });
     recorder.recordEvent(EVENT);
     CompletableFuture<Void> flush = CompletableFuture.runAsync(recorder::flushEvents);
@@ -63,6 +66,17 @@ class TraceRecorderTest {
     assertThat(recorder.isRecording()).isFalse();
   }
 
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void stopsWaitingForBlockedOutput() {
+    CompletableFuture<Integer> output = new CompletableFuture<>();
+    TraceRecorder recorder = new TraceRecorder(events -> output.join());
+    recorder.recordEvent(EVENT);
+    recorder.flushWithTimeout(Duration.ofMillis(50));
+    assertThat(recorder.isRecording()).isTrue();
+    output.complete(0);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "true, 0, 0, false, 1, RETAINED",
@@ -83,9 +97,13 @@ class TraceRecorderTest {
       throws IOException {
     if (formatted) {
       RaftNode.formatStorage(0, directory, NodeSet.of(0));
-      Incarnation.writeNumber(directory.resolve("incarnation"), storedNumber);
+      Files.writeString(directory.resolve("incarnation"), "1 " + storedNumber + "\n");
     }
-    assertThat(Incarnation.countStart(directory, tracedNumber, restored))
+    assertThat(
+            Incarnation.countStart(
+                directory,
+                new TracePosition(tracedNumber, 0),
+                restored ? Event.DiskOrigin.REPLACED : Event.DiskOrigin.RETAINED))
         .isEqualTo(new Incarnation(expectedNumber, expectedOrigin));
   }
 }

@@ -99,8 +99,24 @@ public final class TraceDirectoryWriter implements EventSink, Closeable {
   /** Buffers the event; throws {@link UncheckedIOException} if a write fails. */
   @Override
   public void accept(int node, int incarnation, long sequence, Event event) {
+    appendLine(node, incarnation, sequence, event, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Like {@link #accept}, and returns the bytes written. An event whose line a reader would refuse
+   * for its length is left out, which is a gap, and the result is 0.
+   */
+  public int appendIfReadable(int node, int incarnation, long sequence, Event event) {
+    return appendLine(node, incarnation, sequence, event, TraceFileReader.MAX_LINE_BYTES);
+  }
+
+  private int appendLine(int node, int incarnation, long sequence, Event event, int maxBytes) {
     long step = nextStep == TraceRecord.NO_STEP ? nextStep : nextStep++;
     try {
+      byte[] line = codec.encodeLine(new TraceRecord(node, incarnation, sequence, step, event));
+      if (line.length > maxBytes) {
+        return 0;
+      }
       if (event instanceof Event.Failed failed
           && failed.kind() == Event.FailureKind.DAMAGE_DETECTED) {
         TraceManifest.readFrom(directory).writeTo(directory, TraceManifest.DAMAGE_VERSION);
@@ -110,9 +126,9 @@ public final class TraceDirectoryWriter implements EventSink, Closeable {
         file = openFile(getPath(node));
         files.put(node, file);
       }
-      file.output()
-          .write(codec.encodeLine(new TraceRecord(node, incarnation, sequence, step, event)));
+      file.output().write(line);
       file.output().write('\n');
+      return line.length + 1;
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }

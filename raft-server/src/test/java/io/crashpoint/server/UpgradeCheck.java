@@ -14,29 +14,30 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Upgrades three loaded voters from the previous release. {@code .ci/previous-release} runs it. */
-class RollingUpgradeCheck {
+/** Upgrades three loaded voters from each earlier release. {@code .ci/previous-release} runs it. */
+class UpgradeCheck {
   private static final ServerSettings SETTINGS =
       new ServerSettings(50, 1000, 300, 16, 0, TraceEncoding.BINARY, 1L << 30);
 
   @TempDir Path directory;
 
-  @ParameterizedTest(name = "the first leader is at position {0}")
-  @ValueSource(ints = {0, 1, 2})
-  void servesWhileEachNodeIsReplaced(int leaderPosition) throws Exception {
-    String previousHome = TestCluster.getHome("crashpoint.previousHome");
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+  void keepsEveryWriteWhenAllNodesAreReplaced(String release) throws Exception {
+    String previousHome = TestCluster.getHome(release);
     List<Operation> history;
-    try (TestCluster cluster = new TestCluster(directory, 3, SETTINGS)) {
+    try (TestCluster cluster = new TestCluster(previousHome, directory, 3, SETTINGS)) {
       for (int nodeId = 0; nodeId < 3; nodeId++) {
         cluster.startNode(previousHome, nodeId, List.of());
       }
-      try (var load = new LoadGenerator(cluster.token, cluster.getUrls(), 4, leaderPosition)) {
+      try (var load = new LoadGenerator(cluster.token, cluster.getUrls(), 4, 1)) {
         for (int nodeId = 0; nodeId < 3; nodeId++) {
           cluster.waitForProgress(nodeId);
         }
-        int leader = cluster.waitForLeader(0);
-        for (int position = 0; position < 3; position++) {
-          int nodeId = Math.floorMod(leader + position - leaderPosition, 3);
+        cluster.killNodes(0, 1, 2);
+        cluster.startNodes(0, 1, 2);
+        cluster.waitUntilConfirmed(0, 1, 2);
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
           cluster.killNodes(nodeId);
           cluster.waitForProgress((nodeId + 1) % 3);
           cluster.startNodes(nodeId);

@@ -1,0 +1,144 @@
+package io.crashpoint.server.http;
+
+import io.crashpoint.launcher.AccessToken;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes and checks one request. It calls Netty's decoder directly: in a pipeline, that would
+ * decode all pipelined requests at once, and keep a buffer of the longest line until the close.
+ */
+final class RequestReader {
+  private final Decoder decoder = new Decoder();
+  private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+  private @Nullable HttpRequest head;
+  private @Nullable Throwable failure;
+  private boolean oversized;
+  private boolean complete;
+  private long byteCount;
+
+  /** Consumes {@code input} up to the end of the request, or up to an incomplete line. */
+  void readBytes(ChannelHandlerContext context, ByteBuf input) {
+    while (!complete && failure == null && input.isReadable()) {
+      int readerIndex = input.readerIndex();
+      List<Object> parts = decoder.decodeParts(context, input);
+      if (parts.isEmpty() && input.readerIndex() == readerIndex) {
+        return;
+      }
+      byteCount += input.readerIndex() - readerIndex;
+      for (Object part : parts) {
+        addPart((HttpObject) part);
+        ReferenceCountUtil.release(part);
+      }
+    }
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  boolean isComplete() {
+    return complete;
+  }
+
+  boolean isHeadRequest() {
+    return head != null && head.method().equals(HttpMethod.HEAD);
+  }
+
+  /** After an unanswered {@code Expect}, the next bytes may be either the body or a request. */
+  boolean allowsNextRequest() {
+    return head != null
+        && failure == null
+        && HttpUtil.isKeepAlive(head)
+        && (complete || !head.headers().contains(HttpHeaderNames.EXPECT));
+  }
+
+  /** Returns true once if the client waits for the status 100. */
+  boolean takeContinueExpectation() {
+    if (head == null || !HttpUtil.is100ContinueExpected(head)) {
+      return false;
+    }
+    HttpUtil.set100ContinueExpected(head, false);
+    return true;
+  }
+
+  /** Returns the error that the bytes so far call for, if any. */
+  @Nullable ApiResponse findRefusal(AccessToken token) {
+    if (failure != null) {
+      return ApiResponse.createError(400, "malformed request: " + failure.getMessage());
+    }
+    if (head == null) {
+      return null;
+    }
+    if (!token.matchesHeader(head.headers().get(HttpHeaderNames.AUTHORIZATION))) {
+      return ApiResponse.createError(
+          401, "send the header 'Authorization: Bearer TOKEN' with the cluster's token");
+    }
+    String expectation = head.headers().get(HttpHeaderNames.EXPECT);
+    if (expectation != null && !HttpHeaderValues.CONTINUE.contentEqualsIgnoreCase(expectation)) {
+      return ApiResponse.createError(417, "the header Expect must be absent or 100-continue");
+    }
+    return oversized
+        ? ApiResponse.createError(
+            413, "the body exceeds " + ClientLimits.MAX_VALUE_BYTES + " bytes")
+        : null;
+  }
+
+  ApiRequest createRequest() {
+    HttpRequest request = Objects.requireNonNull(head);
+    return new ApiRequest(
+        request.method().name(),
+        request.uri(),
+        body.toByteArray(),
+        request.headers().contains(LeaderForwarder.FORWARDED_HEADER));
+  }
+
+  private void addPart(HttpObject part) {
+    if (part.decoderResult().isFailure()) {
+      failure = part.decoderResult().cause();
+    } else if (part instanceof HttpRequest request) {
+      head = request;
+      oversized = HttpUtil.getContentLength(request, 0L) > ClientLimits.MAX_VALUE_BYTES;
+    } else if (part instanceof HttpContent chunk) {
+      oversized |= body.size() + chunk.content().readableBytes() > ClientLimits.MAX_VALUE_BYTES;
+      if (!oversized) {
+        body.writeBytes(ByteBufUtil.getBytes(chunk.content()));
+      }
+      complete = chunk instanceof LastHttpContent;
+    }
+  }
+
+  private static final class Decoder extends HttpRequestDecoder {
+    Decoder() {
+      super(new HttpDecoderConfig().setMaxInitialLineLength(ClientLimits.MAX_REQUEST_LINE_BYTES));
+    }
+
+    List<Object> decodeParts(ChannelHandlerContext context, ByteBuf input) {
+      List<Object> parts = new ArrayList<>();
+      try {
+        decode(context, input, parts);
+      } catch (Exception exception) {
+        throw new DecoderException(exception);
+      }
+      return parts;
+    }
+  }
+}

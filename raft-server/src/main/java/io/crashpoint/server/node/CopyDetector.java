@@ -1,0 +1,121 @@
+package io.crashpoint.server.node;
+
+import io.crashpoint.raft.StartMode;
+import io.crashpoint.trace.Event;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Detects that a node directory was restored by copying files. No program can set a file's change
+ * time (ctime), so that of a copied marker differs from the one saved in {@code marker-state}.
+ * Inode and device numbers are not compared, because a remount can change them. A match proves
+ * nothing: a volume snapshot preserves the change time.
+ *
+ * <p>A renewal writes the unused marker, then the state, then the previous marker. So after any
+ * crash the state names a marker that has not changed since.
+ */
+public final class CopyDetector {
+  /** {@code copied} is set from the detection of a copy until the node is confirmed. */
+  private record State(int markerIndex, long changeTimeNanos, boolean copied) {}
+
+  private final Path nodeDirectory;
+  private final Path stateFile;
+  private final boolean newCopy;
+  private @Nullable State savedState;
+  private volatile boolean copied;
+
+  /** Inspects {@code nodeDirectory}, and changes nothing. */
+  public CopyDetector(Path nodeDirectory) throws IOException {
+    this.nodeDirectory = nodeDirectory;
+    stateFile = nodeDirectory.resolve("marker-state");
+    savedState = readState();
+    newCopy = savedState != null && !matchesMarker(savedState);
+    copied = newCopy || (savedState != null && savedState.copied());
+  }
+
+  /** Returns the origin for the trace. A copy may be current, so it excuses no lost data. */
+  public Event.DiskOrigin getDiskOrigin() {
+    return newCopy ? Event.DiskOrigin.UNKNOWN : Event.DiskOrigin.RETAINED;
+  }
+
+  /** Returns the mode for the options {@code --restored} and {@code --trust-disk}. */
+  public StartMode chooseStartMode(boolean restored, boolean diskTrusted) {
+    if (!diskTrusted) {
+      return restored || copied ? StartMode.RESTORED : StartMode.NORMAL;
+    }
+    if (copied && !restored) {
+      throw new IllegalArgumentException(
+          "--trust-disk is refused: the files in "
+              + nodeDirectory
+              + " were copied, or their owner or mode changed, so they may lack acknowledged"
+              + " writes. Start without the option to catch up from the other voters, or add"
+              + " --restored to accept that loss");
+    }
+    return StartMode.TRUSTED;
+  }
+
+  /**
+   * Rewrites the markers. A running node repeats this, because a tool such as rsync restores only
+   * the files that changed since the backup.
+   */
+  public synchronized void renewMarkers() throws IOException {
+    if (!Objects.equals(readState(), savedState)) {
+      throw new IOException(stateFile + " was replaced or deleted while the node was running");
+    }
+    int markerIndex = savedState == null ? 0 : 1 - savedState.markerIndex();
+    StateFiles.writeLine(getMarkerFile(markerIndex), "");
+    writeState(new State(markerIndex, readChangeTime(getMarkerFile(markerIndex)), copied));
+    StateFiles.writeLine(getMarkerFile(1 - markerIndex), "");
+  }
+
+  /** Records that the node has caught up, or that the operator trusts the copy. */
+  void confirmStorage() throws IOException {
+    if (copied) {
+      copied = false;
+      renewMarkers();
+    }
+  }
+
+  private boolean matchesMarker(State state) throws IOException {
+    Path file = getMarkerFile(state.markerIndex());
+    return !Files.notExists(file) && readChangeTime(file) == state.changeTimeNanos();
+  }
+
+  private Path getMarkerFile(int markerIndex) {
+    return nodeDirectory.resolve("marker-" + markerIndex);
+  }
+
+  private static long readChangeTime(Path file) throws IOException {
+    return ((FileTime) Files.getAttribute(file, "unix:ctime")).to(TimeUnit.NANOSECONDS);
+  }
+
+  private @Nullable State readState() throws IOException {
+    String line = StateFiles.readLine(stateFile);
+    if (line == null) {
+      return null;
+    }
+    if (!line.matches("1 [01] [0-8][0-9]{18} [01]")) {
+      throw new IOException(stateFile + " is damaged, expected format version 1 and three numbers");
+    }
+    String[] fields = line.split(" ", -1);
+    return new State(Integer.parseInt(fields[1]), Long.parseLong(fields[2]), fields[3].equals("1"));
+  }
+
+  private void writeState(State state) throws IOException {
+    StateFiles.writeLine(
+        stateFile,
+        String.format(
+            Locale.ROOT,
+            "1 %d %019d %d",
+            state.markerIndex(),
+            state.changeTimeNanos(),
+            state.copied() ? 1 : 0));
+    savedState = state;
+  }
+}

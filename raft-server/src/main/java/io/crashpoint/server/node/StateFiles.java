@@ -1,0 +1,36 @@
+package io.crashpoint.server.node;
+
+import io.crashpoint.launcher.AtomicFiles;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Files of one short line that change while the node runs. They are overwritten within one sector,
+ * because a temporary file that vanishes would fail a concurrent backup.
+ */
+final class StateFiles {
+  private StateFiles() {}
+
+  /** Returns the line in {@code file}, or null if it does not exist. */
+  static @Nullable String readLine(Path file) throws IOException {
+    try {
+      return Files.readString(file, StandardCharsets.ISO_8859_1).strip();
+    } catch (NoSuchFileException exception) {
+      return null;
+    }
+  }
+
+  /** Durably writes {@code line}, which must not be shorter than the one in {@code file}. */
+  static void writeLine(Path file, String line) throws IOException {
+    try {
+      Files.writeString(file, line + "\n", StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    } catch (NoSuchFileException exception) {
+      AtomicFiles.replaceFile(file, line + "\n");
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package io.crashpoint.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.launcher.AccessToken;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HttpConnectionTest {
+  /** 256 bytes for each connection, and one large request. */
+  private final ClientLimits limits = new ClientLimits(512 << 10);
+
+  private final List<String> targets = new ArrayList<>();
+  private final CompletableFuture<Void> apiReady = new CompletableFuture<>();
+  private AccessToken token;
+  private EmbeddedChannel channel;
+
+  @BeforeEach
+  void openConnection(@TempDir Path directory) throws IOException {
+    token = AccessToken.readOrCreateFile(directory.resolve("token"));
+    channel = createChannel();
+  }
+
+  @Test
+  void suspendsReadingAndAnswersAllPipelinedRequests() {
+    sendText(channel, formatRequest("/a", "", "x").repeat(100));
+    assertThat(channel.config().isAutoRead()).isFalse();
+    assertThat(targets).hasSize(1);
+    assertThat(readStatuses(channel)).hasSize(100).containsOnly(200);
+    assertThat(channel.config().isAutoRead()).isTrue();
+  }
+
+  @Test
+  void ordersRefusalsAndNeverExecutesTheirBodies() {
+    String innerRequest = formatRequest("/inner", "", "");
+    sendText(
+        channel,
+        formatRequest("/a", "", "x")
+            + formatRequest("/oversized", "", innerRequest.repeat(1000))
+            + formatRequest("/b", "", "x")
+            + formatRequest("/c", "Expect: other\r\n", innerRequest).repeat(2));
+    assertThat(readStatuses(channel)).containsExactly(200, 413, 200, 417);
+    assertThat(targets).containsExactly("/a", "/b");
+  }
+
+  @Test
+  void checksTokenBeforeExpectationAndSize() {
+    sendText(
+        channel, "PUT /a HTTP/1.1\r\nExpect: other\r\nContent-Length: 99999\r\n\r\n".repeat(2));
+    assertThat(readStatuses(channel)).containsExactly(401);
+  }
+
+  @Test
+  void restartsTimeoutWhenUploadBegins() {
+    String request = formatRequest("/a", "Expect: 100-continue\r\n", "x");
+    channel.advanceTimeBy(HttpConnection.IDLE_TIMEOUT_SECONDS - 10, TimeUnit.SECONDS);
+    sendText(channel, request.substring(0, request.length() - 1));
+    channel.advanceTimeBy(20, TimeUnit.SECONDS);
+    assertThat(readStatuses(channel)).containsExactly(100);
+    sendText(channel, "x");
+    assertThat(readStatuses(channel)).containsExactly(200);
+    channel.advanceTimeBy(HttpConnection.IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    channel.runPendingTasks();
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void largeRequestWaitsForPermitOrGets503() {
+    EmbeddedChannel expiring = createChannel();
+    EmbeddedChannel waiting = createChannel();
+    String request = formatRequest("/a", "", "x".repeat(1000));
+    List.of(channel, expiring, waiting)
+        .forEach(sender -> sendText(sender, request.substring(0, 500)));
+    expiring.advanceTimeBy(HttpConnection.PERMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    assertThat(readStatuses(expiring)).containsExactly(503);
+    expiring.finishAndReleaseAll();
+    waiting.runPendingTasks();
+    assertThat(waiting.config().isAutoRead()).isFalse();
+
+    channel.finishAndReleaseAll();
+    waiting.runPendingTasks();
+    assertThat(waiting.config().isAutoRead()).isTrue();
+    sendText(waiting, request.substring(500));
+    assertThat(readStatuses(waiting)).containsExactly(200);
+  }
+
+  private EmbeddedChannel createChannel() {
+    EmbeddedChannel created = new EmbeddedChannel();
+    created.freezeTime();
+    created.pipeline().addLast(new HttpConnection(this::handleRequest, token, limits, () -> {}));
+    return created;
+  }
+
+  private CompletableFuture<ApiResponse> handleRequest(ApiRequest request) {
+    targets.add(request.uri());
+    return apiReady.thenApply(ready -> ApiResponse.createValue(200, new byte[0]));
+  }
+
+  private String formatRequest(String target, String headers, String body) {
+    return "PUT %s HTTP/1.1\r\nAuthorization: %s\r\n%sContent-Length: %s\r\n\r\n%s"
+        .formatted(target, token.formatHeader(), headers, body.length(), body);
+  }
+
+  private static void sendText(EmbeddedChannel sender, String text) {
+    sender.writeInbound(Unpooled.copiedBuffer(text, StandardCharsets.ISO_8859_1));
+  }
+
+  private List<Integer> readStatuses(EmbeddedChannel receiver) {
+    apiReady.complete(null);
+    receiver.runPendingTasks();
+    List<Integer> statuses = new ArrayList<>();
+    for (ByteBuf bytes = receiver.readOutbound(); bytes != null; bytes = receiver.readOutbound()) {
+      String text = bytes.toString(StandardCharsets.ISO_8859_1);
+      bytes.release();
+      if (text.startsWith("HTTP/1.1 ")) {
+        statuses.add(Integer.parseInt(text.substring(9, 12)));
+      }
+    }
+    return statuses;
+  }
+}

@@ -1,0 +1,79 @@
+package io.crashpoint.server.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crashpoint.server.config.ClusterConfig;
+import io.crashpoint.server.config.ServerSettings;
+import io.crashpoint.server.node.TraceRecorder.NumberedEvent;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.codec.TraceDirectoryReader;
+import io.crashpoint.trace.codec.TraceEncoding;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TraceFileTest {
+  private static final Event EVENT = new Event.SteppedDown();
+
+  @TempDir Path nodeDirectory;
+  @TempDir Path traceDirectory;
+
+  @Test
+  void endsAtLimitAfterFileIsDeleted() throws IOException {
+    TraceFile file = openFile(1000);
+    file.saveEvents(nodeDirectory, 1, List.of(new NumberedEvent(0, EVENT)));
+    Files.delete(traceDirectory.resolve("A.ndjson"));
+    List<NumberedEvent> events = Collections.nCopies(100, new NumberedEvent(1, EVENT));
+    file.saveEvents(nodeDirectory, 1, events);
+    assertThatThrownBy(() -> file.saveEvents(nodeDirectory, 1, events))
+        .hasMessageContaining("trace_limit_bytes");
+  }
+
+  @Test
+  void leavesGapForEventBeyondLineLimit() throws IOException {
+    Event oversized = new Event.Failed(Event.FailureKind.STOPPED, "x".repeat(64 << 20), false);
+    List<NumberedEvent> events =
+        List.of(
+            new NumberedEvent(0, EVENT),
+            new NumberedEvent(1, oversized),
+            new NumberedEvent(2, EVENT));
+    assertThat(openFile(1 << 30).saveEvents(nodeDirectory, 1, events)).isEqualTo(1);
+
+    List<Long> sequences = new ArrayList<>();
+    new TraceDirectoryReader(traceDirectory)
+        .readByNode((node, incarnation, sequence, event) -> sequences.add(sequence));
+    assertThat(sequences).containsExactly(0L, 2L);
+  }
+
+  @Test
+  void revealsRollbackWithinIncarnation() throws IOException {
+    TraceFile file = openFile(1000);
+    Path positionFile = Incarnation.getPositionFile(nodeDirectory);
+    file.saveEvents(nodeDirectory, 1, List.of(new NumberedEvent(0, EVENT)));
+    byte[] backup = Files.readAllBytes(positionFile);
+    file.saveEvents(nodeDirectory, 1, List.of(new NumberedEvent(1, EVENT)));
+    assertThat(findOrigin()).isEqualTo(Event.DiskOrigin.RETAINED);
+    Files.write(positionFile, backup);
+    assertThat(findOrigin()).isEqualTo(Event.DiskOrigin.ROLLED_BACK);
+  }
+
+  private Event.DiskOrigin findOrigin() throws IOException {
+    Files.writeString(nodeDirectory.resolve("hard-state"), "");
+    return Incarnation.countStart(
+            nodeDirectory, openFile(1000).getInitialPosition(), Event.DiskOrigin.RETAINED)
+        .diskOrigin();
+  }
+
+  private TraceFile openFile(long limitBytes) throws IOException {
+    var settings = new ServerSettings(100, 1000, 0, 0, 0, TraceEncoding.NDJSON, limitBytes);
+    return new TraceFile(
+        0, new ClusterConfig(1, List.of("A"), new TreeMap<>(), settings), traceDirectory);
+  }
+}
