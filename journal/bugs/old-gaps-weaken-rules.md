@@ -6,7 +6,7 @@
 
 ## Symptom
 
-With one early event dropped, 14 of the violating traces of `RuleTest` passed or were inconclusive.
+With one early event dropped, 11 of the violating traces of `RuleTest` passed or were inconclusive.
 
 ## Cause
 

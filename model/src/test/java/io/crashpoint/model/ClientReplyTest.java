@@ -78,6 +78,19 @@ class ClientReplyTest {
   }
 
   @Test
+  void acceptsAReplyForVotersThatAnEarlierLeaderSaved() {
+    Script script =
+        createCluster()
+            .proposeConfiguration(A, ABCD)
+            .syncLog(A)
+            .replicateLog(A, B, C)
+            .commitIndex(A, 2)
+            .electLeader(B, 2, A, C)
+            .proposeConfiguration(B, new Configuration(ABC.voters(), ABCD.voters(), 0));
+    assertOutcome(script.emitEvent(B, new Event.VoterChangeAcknowledged(ABCD)), PASS);
+  }
+
+  @Test
   void rejectsAChangeThatIsSavedOnlyAfterItsReply() {
     assertOutcome(
         acknowledgeChange(createCluster().proposeConfiguration(A, ABCD), ABCD).saveEntries(A, B, C),

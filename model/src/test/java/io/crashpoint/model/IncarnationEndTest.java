@@ -48,6 +48,17 @@ class IncarnationEndTest {
   }
 
   @Test
+  void keepsATraceCompleteAfterACallThatACrashFailed() {
+    Script script =
+        createCluster()
+            .crashNode(B)
+            .emitEvent(B, new Event.ClientFailed(1))
+            .startNode(B)
+            .recoverNode(B, 1);
+    assertThat(script.validateInOrder().finishTrace().coverage().get(B).lostTailCount()).isZero();
+  }
+
+  @Test
   void acceptsALostTailAfterAnException() {
     Script script = createCluster().emitEvent(B, EXCEPTION);
     long tailStart = script.nodes[B].sequence;
@@ -73,6 +84,18 @@ class IncarnationEndTest {
             .startNode(B)
             .emitEvent(B, new Event.Failed(kind, "checksum mismatch", injected));
     assertOutcome(script.startNode(B, Event.DiskOrigin.REPLACED).recoverNode(B, 0), expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REPLACED,PASS", "UNKNOWN,INCONCLUSIVE"})
+  void excusesARefusedStartOnlyOnADiskThatIsKnownToBeReplaced(
+      Event.DiskOrigin origin, String expected) {
+    assertOutcome(
+        createCluster()
+            .crashNode(B)
+            .startNode(B, origin)
+            .emitEvent(B, new Event.Failed(Event.FailureKind.STOPPED, "no log", false)),
+        expected);
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.crashpoint.model.state.NodeState;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.StateDigest;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +72,7 @@ public final class ClientRules {
     Membership unsaved = pending == null ? null : pending.membership;
     if (savedIndex < 0) {
       String message = action + ", which no saved configuration has";
-      if (model.complete || (unsaved != null && !unsaved.listConfigurationsSince(0).isEmpty())) {
+      if (model.complete || isAbsentBefore(unsaved, requested)) {
         model.rejectEvent(node, Rule.UNSAVED_WRITE_ACKNOWLEDGED, "voters-not-saved", message);
       } else {
         model.addUndecided(node, Rule.UNSAVED_WRITE_ACKNOWLEDGED, message);
@@ -90,6 +91,18 @@ public final class ClientRules {
       long knownIndex = model.history.findSavedVoters(requested.voters(), node.log.commit.index);
       node.apply.acknowledgedChangeIndex = Math.max(node.apply.acknowledgedChangeIndex, knownIndex);
     }
+  }
+
+  /**
+   * Returns whether no configuration before {@code change} can have the {@code requested} voters.
+   */
+  private static boolean isAbsentBefore(@Nullable Membership change, Configuration requested) {
+    Membership previous = change == null ? null : change.previous();
+    List<Configuration> earlier =
+        previous == null ? List.of() : previous.listConfigurationsSince(0);
+    return !earlier.isEmpty()
+        && earlier.stream()
+            .noneMatch(configuration -> configuration.voters() == requested.voters());
   }
 
   private static boolean isChangeTo(@Nullable Membership change, Configuration requested) {

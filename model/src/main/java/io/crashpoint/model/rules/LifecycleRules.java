@@ -169,7 +169,14 @@ public final class LifecycleRules {
     // safe.
     boolean diverged = failure.kind() == Event.FailureKind.DIVERGED;
     if ((failure.faultInjected() && failure.kind() != Event.FailureKind.HUNG && !diverged)
-        || (node.disk.replaced && stopped)) {
+        || (node.disk.replaced && stopped && node.gap.promisesIfRetained == null)) {
+      return;
+    }
+    if (node.disk.replaced && stopped) {
+      model.addUndecided(
+          node,
+          Rule.CANNOT_RESTART,
+          "stopped on a disk whose disk_origin is unknown: " + failure.reason());
       return;
     }
     if (damaged) {

@@ -82,7 +82,9 @@ public final class TraceValidator implements EventSink {
   @Override
   public void accept(int node, int incarnation, long sequence, Event event) {
     NodeState state = getNode(node);
-    if (state.phase == NodeState.Phase.DOWN && incarnation == state.incarnation) {
+    if (state.phase == NodeState.Phase.DOWN
+        && incarnation == state.incarnation
+        && (sequence != state.sequence + 1 || !isShutdownEvent(event))) {
       state.resumeIncarnation();
     }
     if (incarnation != state.incarnation || sequence != state.sequence + 1) {
@@ -105,6 +107,13 @@ public final class TraceValidator implements EventSink {
         GapTracker.skipEvents(model, state);
       }
     }
+  }
+
+  /** Returns whether a process may record {@code event} while it releases its resources. */
+  private static boolean isShutdownEvent(Event event) {
+    return event instanceof Event.StorageCalled
+        || event instanceof Event.TimerFired
+        || event instanceof Event.ClientFailed;
   }
 
   private void handleDiscontinuity(NodeState node, int incarnation, long sequence, Event event) {
