@@ -46,6 +46,17 @@ public final class ArtifactTable {
     return hash;
   }
 
+  /** Has the effect of saving the artifact {@code hash} again; returns false if there is none. */
+  public boolean renewArtifact(String hash) {
+    return database.runTransaction(
+        transaction ->
+            transaction.executeUpdate(
+                    "UPDATE artifact SET uploaded_at = %s WHERE hash = ?"
+                        .formatted(database.getDialect().currentMillis()),
+                    hash)
+                > 0);
+  }
+
   static int retainArtifact(Transaction transaction, String campaignId, String hash)
       throws SQLException {
     return transaction.executeUpdate(

@@ -32,9 +32,15 @@ public final class CampaignTable {
   private final Database database;
   private final String currentMillis;
 
+  /** Only a cycle expires workers, so those of a build without a recent one must not count. */
+  private final String recentCycleCondition;
+
   CampaignTable(Database database) {
     this.database = database;
     currentMillis = database.getDialect().currentMillis();
+    recentCycleCondition =
+        "checker_id IN (SELECT checker_id FROM clock WHERE ticked_at > %s - %s)"
+            .formatted(currentMillis, WorkerTable.CONTACT_TIMEOUT_MILLIS);
   }
 
   /** Returns {@code id}; throws {@link IllegalArgumentException} unless it is safe in a path. */
@@ -137,12 +143,12 @@ public final class CampaignTable {
       Transaction transaction, String clauses, Object... parameters) throws SQLException {
     return transaction.queryRows(
         """
-        SELECT id, checker_id, labels, priority, state, stop_cause, %s - created_at AS age_millis, time_limit_millis, schedule, progress, outcome,
-          (SELECT count(DISTINCT worker_id) FROM open_task WHERE campaign_id = campaign.id AND worker_id <> '') AS worker_count,
-          CASE state WHEN 'RUNNING' THEN (SELECT count(*) FROM worker WHERE checker_id = campaign.checker_id) ELSE 0 END AS fleet_size
-        FROM campaign JOIN merge_result ON campaign_id = id %s
+        SELECT id, checker_id, labels, priority, state, stop_cause, %1$s - created_at AS age_millis, time_limit_millis, schedule, progress, outcome,
+          (SELECT count(DISTINCT worker_id) FROM open_task WHERE campaign_id = campaign.id AND worker_id <> '' AND %3$s) AS worker_count,
+          CASE state WHEN 'RUNNING' THEN (SELECT count(*) FROM worker WHERE checker_id = campaign.checker_id AND %3$s) ELSE 0 END AS fleet_size
+        FROM campaign JOIN merge_result ON campaign_id = id %2$s
         """
-            .formatted(currentMillis, clauses),
+            .formatted(currentMillis, clauses, recentCycleCondition),
         CampaignTable::readStatus,
         parameters);
   }
@@ -179,7 +185,9 @@ public final class CampaignTable {
     return database.runTransaction(
         transaction ->
             transaction
-                .queryFirst("SELECT count(*) FROM worker", row -> row.getInt(1))
+                .queryFirst(
+                    "SELECT count(*) FROM worker WHERE " + recentCycleCondition,
+                    row -> row.getInt(1))
                 .orElseThrow());
   }
 
@@ -218,16 +226,19 @@ public final class CampaignTable {
   }
 
   /**
-   * Starts the retention period of a campaign that has stopped. No further submission attaches to
-   * it.
+   * Lets no further submission attach to a campaign that has stopped. Starts its retention period
+   * only if it has an outcome, since a client downloads nothing of any other.
    */
   public void markReported(String id) {
     database.runTransaction(
         transaction ->
             transaction.executeUpdate(
-                "UPDATE campaign SET reported_at = coalesce(reported_at, "
-                    + currentMillis
-                    + ") WHERE id = ? AND state <> 'RUNNING'",
+                """
+                UPDATE campaign SET submission_key = id, reported_at = coalesce(reported_at,
+                  (SELECT %s FROM merge_result WHERE campaign_id = campaign.id AND length(outcome) > 0))
+                WHERE id = ? AND state <> 'RUNNING'
+                """
+                    .formatted(currentMillis),
                 id));
   }
 

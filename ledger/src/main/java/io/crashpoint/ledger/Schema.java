@@ -82,7 +82,10 @@ final class Schema {
           """,
           """
           ALTER TABLE open_task ADD COLUMN expired_count INTEGER NOT NULL DEFAULT 0;
-          ALTER TABLE open_task ADD COLUMN failed_steps BYTEA
+          ALTER TABLE open_task ADD COLUMN failed_steps BYTEA;
+          UPDATE campaign SET state = 'CANCELLED', stop_cause = 'an upgrade of Crashpoint interrupted it' WHERE state = 'RUNNING';
+          DELETE FROM open_task;
+          DELETE FROM waiting_outcome
           """);
 
   /** The version that has both the tables of batches and those of tasks. */

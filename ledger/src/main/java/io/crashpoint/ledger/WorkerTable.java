@@ -9,7 +9,7 @@ import java.util.Set;
 
 /** The workers that are in contact. A lease lasts as long as its worker's row. */
 final class WorkerTable {
-  private static final long CONTACT_TIMEOUT_MILLIS = 15_000;
+  static final long CONTACT_TIMEOUT_MILLIS = 15_000;
 
   /**
    * After an upgrade, the workers of a build that has had no coordinator for this long are deleted.

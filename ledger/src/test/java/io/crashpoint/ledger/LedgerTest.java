@@ -210,6 +210,25 @@ final class LedgerTest extends LedgerFixture {
   }
 
   @Test
+  void keepsReportedCampaignThatHasNothingToDownload() {
+    String id = submitCampaign("key", 0, null, listTasks(0));
+    worker.runMerge(listTasks(0));
+    ledger.campaigns().markReported(id);
+    ledger.campaigns().pruneCampaigns(Duration.ZERO);
+    assertThat(getStatus(id).state()).isEqualTo(CampaignState.FAILED);
+    assertThat(submitCampaign("key", 0, null, listTasks(0))).isNotEqualTo(id);
+  }
+
+  @Test
+  void countsNoWorkerWhileNoCycleCommits() {
+    String id = submitCampaign(listTasks(1));
+    worker.leaseTask();
+    assertThat(getStatus(id).activity()).extracting("workerCount", "fleetSize").containsOnly(1);
+    shiftClock(16);
+    assertThat(getStatus(id).activity()).extracting("workerCount", "fleetSize").containsOnly(0);
+  }
+
+  @Test
   void prunesOnlyReportedCampaignWithItsTasksAndArtifacts() {
     String id = submitCampaign(listTasks(1));
     Lease lease = worker.leaseTask();

@@ -112,7 +112,7 @@ final class ReleaseLedgerTest {
 
   /** The ledger of release 0.3.0 holds a reported campaign, and one with a leased task. */
   @Test
-  void keepsTasksAndSchedules() throws IOException {
+  void keepsTasksAndCancelsRunningCampaign() throws IOException {
     String url = copyLedger(4);
     List<Map.Entry<TaskKey, Long>> digests =
         queryRows(
@@ -129,7 +129,7 @@ final class ReleaseLedgerTest {
       List<CampaignStatus> campaigns = ledger.campaigns().listCampaigns();
       assertThat(campaigns)
           .extracting(CampaignStatus::state)
-          .containsExactly(CampaignState.FINISHED, CampaignState.RUNNING);
+          .containsExactly(CampaignState.FINISHED, CampaignState.CANCELLED);
       assertThat(
               ledger
                   .artifacts()
@@ -137,8 +137,5 @@ final class ReleaseLedgerTest {
           .isPresent();
       assertThat(campaigns.get(1).activity().elapsedMillis()).isPositive();
     }
-    assertThat(queryRows(url, "SELECT " + OpenTask.COLUMNS + " FROM open_task", OpenTask::readRow))
-        .isNotEmpty()
-        .allMatch(task -> task.failedSteps.isEmpty());
   }
 }

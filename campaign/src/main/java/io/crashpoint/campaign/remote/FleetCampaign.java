@@ -115,7 +115,14 @@ public final class FleetCampaign {
     Path findings = OutputDirectory.locateFindings(output.getPath());
     // The campaign of an earlier release has neither file.
     String report =
-        removeText(files, TERMINAL_REPORT, outcome.verdict() + ": " + outcome.headline() + "\n");
+        removeText(
+            files,
+            TERMINAL_REPORT,
+            "An earlier release ran this campaign, and stored no file but report.html.\n"
+                + outcome.verdict()
+                + ": "
+                + outcome.headline()
+                + "\n");
     Path submitted = Path.of(removeText(files, FINDINGS_PATH, findings.toString()));
     ReportPaths paths = new ReportPaths(submitted, findings, files.keySet());
     files.replaceAll(paths::rewriteFile);

@@ -24,10 +24,6 @@ final class CampaignRoutes {
     return new TaskKey(context.pathParam("id"), Long.parseLong(context.pathParam("task")));
   }
 
-  void saveArtifact(Context context) {
-    context.result(Codec.encodeValue(ledger.artifacts().saveArtifact(context.bodyAsBytes())));
-  }
-
   void submitCampaign(Context context) {
     Submission submission = Codec.decodeValue(context.bodyAsBytes(), Submission.class);
     context.result(

@@ -80,7 +80,7 @@ public final class Coordinator implements AutoCloseable {
                 "retention", 60_000, () -> ledger.campaigns().pruneCampaigns(retention)));
     work = new WorkRoutes(ledger, dispatcher, metrics, maxPendingKib);
     try {
-      server = Javalin.create(this::configureServer).start();
+      server = Javalin.create(config -> configureServer(config, maxPendingKib)).start();
     } catch (JavalinBindException exception) {
       stopThreads();
       throw new IllegalArgumentException(
@@ -100,13 +100,14 @@ public final class Coordinator implements AutoCloseable {
         (settings.tls() == null ? "http://" : "https://") + host + ":" + server.port());
   }
 
-  private void configureServer(JavalinConfig config) {
+  private void configureServer(JavalinConfig config, int maxPendingKib) {
     config.startup.showJavalinBanner = false;
     config.startup.showOldJavalinVersionWarning = false;
     config.http.maxRequestSize = CoordinatorClient.MAX_REQUEST_BYTES;
     config.http.compressionStrategy = CompressionStrategy.NONE;
     config.jetty.threadPool = new QueuedThreadPool(MAX_THREAD_COUNT);
     config.jetty.addConnector(this::createConnector);
+    UploadRoutes uploads = new UploadRoutes(ledger.artifacts(), maxPendingKib << 10);
     CampaignRoutes campaigns = new CampaignRoutes(ledger, dispatcher, checkerId);
     addReadRoute(config, "/health", this::checkHealth);
     addReadRoute(config, "/metrics", requireToken(context -> context.result(metrics.scrape())));
@@ -119,9 +120,11 @@ public final class Coordinator implements AutoCloseable {
         config,
         "/v1/work/campaigns/{id}/merges/{task}",
         requireToken(requireChecker(work::sendMergeInput)));
-    config.routes.post("/v1/work/campaigns/{id}/artifacts", requireToken(work::saveArtifact));
+    config.routes.post(
+        "/v1/work/campaigns/{id}/artifacts", requireToken(uploads::saveCampaignArtifact));
     addReadRoute(config, "/v1/work/artifacts/{hash}", requireToken(work::sendArtifact));
-    config.routes.post("/v1/artifacts", requireSubmitter(campaigns::saveArtifact));
+    config.routes.post("/v1/artifacts", requireSubmitter(uploads::saveArtifact));
+    config.routes.post("/v1/artifacts/{hash}/renew", requireSubmitter(uploads::renewArtifact));
     config.routes.post(
         "/v1/campaigns", requireSubmitter(requireChecker(campaigns::submitCampaign)));
     addReadRoute(config, "/v1/campaigns", requireSubmitter(campaigns::listCampaigns));

@@ -2,6 +2,7 @@ package io.crashpoint.fleet.coordinator;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.ledger.Codec;
 import io.crashpoint.ledger.CompletionOutcome;
 import io.crashpoint.ledger.Exchange;
@@ -69,11 +70,13 @@ final class WorkRoutes implements AutoCloseable {
   }
 
   void exchangeTasks(Context context) {
-    Exchange.Request request = Codec.decodeValue(context.bodyAsBytes(), Exchange.Request.class);
-    int permitCount = Math.max(MIN_EXCHANGE_KIB, context.bodyAsBytes().length >> 10);
+    int bodyBytes =
+        context.contentLength() < 0 ? CoordinatorClient.MAX_REQUEST_BYTES : context.contentLength();
+    int permitCount = Math.max(MIN_EXCHANGE_KIB, bodyBytes >> 10);
     if (!capacity.tryAcquire(permitCount)) {
       throw new ServiceUnavailableResponse("too many exchanges are in progress");
     }
+    Exchange.Request request = readRequest(context, permitCount);
     Timer.Sample sample = Timer.start();
     // Writing the response blocks on a slow worker, so it must not run on the dispatcher's thread.
     context.future(
@@ -95,6 +98,19 @@ final class WorkRoutes implements AutoCloseable {
                       return context.result(Codec.encodeValue(response));
                     },
                     responsePool));
+  }
+
+  /** Releases {@code permitCount} if the body is incomplete or malformed. */
+  private Exchange.Request readRequest(Context context, int permitCount) {
+    Exchange.Request request = null;
+    try {
+      request = Codec.decodeValue(context.bodyAsBytes(), Exchange.Request.class);
+      return request;
+    } finally {
+      if (request == null) {
+        capacity.release(permitCount);
+      }
+    }
   }
 
   private Counter getResultCounter(CompletionOutcome outcome) {
@@ -132,12 +148,6 @@ final class WorkRoutes implements AutoCloseable {
                     .artifacts()
                     .findArtifact(hash)
                     .orElseThrow(() -> new NotFoundResponse("no artifact has the hash " + hash))));
-  }
-
-  void saveArtifact(Context context) {
-    context.result(
-        Codec.encodeValue(
-            ledger.artifacts().saveArtifact(context.pathParam("id"), context.bodyAsBytes())));
   }
 
   @Override

@@ -59,7 +59,7 @@ public record CampaignView(CampaignStatus status) {
     if (isRunning() && activity.fleetSize() == 0) {
       return "No worker of Crashpoint build "
           + status.checkerId()
-          + " is in contact. Check that the workers run, are not paused, and reach a coordinator.";
+          + " is in contact. Check that the workers run, are not paused, and reach a coordinator whose /health succeeds.";
     }
     if (isRunning() && !activity.workerFault().isEmpty()) {
       return "Every worker in contact has had a fault. The last was: " + activity.workerFault();

@@ -157,8 +157,23 @@ public final class CoordinatorClient {
 
   /** Returns the content hash. The ledger keeps the artifact only if a submission names it. */
   public String uploadArtifact(byte[] content) throws IOException, InterruptedException {
+    String hash = ArtifactTable.computeHash(content);
+    if (renewArtifact(hash)) {
+      return hash;
+    }
     return Codec.decodeValue(
         sendRequest("POST", "artifacts", content, TRANSFER_TIMEOUT), String.class);
+  }
+
+  private boolean renewArtifact(String hash) throws IOException, InterruptedException {
+    try {
+      return Codec.decodeValue(
+          sendRequest("POST", "artifacts/" + hash + "/renew", new byte[0], READ_TIMEOUT),
+          Boolean.class);
+    } catch (NotFoundException earlierRelease) {
+      // That coordinator refuses the submission, and says why.
+      return false;
+    }
   }
 
   /** Returns the content hash. The ledger keeps the artifact as long as the campaign. */

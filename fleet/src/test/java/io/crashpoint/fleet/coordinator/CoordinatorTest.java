@@ -21,6 +21,7 @@ import io.crashpoint.task.MergeResult;
 import io.crashpoint.task.Submission;
 import io.crashpoint.task.TaskResult;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -253,6 +254,29 @@ final class CoordinatorTest {
     }
     assertThat(completeTasks(client, refused)).containsExactly(CompletionOutcome.STORED);
     waitForPendingExchanges(0);
+  }
+
+  @Test
+  void refusesUploadsBeyondCapacityButRenewsStoredArtifact() throws Exception {
+    restartWithoutTls();
+    CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
+    String hash = client.uploadArtifact(new byte[1]);
+    try (Socket slow = new Socket("127.0.0.1", coordinator.getUrl().getPort())) {
+      slow.getOutputStream()
+          .write(
+              "POST /v1/artifacts HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: %s\r\nContent-Length: %s\r\nExpect: 100-continue\r\n\r\n"
+                  .formatted(
+                      settings.submitterToken().formatHeader(), CoordinatorClient.MAX_REQUEST_BYTES)
+                  .getBytes(StandardCharsets.UTF_8));
+      assertThat(slow.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 100");
+      assertThatThrownBy(() -> client.uploadArtifact(new byte[2])).isInstanceOf(IOException.class);
+      assertThat(
+              client.retryRequest(Duration.ofSeconds(10), () -> client.uploadArtifact(new byte[1])))
+          .isEqualTo(hash);
+    }
+    assertThat(client.retryRequest(Duration.ofMinutes(1), () -> client.uploadArtifact(new byte[2])))
+        .isNotEqualTo(hash);
+    assertThat(client.fetchArtifact(client.uploadArtifact(new byte[0]))).isEmpty();
   }
 
   @Test
