@@ -23,6 +23,7 @@ import io.crashpoint.triage.finding.Finding;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * which it replaces too if it can.
  */
 public final class KillTrial implements RunListener {
+  private static final int MAX_UNDONE_CALL_COUNT = 3;
+
+  private final List<CallAddress> mutations = new ArrayList<>();
   private final int node;
   private final long startEventIndex;
   private final List<CallAddress> injectedCalls = new ArrayList<>();
@@ -43,17 +47,57 @@ public final class KillTrial implements RunListener {
     this.startEventIndex = startEventIndex;
   }
 
-  /** Returns {@code shrunk} with that kill if it gives the same violation, and else unchanged. */
+  /** Returns {@code shrunk} with each such kill that gives the same violation. */
   public static Shrinker.Result replacePowerLoss(
       LoadedTarget target, ScenarioFactory factory, Shrinker.Result shrunk) {
-    Finding finding = shrunk.finding();
+    return shrunk.finding().cause().signature().startsWith(Cause.CRASH_WINDOW)
+        ? killBeforeLostCalls(target, factory, killAtWindowStart(target, factory, shrunk))
+        : shrunk;
+  }
+
+  /** A seed holds only the hashes of file roles, and the finding's file should name them. */
+  private static Schedule readSchedule(ScenarioFactory factory, Finding finding) {
     Schedule schedule = factory.getSchedule(SeedToken.parse(finding.seed()));
-    // A seed holds only the hashes of file roles, and the finding's file should name them.
-    List<Fault> allFaults = finding.scenario().faults();
-    List<Fault> faults =
-        allFaults.subList(allFaults.size() - schedule.faults().size(), allFaults.size());
-    if (!finding.cause().signature().startsWith(Cause.CRASH_WINDOW)
-        || faults.stream().noneMatch(KillTrial::isPowerLoss)) {
+    List<Fault> faults = finding.scenario().faults();
+    return schedule.withFaults(
+        faults.subList(faults.size() - schedule.faults().size(), faults.size()));
+  }
+
+  /** A single remaining power loss may only undo the last calls, as a kill before them does. */
+  private static Shrinker.Result killBeforeLostCalls(
+      LoadedTarget target, ScenarioFactory factory, Shrinker.Result shrunk) {
+    Schedule schedule = readSchedule(factory, shrunk.finding());
+    List<Fault> powerLosses = schedule.faults().stream().filter(KillTrial::isPowerLoss).toList();
+    if (powerLosses.size() != 1) {
+      return shrunk;
+    }
+    Fault powerLoss = powerLosses.get(0);
+    KillTrial trial = new KillTrial(powerLoss.address().node(), Long.MAX_VALUE);
+    Simulation.runScenario(target, shrunk.finding().scenario(), trial);
+    List<CallAddress> calls =
+        trial.mutations.stream().takeWhile(call -> !powerLoss.address().isSameCall(call)).toList();
+    return IntStream.rangeClosed(1, Math.min(MAX_UNDONE_CALL_COUNT, calls.size()))
+        .mapToObj(
+            distance ->
+                convertToKill(new Fault(calls.get(calls.size() - distance), powerLoss.effect())))
+        .map(
+            earlier ->
+                schedule.faults().stream()
+                    .map(fault -> fault.equals(powerLoss) ? earlier : fault)
+                    .toList())
+        .flatMap(
+            faults ->
+                runTrial(target, factory, shrunk.finding(), schedule.withFaults(faults)).stream())
+        .findFirst()
+        .orElse(shrunk);
+  }
+
+  private static Shrinker.Result killAtWindowStart(
+      LoadedTarget target, ScenarioFactory factory, Shrinker.Result shrunk) {
+    Finding finding = shrunk.finding();
+    Schedule schedule = readSchedule(factory, finding);
+    List<Fault> faults = schedule.faults();
+    if (faults.stream().noneMatch(KillTrial::isPowerLoss)) {
       return shrunk;
     }
     KillTrial trial =
@@ -105,6 +149,7 @@ public final class KillTrial implements RunListener {
     Violation actual = outcome.violation();
     Violation expected = finding.violation();
     if (actual == null
+        || outcome.unreachedFaultCount() > 0
         || actual.rule() != expected.rule()
         || actual.node() != expected.node()
         || actual.data() != expected.data()
@@ -136,11 +181,11 @@ public final class KillTrial implements RunListener {
   @Override
   public void onCrashPoint(CrashPoint point) {
     CallAddress address = point.address();
-    if (firstCall == null
-        && eventCount > startEventIndex
-        && address.node() == node
-        && address.call().isMutation()) {
-      firstCall = address;
+    if (address.node() == node && address.call().isMutation()) {
+      mutations.add(address);
+      if (firstCall == null && eventCount > startEventIndex) {
+        firstCall = address;
+      }
     }
   }
 
