@@ -261,7 +261,7 @@ final class ReplayCommand implements Callable<Integer> {
       CampaignConfig config, Build build, long recordedChunkCount, long chunkCount) {
     if (chunkCount > recordedChunkCount) {
       String change =
-          "the largest chunk size raises the chunks of a snapshot from %d to %d"
+          "the largest chunk size raises the chunks of a snapshot from %s to %s"
               .formatted(recordedChunkCount, chunkCount);
       specification.commandLine().getErr().println("note: " + change);
       return config.finding().isEmpty() ? null : change;

@@ -79,6 +79,10 @@ final class NodeHistory implements RunListener {
   private @Nullable NodeAction runningCall;
   private @Nullable RecoveryObligation callObligation;
   private @Nullable NodeAction ioError;
+
+  /** The last error again, once the write of {@link #ioError} has been completed. */
+  private @Nullable NodeAction earlierError;
+
   private Loss lossAtStop = Loss.NONE;
   private @Nullable NodeAction offendingAction;
 
@@ -143,7 +147,7 @@ final class NodeHistory implements RunListener {
         origins.recordPowerLoss();
       }
     } else if (effect.kind().getIoFault() != null) {
-      ioError = captureNextCall();
+      recordError(captureNextCall());
       if (effect.kind() == FaultKind.SHORT_WRITE) {
         shortWrites.add(nextCall);
       }
@@ -204,6 +208,7 @@ final class NodeHistory implements RunListener {
       failureSite = "";
     }
     ioError = null;
+    earlierError = null;
     lossAtStop = Loss.NONE;
     request = null;
     recovered = false;
@@ -223,10 +228,13 @@ final class NodeHistory implements RunListener {
       // The event precedes the call's effect, so the checkpoint waits for the next callback.
       runningCall = captureNextCall();
       // A full disk or a descriptor limit fails a call without an injected fault.
-      ioError = called.failed() ? nextCall : ioError;
+      if (called.failed()) {
+        recordError(captureNextCall());
+      }
       callObligation = point.validator().captureObligation(end.node());
       if (!called.failed() && isRestOfShortWrite(point.call())) {
-        ioError = null;
+        ioError = earlierError;
+        earlierError = null;
       }
       origins.addCall(Objects.requireNonNull(nextCall), point.call(), called.failed());
     } else if (event instanceof Event.Failed
@@ -317,6 +325,13 @@ final class NodeHistory implements RunListener {
         snapshotCheckpoints.remove();
       }
     }
+  }
+
+  private void recordError(NodeAction call) {
+    if (!call.equals(ioError) && !isRestOfShortWrite(Objects.requireNonNull(call.getCall()))) {
+      earlierError = ioError;
+    }
+    ioError = call;
   }
 
   private boolean isRestOfShortWrite(StorageCall write) {

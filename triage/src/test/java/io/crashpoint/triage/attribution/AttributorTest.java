@@ -132,6 +132,20 @@ class AttributorTest {
   }
 
   @Test
+  void completedShortWriteDoesNotHideAnEarlierError() {
+    String fault = "{node: B, phase: recovery, role: %s, call: write, occurrence: 1, kind: %s}";
+    String config =
+        "steps: [elect, "
+            + KILL
+            + "]\naddressed_faults: "
+            + List.of(
+                fault.formatted("identity.tmp", "eio"), fault.formatted("marker", "short-write"));
+
+    assertThat(findCause(addBug(FaultyStorage::ignoreWriteError), config).signature())
+        .isEqualTo("mishandled-error on identity.tmp: cannot-restart");
+  }
+
+  @Test
   void unrelatedErrorIsNoPartOfACause() {
     String config =
         "steps: [{elect: A}, {write: 3}, "

@@ -66,6 +66,7 @@ final class FaultyStorage {
       writeDurably(temporaryFile);
     } catch (IOException ignored) { // The bug.
     }
+    createMarker();
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     syncPath(directory);
   }
