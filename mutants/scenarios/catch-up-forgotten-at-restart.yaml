@@ -1,5 +1,5 @@
-# Only A and B hold the last entries. B loses its disk, learns the term from C, and restarts.
-# Without pre-vote, C asks for its vote although the two are no quorum.
+# Only A and B hold the last entries. B loses its disk, learns the term from A, and restarts.
+# Without pre-vote, C asks for its vote after its pause, although the two are no quorum.
 version: 1
 runs: 8
 library: {pre_vote: false}
@@ -7,10 +7,12 @@ steps:
   - elect: A
   - write: 2
   - isolate: C
+  - pause: {nodes: C, duration: 3s}
   - write: 2
-  - isolate: A
+  - block: {from: B, to: A}
   - lose_disk: B
-  - heal: C
-  - wait: 1s
+  - wait: 300ms
+  - isolate: A
   - crash: {nodes: B, kind: process-kill}
-  - wait: 2s
+  - heal: C
+  - wait: 4s

@@ -25,7 +25,10 @@ public interface StateMachine {
 
   /** The bytes of a captured state. Read on the snapshot executor, concurrently with commands. */
   interface SnapshotSource {
-    /** Puts the next bytes into {@code buffer}; returns their count, or -1 at the end. */
+    /**
+     * Puts the next bytes into {@code buffer}; returns their count, or -1 at the end. The buffer
+     * may have room for only one byte.
+     */
     int readBytes(ByteBuffer buffer) throws IOException;
   }
 

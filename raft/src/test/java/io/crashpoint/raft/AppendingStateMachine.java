@@ -4,10 +4,13 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.UnaryOperator;
 
 /** A state machine whose state is the concatenation of its commands. */
 final class AppendingStateMachine implements StateMachine {
   private final ByteArrayOutputStream state = new ByteArrayOutputStream();
+
+  UnaryOperator<SnapshotSource> sourceDecorator = UnaryOperator.identity();
 
   String getText() {
     return state.toString(StandardCharsets.UTF_8);
@@ -30,12 +33,13 @@ final class AppendingStateMachine implements StateMachine {
   @Override
   public SnapshotSource captureSnapshot() {
     ByteBuffer captured = ByteBuffer.wrap(state.toByteArray());
-    return buffer -> {
-      int byteCount = Math.min(buffer.remaining(), captured.remaining());
-      buffer.put(captured.array(), captured.position(), byteCount);
-      captured.position(captured.position() + byteCount);
-      return byteCount == 0 ? -1 : byteCount;
-    };
+    return sourceDecorator.apply(
+        buffer -> {
+          int byteCount = Math.min(buffer.remaining(), captured.remaining());
+          buffer.put(captured.array(), captured.position(), byteCount);
+          captured.position(captured.position() + byteCount);
+          return byteCount == 0 ? -1 : byteCount;
+        });
   }
 
   @Override

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +83,45 @@ class RequestOutcomeTest {
     cluster.deliverMessages(
         cluster.findMessages(message -> message.body() instanceof Message.TimeoutNow));
     cluster.runUntil(() -> cluster.findLeader() == B);
+  }
+
+  @Test
+  void snapshotOfSourceThatLowersTheLimitIsReadable() {
+    cluster.writeText("bcdefghij");
+    AtomicInteger readCount = new AtomicInteger();
+    cluster.getMember(A).stateMachine.sourceDecorator =
+        source ->
+            buffer -> source.readBytes(readCount.getAndIncrement() == 0 ? buffer.limit(1) : buffer);
+
+    cluster.awaitResult(cluster.getNode(A).takeSnapshot());
+    cluster.stopNode(A);
+
+    assertThat(cluster.startNode(A).stateMachine.getText()).isEqualTo("abcdefghij");
+  }
+
+  @Test
+  void sourceThatNeverAdvancesStopsTheNode() {
+    TestCluster.Member member = cluster.getMember(A);
+    member.stateMachine.sourceDecorator = source -> buffer -> 0;
+
+    cluster.awaitFailure(member.node.takeSnapshot());
+    cluster.stopNode(A);
+
+    assertThat(member.failure).hasMessageContaining("must split a record");
+  }
+
+  @Test
+  void requestThatRacesWithShutdownIsUnavailable() {
+    TestCluster.Member member = cluster.getMember(A);
+    member.submissionAction =
+        () -> {
+          member.submissionAction = () -> {};
+          cluster.stopNode(A);
+          throw new RejectedExecutionException();
+        };
+
+    assertThat(cluster.awaitFailure(member.node.getStatus()))
+        .isEqualTo(RaftException.Reason.UNAVAILABLE);
   }
 
   @Test

@@ -44,6 +44,9 @@ final class TestCluster implements AutoCloseable {
     /** Runs inside {@link #onFailure} and {@link #onStorageConfirmed}. */
     Runnable callbackAction = () -> {};
 
+    /** Runs whenever a task is submitted to the protocol executor. */
+    Runnable submissionAction = () -> {};
+
     long logDelayMillis;
     long snapshotDelayMillis;
     long applyDelayMillis;
@@ -139,10 +142,12 @@ final class TestCluster implements AutoCloseable {
   }
 
   Member startNode(int nodeId, StartMode startMode) {
+    Member member = new Member();
     ProtocolExecutor executor =
         new ProtocolExecutor() {
           @Override
           public void execute(Runnable task) {
+            member.submissionAction.run();
             scheduleTask(0, task);
           }
 
@@ -151,7 +156,6 @@ final class TestCluster implements AutoCloseable {
             addTask(delayMillis, task);
           }
         };
-    Member member = new Member();
     RaftEnvironment environment =
         new RaftEnvironment(
             executor,

@@ -3,6 +3,7 @@ package io.crashpoint.raft.internal;
 import io.crashpoint.raft.ProtocolExecutor;
 import io.crashpoint.raft.RaftEnvironment;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.RejectedExecutionException;
 
 /** A node's four executors, each guarded by its {@link StopSignal}. */
 public final class NodeExecutors {
@@ -35,7 +36,22 @@ public final class NodeExecutors {
   /** Runs {@code task} on the protocol executor, unless the node has stopped by then. */
   public void runOnProtocol(Runnable task) {
     if (!stopSignal.isStopped()) {
-      protocolExecutor.execute(() -> runGuarded(task));
+      submitToProtocol(() -> runGuarded(task), () -> {});
+    }
+  }
+
+  /**
+   * Runs {@code onRejected} instead if the node has stopped and the host has shut the executor
+   * down.
+   */
+  public void submitToProtocol(Runnable task, Runnable onRejected) {
+    try {
+      protocolExecutor.execute(task);
+    } catch (RejectedExecutionException e) {
+      if (!stopSignal.isStopped()) {
+        throw e;
+      }
+      onRejected.run();
     }
   }
 

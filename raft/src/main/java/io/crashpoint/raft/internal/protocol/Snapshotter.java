@@ -21,6 +21,8 @@ import java.util.function.LongSupplier;
  * whose term was never saved.
  */
 final class Snapshotter {
+  private static final int MAX_EMPTY_READ_COUNT = 1 << 20;
+
   private record Request(long commitIndex, CompletableFuture<SnapshotMetadata> future) {}
 
   private final NodeContext context;
@@ -106,7 +108,7 @@ final class Snapshotter {
     block.clear();
     boolean sourceEnded = false;
     while (block.hasRemaining() && !sourceEnded) {
-      sourceEnded = source.readBytes(block) < 0;
+      sourceEnded = !readSource(source);
     }
     block.flip();
     writer.appendBlock(block, Encoding.computeChecksum(block, 0, block.limit()));
@@ -115,6 +117,23 @@ final class Snapshotter {
     } else {
       submitBlock(source, writer, onSynced);
     }
+  }
+
+  /** Adds at least one byte to {@code block}, or returns false at the end of {@code source}. */
+  private boolean readSource(StateMachine.SnapshotSource source) throws IOException {
+    int startPosition = block.position();
+    for (int readCount = 0; readCount < MAX_EMPTY_READ_COUNT; readCount++) {
+      int byteCount = source.readBytes(block);
+      // A source may lower the limit, and a short block would make the file unreadable.
+      block.limit(block.capacity());
+      if (byteCount < 0 || block.position() > startPosition) {
+        return byteCount >= 0;
+      }
+    }
+    throw new IOException(
+        "SnapshotSource.readBytes puts no byte into a buffer with "
+            + block.remaining()
+            + " remaining; it must split a record that does not fit");
   }
 
   private void publishSnapshot(SnapshotWriter writer, SnapshotMetadata metadata) {

@@ -56,7 +56,9 @@ final class AcknowledgedIndexFile {
     byte[] bytes = Files.readAllBytes(path);
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     int checksumOffset = FILE_BYTES - Integer.BYTES;
-    if (bytes.length != FILE_BYTES
+    // A write in place would not repair a file of another size.
+    present = bytes.length == FILE_BYTES;
+    if (!present
         || buffer.getInt(checksumOffset) != Encoding.computeChecksum(bytes, 0, checksumOffset)) {
       return UNREADABLE;
     }
