@@ -65,6 +65,20 @@ class RequestOutcomeTest {
     assertThat(cluster.awaitFailure(change)).isEqualTo(RaftException.Reason.OUTCOME_UNKNOWN);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {C, D})
+  void changeThatNeedsDeadVoterOrLearnerIsAbandoned(int deadNodeId) {
+    cluster.awaitResult(cluster.getNode(A).addLearner(D));
+    cluster.runFor(100);
+    cluster.stopNode(deadNodeId);
+    cluster.runFor(500);
+
+    assertThat(cluster.awaitFailure(cluster.getNode(A).changeVoters(NodeSet.of(A, deadNodeId))))
+        .isEqualTo(RaftException.Reason.ABANDONED);
+
+    cluster.writeText("b");
+  }
+
   @Test
   void leaderConfirmsUnchangedVoters() {
     NodeSet voters = NodeSet.of(A, B, C);

@@ -197,9 +197,13 @@ final class Leader {
         : getPeer(nodeId).getStorageStatus();
   }
 
-  /** A node is promoted to voter or successor only once it counts in a bare majority. */
+  /**
+   * A node is promoted to voter or successor only while it answers and counts in a bare majority.
+   */
   private long getConfirmedMatchIndex(int nodeId) {
-    return getStorageStatus(nodeId) == StorageStatus.CONFIRMED ? getMatchIndex(nodeId) : 0;
+    return getStorageStatus(nodeId) == StorageStatus.CONFIRMED && isReachable(nodeId)
+        ? getMatchIndex(nodeId)
+        : 0;
   }
 
   private long computeAgreedValue(IntToLongFunction valueOfVoter) {

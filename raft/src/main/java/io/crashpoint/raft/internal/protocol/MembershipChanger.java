@@ -3,6 +3,7 @@ package io.crashpoint.raft.internal.protocol;
 import io.crashpoint.raft.Configuration;
 import io.crashpoint.raft.NodeSet;
 import io.crashpoint.raft.RaftException;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntToLongFunction;
 import java.util.function.UnaryOperator;
@@ -114,7 +115,7 @@ final class MembershipChanger {
     if (!newVoters.withoutAll(current.learners()).isEmpty()) {
       return current.withLearners(current.learners().withAll(newVoters));
     }
-    if (haveCaughtUp(newVoters, pending.catchUpIndex)) {
+    if (haveCaughtUp(newVoters, pending.catchUpIndex) && hasServingMajority(target.voters())) {
       return new Configuration(target.voters(), current.voters(), target.learners());
     }
     pending.abandoned = replica.context().getTimeMillis() >= pending.deadlineMillis;
@@ -128,6 +129,15 @@ final class MembershipChanger {
       }
     }
     return true;
+  }
+
+  /** A joint configuration cannot be rolled back, and commits nothing without such a majority. */
+  private boolean hasServingMajority(NodeSet voters) {
+    long servingCount =
+        Arrays.stream(voters.toArray())
+            .filter(nodeId -> matchIndexOfNode.applyAsLong(nodeId) > 0)
+            .count();
+    return servingCount > voters.getSize() / 2;
   }
 
   private RaftException createFailure(RaftException.Reason reason, String message) {
