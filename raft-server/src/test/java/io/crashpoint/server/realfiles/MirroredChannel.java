@@ -107,7 +107,7 @@ final class MirroredChannel extends FileChannel {
   }
 
   @Override
-  public FileLock tryLock(long offset, long size, boolean shared) {
-    throw new UnsupportedOperationException();
+  public FileLock tryLock(long offset, long size, boolean shared) throws IOException {
+    return real.tryLock(offset, size, shared);
   }
 }

@@ -192,7 +192,8 @@ class RetainedVoterSweep {
         RaftNode.startNode(
             MirroredRun.NODE_B,
             nodeDirectory,
-            RaftSettings.DEFAULTS,
+            // The simulated node retains no entries either.
+            RaftSettings.DEFAULTS.withSnapshotPolicy(0, 0),
             new RaftEnvironment(
                 executor, executor, executor, executor, () -> 0, new Random(1), message -> {}),
             new KeyValueAdapter(stateMachine),
