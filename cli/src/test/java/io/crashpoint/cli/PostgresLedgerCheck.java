@@ -75,6 +75,23 @@ final class PostgresLedgerCheck {
     assertThatThrownBy(commit::get).hasMessageContaining("has reloaded its configuration");
   }
 
+  /** A former primary has no standby either, and its rows are stale. */
+  @Test
+  void opensNoSessionOnServerThatCannotCommit() throws Exception {
+    removeStandby();
+    for (int attempt = 0; attempt < 7; attempt++) {
+      assertThatThrownBy(() -> ledger.artifacts().saveArtifact(CONTENT))
+          .isInstanceOf(LedgerException.class);
+    }
+    assertThatThrownBy(() -> ledger.artifacts().findArtifact(""))
+        .isInstanceOf(LedgerException.class);
+    assertThat(
+            store
+                .queryPrimary("SELECT pid FROM pg_stat_activity WHERE usename = 'crashpoint'")
+                .lines())
+        .hasSizeLessThan(6);
+  }
+
   @Test
   void abortsSilentSessionOnlyOnceItBlocksAnother() throws Exception {
     try (Connection transferring =
@@ -152,16 +169,31 @@ final class PostgresLedgerCheck {
         });
   }
 
+  /** Reopens the ledger while the server has a synchronous standby, and then ends that standby. */
+  private void removeStandby() throws Exception {
+    store.queryPrimary("CREATE ROLE replicator LOGIN REPLICATION PASSWORD 'test'");
+    reloadSetting("synchronous_standby_names", "pg_receivewal");
+    String url = store.readUrl().substring("jdbc:".length()) + "&user=replicator&password=test";
+    Process standby =
+        new ProcessBuilder("pg_receivewal", "--synchronous", "-D", directory.toString(), "-d", url)
+            .start();
+    try {
+      ledger.close();
+      openLedger();
+    } finally {
+      standby.destroyForcibly().waitFor();
+    }
+  }
+
   private Future<?> startUnreplicatedCommit() throws Exception {
-    reloadSetting("synchronous_standby_names", "absent");
-    ledger.close();
-    openLedger();
+    removeStandby();
     Future<?> commit = startCall(() -> ledger.artifacts().saveArtifact(CONTENT));
     TestFleet.waitUntil(
         "the commit waits",
         () ->
             !store
-                .queryPrimary("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+                .queryPrimary(
+                    "SELECT 1 FROM pg_stat_activity JOIN pg_locks USING (pid) WHERE wait_event = 'SyncRep' AND relation = 'artifact'::regclass")
                 .isEmpty());
     return commit;
   }

@@ -78,6 +78,24 @@ final class StoreFailoverCheck {
     }
   }
 
+  @Test
+  void electsPrimaryAfterMonitorsAreKilled() throws Exception {
+    try (TestStore store = new TestStore(directory, 3)) {
+      int primary = store.startStore().primary();
+      for (int index = 0; index < 3; index++) {
+        List<ProcessHandle> monitors =
+            store.listProcesses(index).stream()
+                .filter(
+                    process -> process.info().commandLine().orElse("").contains("/monitor-member"))
+                .toList();
+        assertThat(monitors).isNotEmpty();
+        monitors.forEach(ProcessHandle::destroyForcibly);
+      }
+      store.killMembers(primary);
+      store.commitAndAudit();
+    }
+  }
+
   private static boolean isEtcd(ProcessHandle process) {
     return process.info().commandLine().orElse("").contains("/run-etcd");
   }

@@ -5,7 +5,6 @@ import com.zaxxer.hikari.HikariDataSource;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
-import org.postgresql.core.BaseConnection;
 import org.postgresql.util.HostSpec;
 
 /**
@@ -79,7 +78,7 @@ final class PostgresDatabase implements Database {
   public <T> T runTransaction(Work<T> work) {
     HostSpec host = null;
     try (Connection connection = pool.getConnection()) {
-      host = connection.unwrap(BaseConnection.class).getQueryExecutor().getHostSpec();
+      host = PrimaryDataSource.getHost(connection);
       Transaction transaction = new Transaction(connection, true);
       T value = work.runStatements(transaction);
       transaction.flushUpdates();

@@ -3,19 +3,33 @@ package io.crashpoint.ledger.database;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Properties;
+import org.postgresql.core.BaseConnection;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.postgresql.util.HostSpec;
 
 /**
- * Connects to the first host of a URL that says it is the primary. A deposed primary that nothing
- * has stopped says so too, but can never commit, so a host that fails moves to the end of the list.
+ * Connects to the host of a URL that can commit. A deposed primary that nothing has stopped still
+ * says that it is the primary, so each connection starts with a commit, and a host that fails moves
+ * to the end of the list.
  */
 @SuppressWarnings("serial") // It is never serialised.
 final class PrimaryDataSource extends PGSimpleDataSource {
+  /**
+   * A session that waits for its standby outlives its client. The lock leaves at most one such
+   * probe, however long the standby is absent.
+   */
+  private static final String COMMIT_PROBE =
+      """
+      SET LOCAL lock_timeout = '2s';
+      SELECT pg_advisory_xact_lock(hashtext('crashpoint probe'));
+      SELECT pg_logical_emit_message(true, 'crashpoint', 'probe')
+      """;
+
   private final PostgresUrl url;
   private final List<String> hosts;
   private final Properties defaults = new Properties();
@@ -34,7 +48,24 @@ final class PrimaryDataSource extends PGSimpleDataSource {
 
   @Override
   public Connection getConnection() throws SQLException {
-    return DriverManager.getConnection(formatUrl(), defaults);
+    Connection connection = DriverManager.getConnection(formatUrl(), defaults);
+    HostSpec host = getHost(connection);
+    try (Statement statement = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      statement.execute(COMMIT_PROBE);
+      connection.commit();
+      connection.setAutoCommit(true);
+      return connection;
+    } catch (SQLException exception) {
+      demoteHost(host);
+      connection.close();
+      throw new SQLException(
+          host + " does not commit; it may lack a standby: " + exception.getMessage(), exception);
+    }
+  }
+
+  static HostSpec getHost(Connection connection) throws SQLException {
+    return connection.unwrap(BaseConnection.class).getQueryExecutor().getHostSpec();
   }
 
   synchronized void demoteHost(HostSpec failed) {
