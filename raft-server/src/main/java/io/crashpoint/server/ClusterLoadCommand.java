@@ -69,13 +69,11 @@ final class ClusterLoadCommand implements Callable<Integer> {
         directory.readConfig().getAddresses().values().stream()
             .map(NodeAddress::formatUrl)
             .toList();
-    Duration duration = Duration.ofSeconds(seconds);
     try (LoadGenerator load =
         new LoadGenerator(
             directory.readClientToken(), urls, clientCount, new SecureRandom().nextLong())) {
-      Thread.sleep(duration.toMillis());
-      LoadStatistics statistics =
-          LoadStatistics.computeStatistics(load.stopLoad(), load.getStartNanos(), duration);
+      Thread.sleep(Duration.ofSeconds(seconds).toMillis());
+      LoadStatistics statistics = load.measureLoad();
       boolean complete = readWrittenKeys(load, statistics);
       return reportVerdict(statistics, load.collectHistory(), complete);
     }

@@ -3,12 +3,16 @@ package io.crashpoint.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.server.config.ClusterDirectory;
+import io.crashpoint.server.load.LoadGenerator;
+import io.crashpoint.server.load.LoadStatistics;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -19,6 +23,7 @@ class ClusterLoadCommandTest {
   @TempDir Path directory;
 
   private final AtomicInteger readCount = new AtomicInteger();
+  private final CompletableFuture<Long> firstRequestNanos = new CompletableFuture<>();
 
   @Test
   void reportsViolationThatPrecedesFailure() throws IOException {
@@ -35,11 +40,28 @@ class ClusterLoadCommandTest {
     assertThat(directory.resolve("history")).hasContent("earlier");
   }
 
-  private int runLoad(IntUnaryOperator statusOfRead) throws IOException {
+  @Test
+  void dividesWritesByMeasuredDuration() throws Exception {
+    HttpServer server = startServer(readIndex -> 404);
+    List<String> urls = List.of("http://127.0.0.1:" + server.getAddress().getPort());
+    try (var load =
+        new LoadGenerator(AccessToken.readOrCreateFile(directory.resolve("token")), urls, 32, 1)) {
+      TestCluster.waitUntil("the clients have run", () -> readCount.get() > 100);
+      long observedMillis = Math.max(1, (System.nanoTime() - firstRequestNanos.get()) / 1_000_000);
+      LoadStatistics statistics = load.measureLoad();
+      assertThat(statistics.writesPerSecond())
+          .isLessThanOrEqualTo(statistics.acknowledgedWriteCount() * 1000 / observedMillis);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  private HttpServer startServer(IntUnaryOperator statusOfRead) throws IOException {
     HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     server.createContext(
         "/v1/keys/",
         exchange -> {
+          firstRequestNanos.complete(System.nanoTime());
           exchange.getRequestBody().readAllBytes();
           boolean read = exchange.getRequestMethod().equals("GET");
           exchange.sendResponseHeaders(
@@ -47,6 +69,11 @@ class ClusterLoadCommandTest {
           exchange.close();
         });
     server.start();
+    return server;
+  }
+
+  private int runLoad(IntUnaryOperator statusOfRead) throws IOException {
+    HttpServer server = startServer(statusOfRead);
     try {
       new ClusterDirectory(directory)
           .createCluster(

@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -42,25 +43,30 @@ public final class LoadGenerator implements AutoCloseable {
               new ApiClient(token), urls, keyPrefix, clientId, random.split(), lastSeenValues));
     }
     clients.get(0).warmUpClient();
-    startNanos = System.nanoTime();
+    // Running clients would starve the creation of the other threads.
+    CountDownLatch startSignal = new CountDownLatch(1);
     for (LoadClient client : clients) {
       tasks.add(
           threads.submit(
               () -> {
+                startSignal.await();
                 while (running) {
                   client.sendRandomRequest();
                 }
                 return null;
               }));
     }
+    startNanos = System.nanoTime();
+    startSignal.countDown();
   }
 
-  public long getStartNanos() {
-    return startNanos;
+  /** Stops the load and returns its statistics. */
+  public LoadStatistics measureLoad() throws InterruptedException {
+    Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
+    return LoadStatistics.computeStatistics(stopLoad(), startNanos, duration);
   }
 
-  /** Stops the load and returns its operations. */
-  public List<Operation> stopLoad() throws InterruptedException {
+  private List<Operation> stopLoad() throws InterruptedException {
     running = false;
     waitForTasks();
     return collectHistory();

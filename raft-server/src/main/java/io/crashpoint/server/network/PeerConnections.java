@@ -53,6 +53,9 @@ public final class PeerConnections implements PeerSender {
         new Bootstrap()
             .group(eventLoops)
             .channel(NioSocketChannel.class)
+            // The kernel may choose the port of a stopped node as the source, and that must
+            // restart.
+            .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .option(
                 ChannelOption.WRITE_BUFFER_WATER_MARK,

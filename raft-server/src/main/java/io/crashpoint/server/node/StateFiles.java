@@ -25,12 +25,13 @@ final class StateFiles {
     }
   }
 
-  /** Durably writes {@code line}, which must not be shorter than the one in {@code file}. */
+  /** Durably writes the ASCII {@code line}. Only an overwrite that keeps the size is atomic. */
   static void writeLine(Path file, String line) throws IOException {
-    try {
-      Files.writeString(file, line + "\n", StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-    } catch (NoSuchFileException exception) {
-      AtomicFiles.replaceFile(file, line + "\n");
+    String content = line + "\n";
+    if (Files.exists(file) && Files.size(file) == content.length()) {
+      Files.writeString(file, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    } else {
+      AtomicFiles.replaceFile(file, content);
     }
   }
 }
