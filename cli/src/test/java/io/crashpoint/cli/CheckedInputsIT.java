@@ -18,6 +18,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -138,6 +140,27 @@ class CheckedInputsIT {
             directory,
             Map.of("JAVA_OPTS", "--add-modules=ALL-MODULE-PATH --module-path=" + correctJar))
         .runCommand("replay", "crash.yaml", "--library", faultyJar)
+        .assertStatus(1);
+  }
+
+  @Test
+  void theChildJvmGetsAnApiJarThatIsOnlyOnTheModulePath() throws IOException {
+    Map<Boolean, String> paths;
+    try (Stream<Path> jars = Files.list(Main.getHome().resolve("lib"))) {
+      paths =
+          jars.map(Path::toString)
+              .collect(
+                  Collectors.partitioningBy(
+                      jar -> jar.contains("crashpoint-target-api"), Collectors.joining(":")));
+    }
+    String options =
+        "-Xshare:auto --add-modules=ALL-MODULE-PATH -p "
+            + paths.get(true)
+            + " -cp "
+            + paths.get(false);
+
+    new Launcher(directory, Map.of("JAVA_OPTS", options))
+        .runCommand("check", "crash.yaml", "--library", faultyJar)
         .assertStatus(1);
   }
 

@@ -1,7 +1,9 @@
 package io.crashpoint.campaign.finding;
 
 import io.crashpoint.campaign.library.Build;
+import io.crashpoint.campaign.library.ClassPaths;
 import java.io.BufferedReader;
+import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
@@ -13,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * The child JVMs that replay the findings of one build with {@link FreshReplay}. A replay takes an
@@ -135,7 +138,11 @@ public final class ReplayJvmPool implements AutoCloseable {
     if (classArchive != null) {
       command.add("-XX:SharedArchiveFile=" + classArchive);
     }
-    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.add("-cp");
+    command.add(
+        ClassPaths.listEntries(FreshReplay.class).stream()
+            .map(Path::toString)
+            .collect(Collectors.joining(File.pathSeparator)));
     command.add(FreshReplay.class.getName());
     command.addAll(FreshReplay.formatArguments(build.bundle()));
     ProcessBuilder builder =
