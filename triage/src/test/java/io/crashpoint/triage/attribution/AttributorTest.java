@@ -31,6 +31,7 @@ import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -143,6 +144,33 @@ class AttributorTest {
 
     assertThat(findCause(addBug(FaultyStorage::ignoreWriteError), config).signature())
         .isEqualTo("mishandled-error on identity.tmp: cannot-restart");
+  }
+
+  @Test
+  void errorOnAnotherFileLongBeforeAWindowIsOnlyASuspect() {
+    LoadedTarget target =
+        raft.withTarget(
+            new ForwardingTarget(addBug(storage -> {}).getTarget()) {
+              @Override
+              public TargetNode startNode(NodeEnvironment environment) throws IOException {
+                FaultyStorage storage = new FaultyStorage(environment.getDataDirectory());
+                environment
+                    .getProtocolExecutor()
+                    .schedule(new FutureTask<>(storage.deleteLongAfterError()), 2_000);
+                return super.startNode(environment);
+              }
+            });
+
+    Cause cause =
+        findCause(
+            target,
+            "steps: [elect, {wait: 3s}, "
+                + KILL
+                + "]\n"
+                + formatFault(1, "unused", "write", "eio"));
+
+    assertThat(cause.title()).isEqualTo("Cause unknown: a node cannot restart");
+    assertThat(cause.signature()).startsWith("mishandled-error");
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 
 /** Storage code with one bug a method. A node runs one of them at each start. */
 final class FaultyStorage {
@@ -104,6 +105,21 @@ final class FaultyStorage {
       throw new IOException("the snapshot is empty");
     }
     return Files.size(file) > 0;
+  }
+
+  /** Returns a task that deletes the file, but only after an error on another one. */
+  Callable<Boolean> deleteLongAfterError() throws IOException {
+    if (!Files.exists(marker)) {
+      writeDurably(file);
+      createMarker();
+    }
+    checkFile();
+    try {
+      writeDurably(directory.resolve("unused"));
+      return () -> false;
+    } catch (IOException exception) {
+      return () -> Files.deleteIfExists(file);
+    }
   }
 
   private void checkFile() throws IOException {
