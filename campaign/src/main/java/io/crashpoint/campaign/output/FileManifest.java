@@ -5,6 +5,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 
@@ -91,10 +93,18 @@ public final class FileManifest {
     Properties stored = (Properties) checksumsByName.clone();
     stored.setProperty(VERSION_KEY, VERSION);
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    stored.store(bytes, "The files that Crashpoint wrote, each with its size and CRC-32C");
+    stored.store(bytes, null);
+    // Without its date and hash order, a copy of the manifest equals the original.
+    String text =
+        bytes
+            .toString(StandardCharsets.ISO_8859_1)
+            .lines()
+            .filter(line -> !line.startsWith("#"))
+            .sorted()
+            .collect(Collectors.joining("\n", "", "\n"));
     DurableFiles.writeFile(
         destination.resolve(FILE_NAME),
-        new ByteArrayInputStream(bytes.toByteArray()),
+        new ByteArrayInputStream(text.getBytes(StandardCharsets.ISO_8859_1)),
         TEMPORARY_NAME);
   }
 
