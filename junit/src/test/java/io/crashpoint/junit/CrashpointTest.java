@@ -38,7 +38,7 @@ class CrashpointTest {
   void verifiesACorrectAdapter(Crashpoint crashpoint) {
     assertThat(crashpoint.verifyTarget())
         .filteredOn(result -> result.status() != CheckResult.Status.UNUSED)
-        .hasSize(12)
+        .hasSize(14)
         .allMatch(result -> result.status() == CheckResult.Status.PASSED);
   }
 
