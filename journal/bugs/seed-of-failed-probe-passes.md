@@ -15,7 +15,6 @@ The seed held only a probe's first crash.
 ## Fix
 
 An isolated recovery gives each of its calls the address that the cluster gives it, and the seed holds the second crash. The end
-of a recovery has no call of its own. For a crash there, a run with the first crash alone finds the address after the heap was
-exhausted.
+of a recovery has no call of its own. For a crash there, a run with the first crash alone finds the address after the failure.
 
-That run is not possible if the probe hangs or ends its JVM. The task then repeats the error, as docs/search.md says.
+That run is not possible if the probe ends its JVM. The task then repeats the error, as docs/search.md says.

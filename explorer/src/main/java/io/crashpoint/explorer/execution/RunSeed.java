@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class RunSeed {
   private final Function<Schedule, String> formatter;
   private final Consumer<String> listener;
+  private volatile BiFunction<ProbedCrash, Schedule, ProbedCrash> locator =
+      (probed, schedule) -> probed;
   private Schedule planned;
   private List<Fault> chosenFaults = List.of();
   private @Nullable ProbedCrash probedCrash;
@@ -47,11 +49,13 @@ public final class RunSeed {
     probedCrash = crash;
   }
 
-  /**
-   * Lets {@code locator} find the address of a second crash that has none, from the schedule
-   * without it.
-   */
-  void locateSecondCrash(BiFunction<ProbedCrash, Schedule, ProbedCrash> locator) {
+  /** Sets what finds the address of a second crash, from the schedule without it. */
+  void setLocator(BiFunction<ProbedCrash, Schedule, ProbedCrash> value) {
+    locator = value;
+  }
+
+  /** Adds a second crash that has no address yet. That takes a run on the calling thread. */
+  void locateSecondCrash() {
     ProbedCrash probed;
     Schedule schedule;
     synchronized (this) {

@@ -11,13 +11,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.TestTargets;
 import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.execution.SearchTaskRunner;
+import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.step.Phase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -75,34 +79,61 @@ class ProbeEnvironmentTest {
         .isInstanceOf(OutOfMemoryError.class);
   }
 
-  /** The second start leaves an empty file if the power fails right after its recovery. */
+  @Test
+  void seedOfABlockedRunIncludesACrashAtTheEndOfTheRecovery() {
+    String config = "runs: 1\nfaults: {crashes: 0}\nsteps: [{write: 3}]";
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    RunExecutor executor = createExecutor(createTargetWithUnsyncedMarker(release::join), config);
+
+    CampaignTotals totals =
+        new SearchTaskRunner(ConfigReader.parse("test", config), executor)
+            .runSearch(new SearchTaskRunner.Host() {});
+    release.complete(null);
+
+    assertEndsAfterRecovery(executor, totals.getUndecidedExamples().get(0).seed());
+  }
+
   @Test
   void seedOfAnErrorIncludesACrashAtTheEndOfTheRecovery() {
     LoadedTarget target =
-        addStartHook(
-            directory -> {
-              Path marker = directory.resolve("marker");
-              if (Files.exists(marker) && Files.size(marker) == 0) {
-                throw new OutOfMemoryError("test");
-              }
-              boolean restarted = Files.exists(directory.resolve("started"));
-              Files.write(restarted ? marker : directory.resolve("started"), new byte[0]);
-              syncPath(directory);
-              if (restarted) {
-                Files.write(marker, new byte[1]);
-              }
+        createTargetWithUnsyncedMarker(
+            () -> {
+              throw new OutOfMemoryError("test");
             });
     RunExecutor executor = createExecutor(target, "faults: {crashes: 0}\nsteps: [{write: 3}]");
 
     RunResult result = executeFirstRun(executor);
 
-    assertThat(TestTargets.parseSeed(executor, result.seed()).faults())
-        .hasSize(2)
-        .last()
-        .matches(crash -> crash.address().phase() != Phase.RECOVERY);
+    assertEndsAfterRecovery(executor, result.seed());
 
     assertThat(result.verdict()).isEqualTo(Verdict.ERROR);
     assertThatThrownBy(() -> replaySeed(executor, result.seed()))
         .isInstanceOf(OutOfMemoryError.class);
+  }
+
+  private static void assertEndsAfterRecovery(RunExecutor executor, String seed) {
+    assertThat(TestTargets.parseSeed(executor, seed).faults())
+        .hasSize(2)
+        .last()
+        .matches(crash -> crash.address().phase() != Phase.RECOVERY);
+  }
+
+  /**
+   * A power loss after the second start empties a file, for which the third runs {@code failure}.
+   */
+  private static LoadedTarget createTargetWithUnsyncedMarker(Runnable failure) {
+    return addStartHook(
+        directory -> {
+          Path marker = directory.resolve("marker");
+          if (Files.exists(marker) && Files.size(marker) == 0) {
+            failure.run();
+          }
+          boolean restarted = Files.exists(directory.resolve("started"));
+          Files.write(restarted ? marker : directory.resolve("started"), new byte[0]);
+          syncPath(directory);
+          if (restarted) {
+            Files.write(marker, new byte[1]);
+          }
+        });
   }
 }

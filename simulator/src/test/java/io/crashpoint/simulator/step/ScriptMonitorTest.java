@@ -163,4 +163,12 @@ class ScriptMonitorTest {
     assertThat(outcome.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
     assertThat(outcome.message()).startsWith("step 2 (").contains(cause);
   }
+
+  @Test
+  void callInRecoveryNeedsARestart() {
+    assertThat(FakeRuns.runScript("steps: [{call_in_recovery: A}]").message())
+        .endsWith("none of its nodes restarted afterwards");
+    assertThat(FakeRuns.runScript("steps: [{call_in_recovery: A}, {crash: A}]").verdict())
+        .isEqualTo(Verdict.PASS);
+  }
 }
